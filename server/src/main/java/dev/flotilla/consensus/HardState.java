@@ -16,6 +16,7 @@ final class HardState {
   private long term;
   private String vote;
   private Position floor;
+  private boolean knownOld;
   private boolean unsaved;
 
   HardState(ReplicaRecord record) {
@@ -24,6 +25,7 @@ final class HardState {
     this.term = record.getTerm();
     this.vote = record.getVote();
     this.floor = record.getFloor();
+    this.knownOld = record.getKnownOld();
   }
 
   static long era(long term) {
@@ -41,6 +43,11 @@ final class HardState {
   /** The node knows nothing of what it may have promised. */
   boolean isBlank() {
     return incarnation == 0;
+  }
+
+  /** The disk is proven to have lost synced writes. After a mere reboot it only may have. */
+  boolean isKnownOld() {
+    return knownOld;
   }
 
   long term() {
@@ -72,6 +79,7 @@ final class HardState {
     this.term = term;
     this.vote = vote;
     this.floor = floor;
+    knownOld = false;
     unsaved = true;
   }
 
@@ -97,6 +105,7 @@ final class HardState {
         .setTerm(term)
         .setVote(vote)
         .setFloor(floor)
+        .setKnownOld(knownOld)
         .putAllLives(lives.save());
   }
 }

@@ -88,8 +88,7 @@ final class Recovering implements Role {
       return;
     }
     noteSender(from, message);
-    // "I have nothing" is no answer: this node may have held the only other copy of an entry.
-    if (message.hasProbe() && !raft.hardState.isBlank()) {
+    if (message.hasProbe() && mayVouch()) {
       raft.answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasProbe() && committed.getVotersCount() <= 1) {
       raft.tryAnswerLoneVoter(from, message.getProbe());
@@ -107,7 +106,22 @@ final class Recovering implements Role {
                 awaitsSequencer()
                     ? "the sequencer"
                     : String.join(" and ", committed.hasPosition() ? awaited() : informants),
-                raft.hardState.isBlank() ? "holds nothing of it" : "may have lost writes"));
+                describeDisk()));
+  }
+
+  /**
+   * "I have nothing" is no answer, and neither is a log that is known to be old: this node may have
+   * held the only other copy of an entry. An override accepts that, and looks for the best log.
+   */
+  private boolean mayVouch() {
+    return !raft.hardState.isBlank() && (overriding || !raft.hardState.isKnownOld());
+  }
+
+  private String describeDisk() {
+    if (raft.hardState.isBlank()) {
+      return "holds nothing of it";
+    }
+    return raft.hardState.isKnownOld() ? "is an old copy" : "may have lost writes";
   }
 
   /**

@@ -96,6 +96,7 @@ public final class Replicas {
   public void start() {
     EntryLog entryLog = context.store().entryLog();
     Map<Integer, Tail> tails = entryLog.open(new Checkpoints(entryLog, driver, members.values()));
+    OldDisk.tellReplicas(context.store());
     try (View.Scan scan = context.store().scanPrefix(Space.LOG, Keys.records())) {
       while (scan.next()) {
         int shard = Keys.shardOfRecord(scan.key());

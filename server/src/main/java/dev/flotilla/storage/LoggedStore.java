@@ -80,6 +80,10 @@ public abstract class LoggedStore implements Store, EntryLog {
       tails = recovery.tails;
       end = recovery.end();
     }
+    if (reached.isBehind(mark)) {
+      LOG.warn("The store is an old copy: this machine had synced more of it");
+      KnownOld.note(parts.tables); // The new incarnation's first frame ends the evidence.
+    }
     SyncPoint first = firstPoint(reached, mark, parts.loop.nanoTime(), random);
     long logId = stored == null ? random.nextLong() | 1 : stored.logId();
     Segments segments = new Segments(parts.files, sizes, parts.checkpointThread);

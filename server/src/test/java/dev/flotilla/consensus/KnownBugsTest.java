@@ -27,7 +27,7 @@ final class KnownBugsTest {
 
   @Test
   @ExpectedToFail(LOST)
-  void twoOldDisksLoseNoWrite() {
+  void twoOldDisksOfRebootedMachinesLoseNoWrite() {
     Image oldA = rig.machine("a").disk().copy();
     Image oldB = rig.machine("b").disk().copy();
     writeWithoutCAndCrash();

@@ -72,12 +72,17 @@ public final class Disk {
     return synced.backedBy(platter.contents());
   }
 
-  /** Puts an old copy back. */
+  /** Puts an old copy back, with a reboot. */
   public void restore(Image copy) {
+    restoreUnderMark(copy);
+    forgetIncarnation();
+  }
+
+  /** Puts an old copy back on a machine that stays up, and so keeps its mark. */
+  public void restoreUnderMark(Image copy) {
     platter.restore(copy.contents);
     visible = copy;
     synced = copy;
-    forgetIncarnation();
     swapped = true;
   }
 

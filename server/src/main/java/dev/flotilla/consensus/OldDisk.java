@@ -1,0 +1,29 @@
+package dev.flotilla.consensus;
+
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.KnownOld;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.raft.ReplicaRecord;
+
+/** Moves a store's {@link KnownOld} note to its replicas, since each recovers in its own time. */
+final class OldDisk {
+  private OldDisk() {}
+
+  static void tellReplicas(Store store) {
+    if (!KnownOld.isNoted(store)) {
+      return;
+    }
+    Batch batch = new Batch();
+    try (View.Scan scan = store.scanPrefix(Space.LOG, Keys.records())) {
+      while (scan.next()) {
+        ReplicaRecord record = Records.parse(ReplicaRecord.parser(), scan.value());
+        batch.put(
+            Space.LOG, scan.key(), record.toBuilder().setKnownOld(true).build().toByteArray());
+      }
+    }
+    store.write(KnownOld.clear(batch));
+  }
+}
