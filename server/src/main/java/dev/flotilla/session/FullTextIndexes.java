@@ -74,16 +74,36 @@ public final class FullTextIndexes {
         : Optional.empty();
   }
 
+  /** Those that keep their own text. */
   public void rebuildStale() {
     for (Table table : tables()) {
-      if (!hasLongReals(table)) {
-        continue;
-      }
-      if (table.isFts5() && !table.keepsContent()) {
-        var _ = sql.succeedsOrIsUndone(() -> respellRows(table));
-      } else if (!isSound(table) && (table.keepsContent() || wasSound(table))) {
+      if (table.keepsContent() && hasLongReals(table) && !isSound(table)) {
         write(command(table, "", "'rebuild'"));
       }
+    }
+  }
+
+  public boolean someAreTheApps() {
+    return tables().stream().anyMatch(table -> !table.keepsContent());
+  }
+
+  /** The others. The app can rebuild them itself, so no database may be kept shut for this. */
+  public void respellTheApps() {
+    for (Table table : tables()) {
+      if (!table.keepsContent()) {
+        var _ = sql.takingCorruptionForData().succeedsOrIsUndone(() -> respell(table));
+      }
+    }
+  }
+
+  private void respell(Table table) {
+    if (!hasLongReals(table)) {
+      return;
+    }
+    if (table.isFts5()) {
+      respellRows(table);
+    } else if (!isSound(table) && wasSound(table)) {
+      write(command(table, "", "'rebuild'"));
     }
   }
 
@@ -110,7 +130,13 @@ public final class FullTextIndexes {
     String name = Quote.name(table.name());
     String twin = Quote.name(TWIN);
     String columns = "rowid, " + String.join(", ", columns(table));
-    String chosen = "%s FROM main.%s WHERE rowid IN %s".formatted(columns, name, ROWS);
+    String source = " FROM main.%s WHERE rowid IN %s".formatted(name, ROWS);
+    // Given a real, a 'delete' spells it without asking the connection for its number of digits.
+    String asText =
+        columns(table).stream()
+            .map(", iif(typeof(%1$s) = 'real', CAST(%1$s AS TEXT), %1$s)"::formatted)
+            .collect(joining());
+    String chosen = "rowid" + asText + source;
     sql.run("CREATE TABLE " + ROWS + " (doc INTEGER PRIMARY KEY)");
     sql.run("CREATE VIRTUAL TABLE main." + twin + " " + table.module());
     String vocabulary = "CREATE VIRTUAL TABLE %s USING fts5vocab(%s, instance)";

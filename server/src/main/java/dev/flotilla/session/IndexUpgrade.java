@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.sqlite.WriterMark;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,8 @@ final class IndexUpgrade {
             sql::column,
             runner::runUnchecked,
             runner::withShortReals,
-            error -> error instanceof SqlFailure failure && failure.isAboutData());
+            error -> error instanceof SqlFailure failure && failure.isAboutData(),
+            error -> error instanceof SqlFailure failure && failure.isCorruption());
     this.computed = new ComputedIndexes(upkeep, /* maySetAside= */ true);
     this.fullText = new FullTextIndexes(upkeep);
   }
@@ -52,9 +54,7 @@ final class IndexUpgrade {
         return true;
       }
       terms.beforeLongWork();
-      return runner.schema().upgradeNeed() == Need.SECOND_LOOK
-          ? lookAgain()
-          : commit(this::rebuild);
+      return runner.schema().upgradeNeed() == Need.SECOND_LOOK ? lookAgain() : upgrade();
     } catch (SqlFailure failure) {
       runner.rollBack();
       throw failure.during(
@@ -65,13 +65,46 @@ final class IndexUpgrade {
     }
   }
 
+  /** If what the app can do itself fails, the rest is done again without it. */
+  private boolean upgrade() {
+    long startNanos = terms.nowNanos();
+    AtomicBoolean triedExtras = new AtomicBoolean();
+    try {
+      return commit(() -> {
+        rebuild();
+        if (fullText.someAreTheApps()) {
+          triedExtras.set(true);
+          var _ =
+              terms.inHalfTheTimeLeft(() -> {
+                fullText.respellTheApps();
+                return true;
+              });
+        }
+      });
+    } catch (SqlFailure failure) {
+      if (!triedExtras.get() || isWorthAnotherRequest(failure, startNanos)) {
+        throw failure;
+      }
+      runner.rollBack();
+      LOG.warn(
+          "A database of account {} has full-text indexes that are left to its owner: {}",
+          terms.account(),
+          failure.toError().getCode());
+      return commit(this::rebuild);
+    }
+  }
+
+  private boolean isWorthAnotherRequest(SqlFailure failure, long startNanos) {
+    boolean hadItsChance = terms.nowNanos() - startNanos >= terms.requestNanos() / 10;
+    return failure.mayPass() && !hadItsChance;
+  }
+
   private boolean lookAgain() {
     long startNanos = terms.nowNanos();
     try {
-      return terms.inHalfTheTimeLeft(() -> commit(this::rebuild));
+      return terms.inHalfTheTimeLeft(this::upgrade);
     } catch (SqlFailure failure) {
-      boolean hadItsChance = terms.nowNanos() - startNanos >= terms.requestNanos() / 10;
-      if (failure.mayPass() && !hadItsChance) {
+      if (isWorthAnotherRequest(failure, startNanos)) {
         throw failure;
       }
       runner.rollBack();

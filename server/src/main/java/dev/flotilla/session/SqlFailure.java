@@ -115,6 +115,10 @@ final class SqlFailure extends RuntimeException {
     return code.equals(Code.SQLITE_ERROR.name()) || code.equals(Code.SQLITE_CONSTRAINT.name());
   }
 
+  boolean isCorruption() {
+    return code.equals(ResultCode.name(ResultCode.CORRUPT));
+  }
+
   /** Whether the same work may well succeed in another request. */
   boolean mayPass() {
     return Stream.of(Code.SQLITE_INTERRUPT, Code.SQLITE_BUSY, Code.SQLITE_IOERR)

@@ -18,12 +18,20 @@ import java.util.function.Predicate;
  * @param withShortReals does work as {@link Connection#withShortReals} does
  * @param isAboutData whether a failure is due to the database's definitions or rows, and not to a
  *     limit or the disk
+ * @param isCorruption whether SQLite calls something malformed
  */
 public record UpkeepSql(
     Function<String, List<String>> query,
     Consumer<String> unchecked,
     Consumer<Runnable> withShortReals,
-    Predicate<RuntimeException> isAboutData) {
+    Predicate<RuntimeException> isAboutData,
+    Predicate<RuntimeException> isCorruption) {
+  /** For a full-text index that the app keeps, which plain SQL can leave malformed. */
+  UpkeepSql takingCorruptionForData() {
+    return new UpkeepSql(
+        query, unchecked, withShortReals, isAboutData.or(isCorruption), isCorruption);
+  }
+
   List<String> apply(String sql) {
     return query.apply(sql);
   }

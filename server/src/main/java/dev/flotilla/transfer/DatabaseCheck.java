@@ -30,6 +30,7 @@ final class DatabaseCheck {
     Integrity integrity = new Integrity(scratch, file, subject, writer);
     try {
       integrity.checkOrdinaryTables();
+      integrity.tryExtras();
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
         Integrity.prepare(database);
         integrity.checkVirtualTables(database);

@@ -10,6 +10,7 @@ import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.WriterMark;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -21,6 +22,7 @@ import java.util.regex.Pattern;
  * a fleet has held must come back, whatever release 0.2.0 did to it.
  */
 final class Integrity {
+  private static final int COPY_BYTES = 1 << 18;
   private static final String IN_B_TREES = "*** in database main ***\n";
   private static final Pattern ABOUT_A_ROW =
       Pattern.compile("CHECK constraint failed in |(NULL|TEXT|NUMERIC|non-\\w+) value in ");
@@ -158,6 +160,47 @@ final class Integrity {
     if (!isAFleets || !LocalDatabase.isAboutData(error)) {
       throw error;
     }
+  }
+
+  /**
+   * Brings up to date what the app can also do itself, so that no file is refused for it. A failure
+   * is undone from a copy: out of time, memory or disk, SQLite's own rollback can fail too.
+   */
+  void tryExtras() throws IOException {
+    if (isUpToDate) {
+      return;
+    }
+    try (DiskFile before = scratch.newUnownedFile()) {
+      boolean isKept;
+      try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
+        prepare(database);
+        var fullText = new FullTextIndexes(database.upkeep());
+        if (!fullText.someAreTheApps()) {
+          return;
+        }
+        copy(file, before);
+        try {
+          database.inHalfTheTimeLeft(() -> {
+            database.connection().execute("BEGIN");
+            fullText.respellTheApps();
+            database.connection().execute("COMMIT");
+          });
+          isKept = file.size() <= Math.max(before.size(), scratch.limits().databaseBytes());
+        } catch (SqliteException _) {
+          isKept = false;
+        }
+      }
+      if (!isKept) {
+        copy(before, file);
+      }
+    }
+  }
+
+  private static void copy(DiskFile from, DiskFile to) throws IOException {
+    for (long offset = 0; offset < from.size(); offset += COPY_BYTES) {
+      to.write(MemorySegment.ofArray(from.read(offset, COPY_BYTES)), offset);
+    }
+    to.truncate(from.size());
   }
 
   void checkVirtualTables(LocalDatabase database) {

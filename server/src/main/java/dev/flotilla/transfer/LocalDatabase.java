@@ -106,6 +106,17 @@ final class LocalDatabase implements Supervisor, Closeable {
     deadlineNanos = other.deadlineNanos;
   }
 
+  /** For work after which the transfer goes on, even if it runs out of time. */
+  void inHalfTheTimeLeft(Runnable work) {
+    long deadline = deadlineNanos;
+    deadlineNanos = deadline - (deadline - scratch.nowNanos()) / 2;
+    try {
+      work.run();
+    } finally {
+      deadlineNanos = deadline;
+    }
+  }
+
   /** Ends a statement that is out of time and looks at no clock. For any thread. */
   void stopIfOverdue() {
     if (isOverdue()) {
@@ -126,7 +137,11 @@ final class LocalDatabase implements Supervisor, Closeable {
         this::column,
         connection::executeUnchecked,
         connection::withShortReals,
-        LocalDatabase::isAboutData);
+        LocalDatabase::isAboutData,
+        failure ->
+            failure instanceof SqliteException error
+                && error.code() == ResultCode.CORRUPT
+                && error.getCause() == null);
   }
 
   /** Whether a definition or a row is the cause, and not time, memory or the disk. */

@@ -196,6 +196,47 @@ class IndexUpgradeTest extends SessionFixture {
     assertThat(client.query("PRAGMA integrity_check(some)")).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void oldWordsGoAndAMalformedIndexIsLeftToTheApp(int writer) throws IOException {
+    load("sqlite-3.40-words.db", writer);
+    Client client = connect();
+
+    for (String table : List.of("plain", "threes")) {
+      client.run("INSERT INTO %s (%<s, rank) VALUES ('integrity-check', 1)".formatted(table));
+    }
+    assertThat(client.query("SELECT count(*) FROM plain('8')")).isEqualTo("0");
+    assertThat(client.query("SELECT rowid FROM threes('7999')")).isEqualTo("1");
+    assertThat(client.query("SELECT rowid FROM late('8')")).isEqualTo("1");
+    assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'flotilla%'"))
+        .isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void respellingThatTakesTooLongIsUndoneAndTheRestIsDone(int writer) throws IOException {
+    load("sqlite-3.40-endless.db", writer);
+    nanosPerClockReading = REQUEST_NANOS / 20_000;
+
+    assertThat(connect().query("PRAGMA integrity_check(item)")).isEqualTo("ok");
+    assertThat(connect().query("SELECT rowid FROM first('8')")).isEqualTo("1");
+    assertThat(database.commits).containsExactly(Backing.UPKEEP);
+  }
+
+  @Test
+  void respellingThatWritesTooMuchIsUndoneAndTheRestIsDone() throws IOException {
+    load("sqlite-3.40-words.db", 3_040_001);
+    limits =
+        new ObjectMapper()
+            .convertValue(
+                new ObjectMapper().<ObjectNode>valueToTree(limits).put("transactionBytes", 16_384),
+                Limits.class);
+
+    assertThat(connect().query("PRAGMA integrity_check(item)")).isEqualTo("ok");
+    assertThat(connect().query("SELECT rowid FROM plain('8')")).isEqualTo("1");
+    assertThat(database.commits).containsExactly(Backing.UPKEEP);
+  }
+
   @Test
   void dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue() throws IOException {
     Limits usual = limits;

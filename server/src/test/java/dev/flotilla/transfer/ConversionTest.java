@@ -611,6 +611,26 @@ class ConversionTest {
     assertThat(read(load(convert.dump(aFleets)), byCents)).containsExactly("Integer 2");
   }
 
+  @Test
+  void noUploadIsRefusedForAFullTextIndexOfTheApps() throws Exception {
+    List<String> searches =
+        List.of(
+            "SELECT count(*) FROM plain('8')",
+            "SELECT rowid FROM threes('7999')",
+            "SELECT rowid FROM late('8')");
+    byte[] words = stored("sqlite-3.40-words.db");
+    for (byte[] upload : List.of(words, convert.dump(words))) {
+      assertThat(read(load(upload), searches))
+          .containsExactly("Integer 0", "Integer 1", "Integer 1");
+    }
+
+    nanosPerClockReading = 1_000_000;
+    List<String> unchanged =
+        List.of("SELECT rowid FROM first('8')", "PRAGMA integrity_check(item)");
+    assertThat(read(load(stored("sqlite-3.40-endless.db")), unchanged))
+        .containsExactly("Integer 1", "String ok");
+  }
+
   private static byte[] stored(String name) throws Exception {
     return Resources.toByteArray(Resources.getResource("stored/" + name));
   }

@@ -6,6 +6,7 @@ import java.util.List;
 public final class ResultCode {
   public static final int ERROR = 1;
   public static final int INTERRUPT = 9;
+  public static final int CORRUPT = 11;
   public static final int TOOBIG = 18;
   public static final int CONSTRAINT = 19;
 
