@@ -36,6 +36,9 @@ final class Execution {
   private boolean watched;
   private boolean adopting;
 
+  /** A try that meets a busy lock may zero SQLite's count, which is then no longer the stream's. */
+  private boolean adopted;
+
   Execution(Connection connection, DatabaseFile file, Tally tally) {
     this.connection = connection;
     this.file = file;
@@ -52,6 +55,7 @@ final class Execution {
     lastChanges = statement.writes() ? connection.changes() : 0;
     waiting = false;
     watched = false;
+    adopted = false;
   }
 
   boolean isUnderWay() {
@@ -165,7 +169,7 @@ final class Execution {
 
   /** False if that has to wait for the write lock, as the statement would. */
   private boolean adoptChanges(Prepared current) {
-    if (!current.traits().callsChangesWhileChanging()) {
+    if (adopted || !current.traits().callsChangesWhileChanging()) {
       return true;
     }
     adopting = true;
@@ -177,6 +181,7 @@ final class Execution {
       adopting = false;
       seen.clear();
     }
+    adopted = true;
     lastChanges = connection.changes();
     return true;
   }

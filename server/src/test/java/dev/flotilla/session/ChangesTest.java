@@ -70,6 +70,22 @@ class ChangesTest extends SessionFixture {
   }
 
   @Test
+  void outlastsATransactionsWaitOnTheStreamsOwnConnection() {
+    Client client = connect(SCHEMA + TRIGGER.formatted(""));
+    client.run("UPDATE other SET x = x WHERE x <= 3", "BEGIN");
+    Client holder = connect();
+    holder.run("BEGIN IMMEDIATE");
+    Run run = client.start(Requests.execute("INSERT INTO t VALUES (changes())"));
+    assertThat(run.advance()).isFalse();
+    assertThat(run.advance()).isFalse();
+    holder.run("ROLLBACK");
+
+    assertThat(run.advance()).isTrue();
+    assertThat(client.query("SELECT x FROM t")).isEqualTo("3");
+    client.run("COMMIT");
+  }
+
+  @Test
   void outlastsAWaitForTheWriteLock() {
     connect(SCHEMA + TRIGGER.formatted("")).session.reset();
     Client client = resumedAfter(3);
