@@ -464,6 +464,7 @@ public final class DatabaseObject {
         fail(request, orUnknown(request, failure));
       }
     }
+    gate.releaseRest();
     engine.grantIfFree();
     // The next commits have the same numbers, and a worker must not read a mix of both.
     var _ =

@@ -125,21 +125,38 @@ final class OutputGate {
   /** Drops what is held or unsent. */
   void close() {
     closed = true;
+    held.clear();
     dropUnsent();
     if (bytesInLog == 0) {
       listener.onDrained();
     }
   }
 
-  /** Drops what is unsent, and so all that is held. */
+  /**
+   * Drops what is unsent, and the requests that await it. Others may have been held behind those.
+   */
   void dropUnsent() {
-    held.clear();
+    held.removeIf(request -> !mayLeave(request));
     for (Unsent each : unsent) {
       if (each instanceof Part part) {
         leaveBacklog(part);
       }
     }
     unsent.clear();
+  }
+
+  /**
+   * Call it after {@link #dropUnsent}, once those that rested on the dropped commits have ended.
+   */
+  void releaseRest() {
+    held.removeIf(request -> request.state == Request.State.ENDED);
+    releaseDue();
+  }
+
+  private void releaseDue() {
+    while (!held.isEmpty() && mayLeave(held.getFirst())) {
+      listener.onReleased(held.removeFirst());
+    }
   }
 
   /** Goes on after a commit has been dropped. */
@@ -239,9 +256,7 @@ final class OutputGate {
       if (part.isLast) {
         listener.onStored();
       }
-      while (!held.isEmpty() && mayLeave(held.getFirst())) {
-        listener.onReleased(held.removeFirst());
-      }
+      releaseDue();
       send();
     }
   }

@@ -73,6 +73,8 @@ final class Watchdog {
   /** The edges that have been asked, and have not answered. */
   private final Set<String> asked = new HashSet<>();
 
+  private long ticks;
+
   Watchdog(NodeContext context, Workers workers) {
     this.workers = workers;
     this.context = context;
@@ -83,6 +85,7 @@ final class Watchdog {
   /** {@code abandon} answers the request without its worker. */
   void watch(Request request, Engine engine, Runnable abandon) {
     if (watched.isEmpty()) {
+      ticks = 0;
       context.loop().schedule(TICK, this::tick);
     }
     watched.add(new Watched(request, engine, abandon));
@@ -90,6 +93,8 @@ final class Watchdog {
 
   private void tick() {
     long nowNanos = context.loop().nanoTime();
+    // One count for all, or those of one tick could always meet the open question of another.
+    boolean isAskTick = ++ticks % ASK_TICKS == 0;
     Map<String, List<Watched>> inDoubt = new TreeMap<>();
     for (Watched it : List.copyOf(watched)) {
       it.request.permit.watchRestriction();
@@ -99,7 +104,7 @@ final class Watchdog {
       } else if (it.request.state == State.ON_WORKER) {
         inspectWorker(it, nowNanos);
       }
-      if (!it.isOver() && ++it.ticks % ASK_TICKS == 0) {
+      if (!it.isOver() && ++it.ticks >= ASK_TICKS && isAskTick) {
         inDoubt.computeIfAbsent(it.request.call.edgeNode, _ -> new ArrayList<>()).add(it);
       }
     }

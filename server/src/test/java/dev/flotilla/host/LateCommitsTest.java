@@ -10,6 +10,7 @@ import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,31 @@ class LateCommitsTest extends OneDatabase {
   }
 
   @Test
+  void anAnswerThatWaitsBehindALostCommitStillLeaves() {
+    world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
+    var sound = rig.send(rig.query(database, randomRows(2_000)));
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    List<CompletableFuture<Answer>> lost = new ArrayList<>();
+    Runnable write =
+        () -> {
+          lost.add(rig.send(query(randomRows(2_000))));
+          world.runFor(Duration.ofMillis(200));
+        };
+    // A thread runs one connection's SQL at a time.
+    var reader =
+        rig.sendAndMeanwhile(
+            rig.open(database, "BEGIN", COUNT, LONG_READ, "COMMIT"),
+            () -> CompletableFuture.runAsync(write, it -> new Thread(it).start()).join());
+
+    make(Change.ROTATION);
+
+    assertThat(world.awaitFailure(lost.getFirst()).code()).isEqualTo(Code.FENCED);
+    assertThat(world.await(sound).getResults(0).hasOk()).isTrue();
+    assertThat(world.await(reader).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2_000);
+  }
+
+  @Test
   void theAnswerToAChangeWaitsForWhatIsNearlyStored() {
     CompletableFuture<Answer> write = rig.send(query(randomRows(6_000)));
     world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
@@ -208,6 +234,24 @@ class LateCommitsTest extends OneDatabase {
     rig.clientsWait = true;
     rig.edgeHasRestarted = false;
     assertThat(rows()).isEqualTo(edgeHasRestarted ? 5_000 : 5_001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12, 15, 35})
+  void theEdgeIsAskedAboutEveryWaitingWrite(int millisOneWay) {
+    world.network().setLatency((_, _) -> Duration.ofMillis(millisOneWay).toNanos());
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    rig.send(rig.query(database, "DELETE FROM t"));
+    for (int i = 0; i < 8; i++) {
+      world.runFor(Duration.ofMillis(20));
+      var waiting = rig.query(database, INSERT);
+      var write = rig.send(waiting);
+      world.runFor(Duration.ofMillis(20 * i));
+      rig.unawaited = waiting.getAttempt();
+      world.runFor(Duration.ofMillis(400));
+      assertThat(write).as("write %s", i).isCompletedExceptionally();
+    }
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
   }
 
   private CompletableFuture<Answer> sendSlowly(int rows) {
