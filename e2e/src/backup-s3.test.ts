@@ -64,6 +64,9 @@ describe("a backup in a bucket", () => {
     await mkdir(join(obstacle, "full"), { recursive: true });
     assert.equal((await run(restore)).status, 1);
     await rm(obstacle, { recursive: true });
+    await writeFile(file, JSON.stringify(topology(ports.first)));
+    assert.match((await run(restore)).stderr, /began with other nodes/);
+    await writeFile(file, JSON.stringify(topology(ports.first + 3)));
     await successor.succeeds(...restore);
     assert.match((await run(restore)).stderr, /already holds a fleet/);
     successor.start("only");

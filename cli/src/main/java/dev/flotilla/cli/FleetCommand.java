@@ -91,7 +91,15 @@ final class FleetCommand {
               controlFolder.resolve(EmbeddedCatalog.RESTORED));
     } else {
       // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
-      checkArgument(FleetRestore.isUnfinished(controlFolder), "%s already holds a fleet", dir);
+      checkArgument(
+          fleet.restoredFrom() != null && FleetRestore.isUnfinished(controlFolder),
+          "%s already holds a fleet",
+          dir);
+      checkArgument(
+          FleetFolder.revise(fleet, topology).nodes().equals(fleet.nodes()),
+          "the restore in %s began with other nodes; finish it with those, and then apply the"
+              + " change",
+          dir);
     }
     folder.write(fleet);
     FleetRestore.finish(controlFolder);

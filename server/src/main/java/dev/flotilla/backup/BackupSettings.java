@@ -80,7 +80,10 @@ public record BackupSettings(@Nullable String folder, @Nullable Bucket s3, Long 
     if (s3 == null) {
       return requireNonNull(folder);
     }
-    return s3.endpoint == null ? s3.toString() : s3 + " at " + s3.endpoint.getHost();
+    URI at = s3.endpoint;
+    return at == null
+        ? s3.toString()
+        : s3 + " at " + at.getHost() + (at.getPort() < 0 ? "" : ":" + at.getPort());
   }
 
   /** The backup of the fleet with this id, to be read. Several fleets can share a place. */
