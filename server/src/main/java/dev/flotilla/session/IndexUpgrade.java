@@ -49,7 +49,7 @@ final class IndexUpgrade {
   boolean run() {
     terms.setUpkeep(true);
     try {
-      if (!computed.exist() && fullText.tables().isEmpty()) {
+      if (!computed.exist() && fullText.tables().isEmpty() && computed.unindexed().isEmpty()) {
         runner.schema().onNoIndexToUpgrade();
         return true;
       }
@@ -72,10 +72,11 @@ final class IndexUpgrade {
     try {
       return commit(() -> {
         rebuild();
-        if (fullText.someAreTheApps()) {
+        if (fullText.someAreTheApps() || !computed.unindexed().isEmpty()) {
           triedExtras.set(true);
           var _ =
               terms.inHalfTheTimeLeft(() -> {
+                computed.storeUnindexedAnew();
                 fullText.respellTheApps();
                 return true;
               });
@@ -87,7 +88,8 @@ final class IndexUpgrade {
       }
       runner.rollBack();
       LOG.warn(
-          "A database of account {} has full-text indexes that are left to its owner: {}",
+          "A database of account {} has stored columns or full-text indexes that are left to its"
+              + " owner: {}",
           terms.account(),
           failure.toError().getCode());
       return commit(this::rebuild);

@@ -53,16 +53,32 @@ record WriteStops(UpkeepSql sql, String table) {
     if (drifts.isEmpty()) {
       return false;
     }
+    // Not AFTER, which a trigger of the app's could skip. But BEFORE, SQLite computes the new row
+    // from only those of its columns that a trigger names.
+    String naming =
+        generated.positions("hidden").stream()
+            .flatMap(at -> generated.inputs(TableText.of(generated.definition(), at)).stream())
+            .distinct()
+            .map(input -> " AND typeof(new.%s) != ''".formatted(Quote.name(input)))
+            .collect(joining());
     String trigger = Quote.name("flotilla: old stored columns in " + table);
     stop(
         trigger,
-        "AFTER UPDATE",
-        String.join(" OR ", drifts),
+        "BEFORE UPDATE",
+        "(" + String.join(" OR ", drifts) + ")" + naming,
         ("a stored column of %s in this row is as an older SQLite computed it. In one transaction:"
                 + " DROP TRIGGER %s; then UPDATE the table, setting to itself what the column"
                 + " depends on")
             .formatted(table, trigger));
     return true;
+  }
+
+  boolean hasStaleColumn() {
+    GeneratedColumns generated = new GeneratedColumns(sql, table);
+    return generated.positions("hidden = 3").stream()
+        .anyMatch(at ->
+            isStale(
+                generated.names().get(at), TableText.of(generated.definition(), at).expression()));
   }
 
   /** Not if it needs a function of the app's, since nobody can then update the table here. */

@@ -175,13 +175,15 @@ final class Integrity {
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
         prepare(database);
         var fullText = new FullTextIndexes(database.upkeep());
-        if (!fullText.someAreTheApps()) {
+        ComputedIndexes computed = indexesOf(database);
+        if (!fullText.someAreTheApps() && computed.unindexed().isEmpty()) {
           return;
         }
         copy(file, before);
         try {
           database.inHalfTheTimeLeft(() -> {
             database.connection().execute("BEGIN");
+            computed.storeUnindexedAnew();
             fullText.respellTheApps();
             database.connection().execute("COMMIT");
           });

@@ -162,6 +162,30 @@ class IndexUpgradeTest extends SessionFixture {
     assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void anOlderStoredColumnCanBeIndexedLater(int writer) throws IOException {
+    load("sqlite-3.40-unindexed.db", writer);
+    Client client = connect();
+
+    client.run("CREATE INDEX by_label ON free (label)", "UPDATE free SET count = 4");
+    client.run("UPDATE named SET count = 4");
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void noTriggerOfTheAppsLetsAHarmfulUpdatePass() throws IOException {
+    load("sqlite-3.40-unindexed.db", 3_040_001);
+    Client client = connect();
+    client.run("CREATE TRIGGER quiet AFTER UPDATE ON chained BEGIN SELECT RAISE(IGNORE); END");
+
+    assertThat(client.error("UPDATE chained SET count = 4")).contains("an older SQLite");
+    client.run("UPDATE chained SET count = 4 WHERE net = 0", "UPDATE chained SET net = net + 10");
+    client.run("UPDATE chained SET count = 3");
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
   @Test
   void noUpdateGivesARowAStoredValueThatIsTaken() throws IOException {
     load("sqlite-3.40-odd.db", 3_040_001);

@@ -113,6 +113,16 @@ class KnownBugsTest extends SessionFixture {
         .isEqualTo("pad");
   }
 
+  @Test
+  @ExpectedToFail("missing from index")
+  void anOlderStoredColumnThatATriggerNamesCanBeIndexedLater() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+
+    client.run("CREATE INDEX by_code ON named (code)", "UPDATE named SET count = 4");
+
+    assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
+  }
+
   private Client open(String stored) throws IOException {
     database.load(Resources.toByteArray(Resources.getResource("stored/" + stored)));
     return connect();

@@ -631,6 +631,14 @@ class ConversionTest {
         .containsExactly("Integer 1", "String ok");
   }
 
+  @Test
+  void uploadComputesAStoredColumnAgainThatHasNoIndexYet() throws Exception {
+    List<String> values = List.of("SELECT label FROM free", "SELECT code FROM named");
+
+    assertThat(read(load(stored("sqlite-3.40-unindexed.db")), values))
+        .containsExactly("String 3.3000000000000003", "String 3.3");
+  }
+
   private static byte[] stored(String name) throws Exception {
     return Resources.toByteArray(Resources.getResource("stored/" + name));
   }
