@@ -51,7 +51,10 @@ public final class AgreedClock {
   private final NodeContext context;
   private volatile @Nullable Verdict verdict;
 
-  /** The last time that two clocks agreed on. A clock that is behind it is a wrong one. */
+  /**
+   * The slowest clock that had not gone back, when most last agreed. A clock that is behind it is
+   * never believed over one that is not.
+   */
   private Reading reached;
 
   /** {@code reachedMillis} is from {@link #reachedMillis} before a restart, or 0. */
@@ -155,14 +158,14 @@ public final class AgreedClock {
       Optional<CommitTime> agreed = agreedAmong(credible);
       if (agreed.isPresent()) {
         settle(agreed.get(), own);
-        if (majority > 1) {
-          reached = new Reading(agreed.get().earliestMillis(), now);
+        if (majority > 1 && isOver) {
+          reached = new Reading(credible.getFirst(), now);
         }
       } else if (isOver && all.size() >= majority) {
         settle(
             credible.isEmpty()
                 ? new CommitTime(all.getFirst(), least)
-                : spanOfSteady(credible, now),
+                : spanOfSplit(all, credible, now),
             own);
       }
       if (isOver || agreed.isPresent()) {
@@ -175,6 +178,21 @@ public final class AgreedClock {
           .mapToObj(first -> spanOf(sorted.subList(first, first + majority)))
           .filter(it -> agree(it.earliestMillis(), it.latestMillis()))
           .min(comparingLong(it -> it.latestMillis() - it.earliestMillis()));
+    }
+
+    /**
+     * If most clocks agree on a time before {@link #reached}, either they have gone back or they
+     * had been fast. That doubt stays while one of them is silent.
+     */
+    private CommitTime spanOfSplit(List<Long> all, List<Long> credible, long now) {
+      if (agreedAmong(all).isPresent()) {
+        return spanOf(all);
+      }
+      CommitTime steady = spanOfSteady(credible, now);
+      Verdict last = verdict;
+      return last != null && last.allows(all.getFirst(), now)
+          ? new CommitTime(all.getFirst(), steady.latestMillis())
+          : steady;
     }
 
     /** Leaves out the clocks that have jumped since the last check, unless all have. */

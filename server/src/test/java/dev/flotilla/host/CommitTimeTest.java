@@ -109,7 +109,12 @@ class CommitTimeTest extends OneDatabase {
     }
     world.runFor(Duration.ofSeconds(12));
 
-    long earliest = slowHosts == 3 ? before - error.toMillis() + 15_000 : before;
+    if (slowHosts == 2) {
+      // The clocks would have read the same if all had been fast, and two had been put right.
+      var doubtful = rig.snapshot(database, TakeSnapshot.newBuilder().setAtMillis(before));
+      assertThat(world.awaitFailure(doubtful)).hasMessageContaining("jumped");
+    }
+    long earliest = slowHosts > 1 ? before - error.toMillis() + 15_000 : before;
     var take = TakeSnapshot.newBuilder().setAtMillis(earliest);
     assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT)).isOne();
   }

@@ -12,6 +12,7 @@ import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,36 @@ class WrongClocksTest extends OneDatabase {
       checkPast(writes.get(Math.max(0, writes.size() - 1 - random.nextInt(8))));
     }
     assertThat(answered).as("times that were not refused").isPositive();
+  }
+
+  /** As when hosts recover from a bad time server one by one. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theLastOfSeveralFastClocksGivesNoWrongPast(int seed) {
+    begin(seed);
+    List<String> fast = new ArrayList<>(HOSTS);
+    Collections.shuffle(fast, random);
+    if (random.nextBoolean()) {
+      fast.removeLast();
+    }
+    Duration error = Duration.ofSeconds(random.nextBoolean() ? 300 : 600);
+    fast.forEach(host -> world.machine(host).jumpWallClock(error));
+    note("fast " + fast);
+    while (fast.size() > 1) {
+      world.runFor(Duration.ofSeconds(6));
+      world.machine(fast.removeLast()).jumpWallClock(error.negated());
+    }
+    world.runFor(Duration.ofSeconds(6));
+    for (int step = 0; step < 6; step++) {
+      write();
+      world.runFor(Duration.ofSeconds(3));
+      checkPast(writes.getLast());
+      switch (random.nextInt(3)) {
+        case 0 -> restartAtOnce();
+        case 1 -> move();
+        default -> pause();
+      }
+    }
   }
 
   /** No time is right if most clocks are wrong alike, but the history must last. */
