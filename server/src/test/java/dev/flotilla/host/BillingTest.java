@@ -97,6 +97,20 @@ class BillingTest extends OneDatabase {
     assertThat(sum(0, NEVER)).isEqualTo(Usage.newBuilder().setWrites(1).build());
   }
 
+  /** A restore or an override can make the source forget the freeze. */
+  @Test
+  void aMoveWhoseSourceNeverFrozeIsNoDelete() {
+    var there = database.getRoute().toBuilder().setShard(OTHER_SHARD).setSequence(1_000);
+    new MoveRig(rig).conclude(database.toBuilder().setMovingTo(there).build());
+    BreakdownQuery query = query(0, NEVER).setShard(SHARD).build();
+    Breakdown source = world.await(rig.call(SHARD, ShardCalls.BREAKDOWN, query));
+
+    assertThat(source.getFirstList()).isEmpty();
+    assertThat(Ranking.unaccountedFor(List.of(source)))
+        .extracting(it -> it.getUsage().getWrites())
+        .containsExactly(1L);
+  }
+
   @Test
   void oneWrongClockMisplacesNothing() {
     int first = hour();

@@ -125,8 +125,8 @@ public record MoveState(View store, int shard, ShardState state) {
   /** On the shard that the database has left, or has failed to reach. Its branches keep pages. */
   public void vacate(long index, MoveEnded ended, Batch batch) {
     long sequence = ended.getVacated().getSequence();
-    state.delete(
-        index, ended.getDatabase().toBuilder().setRoute(ended.getVacated()).build(), batch);
+    Database here = ended.getDatabase().toBuilder().setRoute(ended.getVacated()).build();
+    state.remove(index, here, sequence < ended.getDatabase().getRoute().getSequence(), batch);
     state.records.noteVacated(sequence, batch);
   }
 

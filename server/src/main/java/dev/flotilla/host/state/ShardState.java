@@ -195,11 +195,15 @@ public final class ShardState {
   }
 
   public void delete(long index, Database database, Batch batch) {
+    remove(index, database, /* hasMoved= */ false, batch);
+  }
+
+  void remove(long index, Database database, boolean hasMoved, Batch batch) {
     ObjectRecord record = marked(database.getRoute().getSequence(), batch);
     if (record == null) {
       return;
     }
-    stays.end(record, batch);
+    stays.end(record, hasMoved, batch);
     if (record.getLost()) {
       sums.addLost(-1);
     } else if (!record.hasVolume()) {

@@ -69,11 +69,15 @@ public final class Stays {
     }
   }
 
-  /** For a record that has been marked, and is about to be removed. */
-  void end(ObjectRecord last, Batch batch) {
+  /**
+   * For a record that has been marked, and is about to be removed. One that has moved is frozen,
+   * unless a restore or an override has lost the freeze.
+   */
+  void end(ObjectRecord last, boolean hasMoved, Batch batch) {
     if (summary.getHour() != 0 && !last.hasArrival()) {
-      Stay.Builder stay = of(last).toBuilder();
-      if (!ObjectRecords.isFrozen(last)) {
+      boolean hasLeft = hasMoved || ObjectRecords.isFrozen(last);
+      Stay.Builder stay = of(last, hasLeft).toBuilder();
+      if (!hasLeft) {
         DatabaseUsage.Builder database = stay.getDatabaseBuilder().setDeleted(true);
         database.setUsage(Usages.withSizes(database.getUsage(), Usages.NONE));
       }
@@ -106,6 +110,10 @@ public final class Stays {
 
   /** The stay so far. */
   static Stay of(ObjectRecord record) {
+    return of(record, ObjectRecords.isFrozen(record));
+  }
+
+  private static Stay of(ObjectRecord record, boolean hasLeft) {
     Database database = record.getDatabase();
     Usage own = Usages.replace(ObjectRecords.usage(record), record.getInherited(), Usages.NONE);
     int firstHour =
@@ -120,14 +128,11 @@ public final class Stays {
                 .setGroup(database.getGroup())
                 .setCreatedAtMillis(database.getCreatedAtMillis())
                 .setUsage(own)
-                .setWhole(
-                    ObjectRecords.isFrozen(record)
-                        && !record.hasInherited()
-                        && record.getFirstHour() == 0))
+                .setWhole(hasLeft && !record.hasInherited() && record.getFirstHour() == 0))
         .setSequence(database.getRoute().getSequence())
         .setFirstHour(firstHour)
         .setLastHour(Math.max(firstHour, record.getLastHour()))
-        .setMoved(ObjectRecords.isFrozen(record) || record.hasInherited())
+        .setMoved(hasLeft || record.hasInherited())
         .build();
   }
 

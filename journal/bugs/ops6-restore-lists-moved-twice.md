@@ -1,0 +1,12 @@
+# After a fleet's restore, a database that had just moved was in the usage list twice
+
+- **Promise:** O33
+- **State:** fixed
+- **Test:** `BillingTest.aMoveWhoseSourceNeverFrozeIsNoDelete`
+- **Cost:** None.
+
+An independent test of restores found it. A database that moved in a fleet's last seconds had two rows with one `uuid` after the restore, one of them deleted. The sums were right.
+
+**Cause.** The source's backup lacked the freeze. When the move's end came from the catalog, the source took the removal of a database that was not frozen for a delete.
+
+**Fix.** The end of a move that succeeded always stores a stay that has moved away, which the edge joins with the next.
