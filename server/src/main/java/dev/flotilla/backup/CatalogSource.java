@@ -4,6 +4,7 @@ import dev.flotilla.catalog.CatalogSnapshot;
 import dev.flotilla.catalog.Positions;
 import dev.flotilla.control.Control;
 import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Entry;
@@ -16,12 +17,22 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** The catalog's published entries, on the active sequencer. An epoch stands for a term. */
-record CatalogSource(Control control, Epoch epoch) implements Source {
+record CatalogSource(Control control, Epoch epoch, AgreedClock clock) implements Source {
   private static final int READ_ENTRIES = 500;
 
   @Override
   public Archive archiveIn(Backup backup) {
     return backup.catalog();
+  }
+
+  @Override
+  public long nowMillis() {
+    return clock.now().earliestMillis();
+  }
+
+  @Override
+  public boolean isClockChecked() {
+    return clock.isChecked();
   }
 
   @Override

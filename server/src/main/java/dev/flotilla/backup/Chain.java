@@ -79,12 +79,13 @@ record Chain(
 
   /**
    * The same, with only the segments that can hold what was committed by a time. Times need not
-   * rise, and in the first release a deposed leader gave its last segment too late a time.
+   * rise, and in the first release a deposed leader gave its last segment too late a time. A clock
+   * that goes back gives a commit an earlier date than the segment before it, hence the margin.
    */
   Chain until(long timeMillis) {
     int count = segments.size();
     for (int i = segments.size() - 1;
-        i > 0 && segments.get(i).end().timeMillis() >= timeMillis;
+        i > 0 && segments.get(i).end().timeMillis() - MAX_LAG.toMillis() >= timeMillis;
         i--) {
       Point before = segments.get(i - 1).end();
       if (before.timeMillis() >= timeMillis && before.term() == segments.get(i).end().term()) {

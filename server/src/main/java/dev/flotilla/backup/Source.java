@@ -30,6 +30,15 @@ interface Source {
 
   Archive archiveIn(Backup backup);
 
+  /**
+   * The earliest that the time can be, by the clocks that date what the log holds. An object with a
+   * later date would claim what it lacks. For any thread, and after the term too.
+   */
+  long nowMillis();
+
+  /** Until it is, {@link #nowMillis} is only this node's wall clock. */
+  boolean isClockChecked();
+
   /** False once the term has ended, after which nothing else may be called. */
   boolean isCurrent();
 

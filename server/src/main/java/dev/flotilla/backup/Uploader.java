@@ -61,6 +61,9 @@ final class Uploader {
 
   private static final Duration CONFIRMATION_POLL = Duration.ofMillis(20);
 
+  /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
+  private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
+
   /** A snapshot that is whole in the store, and from which the log goes on. */
   private record Base(Point point, long bytes) {}
 
@@ -72,6 +75,7 @@ final class Uploader {
   private final LoopCalls onLoop;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
+  private final long startedNanos;
 
   /** The last entry in the store, or null if the store must be asked. */
   private @Nullable Position uploaded;
@@ -117,7 +121,8 @@ final class Uploader {
     this.onLoop = new LoopCalls(loop);
     this.snapshotThreads = snapshotThreads;
     this.expiryThread = expiryThread;
-    this.uploadedNanos = loop.nanoTime() - GATHER.toNanos();
+    this.startedNanos = loop.nanoTime();
+    this.uploadedNanos = startedNanos - GATHER.toNanos();
   }
 
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
@@ -142,6 +147,7 @@ final class Uploader {
   /** Does what is due. False if that failed, so that the next step should wait a little. */
   boolean step() {
     try {
+      awaitClock();
       if (uploaded == null
           || (snapshot == null && gathered.isEmpty() && isOver(reviewPeriod, reviewedNanos))) {
         review();
@@ -160,6 +166,12 @@ final class Uploader {
       problem = failure.getMessage();
       uploaded = null;
       return false;
+    }
+  }
+
+  private void awaitClock() {
+    while (!source.isClockChecked() && !isOver(CLOCK_PATIENCE, startedNanos)) {
+      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
     }
   }
 
@@ -202,7 +214,7 @@ final class Uploader {
    * That shows only until its own log has gone past the archive's, so the store keeps a note of it.
    */
   private void checkIsOwn(@Nullable Chain chain) {
-    Point self = new Point(fromSource(source::last), loop.wallMillis());
+    Point self = new Point(fromSource(source::last), source.nowMillis());
     boolean isForeign =
         !catalog.forks().isEmpty()
             || archive.forks().stream().anyMatch(fork -> fork.era() >= self.era());
@@ -247,7 +259,7 @@ final class Uploader {
 
   /** Returns whether it has come to the source's end. */
   private boolean gatherAndUpload() {
-    long nowMillis = loop.wallMillis();
+    long nowMillis = source.nowMillis();
     Position last = fromSource(source::last);
 
     while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < MAX_OBJECT_BYTES) {
@@ -340,7 +352,7 @@ final class Uploader {
     if (base == null) {
       return true;
     }
-    long ageMillis = loop.wallMillis() - base.point().timeMillis();
+    long ageMillis = source.nowMillis() - base.point().timeMillis();
     return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
         || (logBytes > 0
             && ageMillis
@@ -350,7 +362,7 @@ final class Uploader {
   private void takeSnapshot() {
     record Taken(Point point, Source.Copy copy) {}
     Taken taken =
-        fromSource(() -> new Taken(new Point(source.last(), loop.wallMillis()), source.copy()));
+        fromSource(() -> new Taken(new Point(source.last(), source.nowMillis()), source.copy()));
     try {
       confirmLeadership();
       Manifest.Builder manifest = taken.copy().manifest().toBuilder();
@@ -368,15 +380,15 @@ final class Uploader {
 
   /** It goes on trying until the next review, since the store's clock may not agree yet. */
   private void expireIfDue() {
-    if (loop.wallMillis() >= expiryMillis) {
-      expiryMillis = loop.wallMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
+    if (source.nowMillis() >= expiryMillis) {
+      expiryMillis = source.nowMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
       expiryThread.execute(this::expire);
     }
   }
 
   private void expire() {
     try {
-      archive.expire(loop.wallMillis(), retention);
+      archive.expire(source.nowMillis(), retention);
     } catch (Failure failure) {
       LOG.warn("Old backups of {} stay for now: {}", archive.title(), failure.getMessage());
     }

@@ -5,6 +5,7 @@ import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.consensus.Replicas;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.status.NodeStatus;
@@ -29,7 +30,7 @@ public final class Uploaders {
   private static final int SNAPSHOTS_AT_ONCE = 2;
   private static final int CATALOG_WATCHERS = 3;
 
-  private record Running(Uploader uploader, long sinceMillis) {}
+  private record Running(Source source, Uploader uploader, long sinceNanos) {}
 
   private final NodeContext context;
   private final Backup backup;
@@ -48,9 +49,10 @@ public final class Uploaders {
   }
 
   /** Call it before any of the replicas can have led. */
-  public void addShards(Replicas replicas) {
+  public void addShards(Replicas replicas, CommitClock clock) {
     replicas.keepLogsUntilReleased();
-    suppliers.add(() -> replicas.leaderLogs().stream().map(log -> new ShardSource(context, log)));
+    suppliers.add(
+        () -> replicas.leaderLogs().stream().map(log -> new ShardSource(context, log, clock)));
     LoopCalls onLoop = new LoopCalls(context.loop());
     RoutingClient routing = new RoutingClient(context);
     CatalogTail tail =
@@ -83,8 +85,9 @@ public final class Uploaders {
           }
         })
         .start();
-    suppliers.add(
-        () -> control.activeEpoch().stream().map(epoch -> new CatalogSource(control, epoch)));
+    suppliers.add(() ->
+        control.activeEpoch().stream()
+            .map(epoch -> new CatalogSource(control, epoch, control.clock())));
     control.backUpRevocationsWith(this::backUpCatalog);
   }
 
@@ -134,8 +137,8 @@ public final class Uploaders {
 
   /** A new leader is not blamed for an archive that was last written long ago, for being idle. */
   private long lagMillis(Running it) {
-    long knownMillis = Math.max(it.uploader().completeAsOfMillis(), it.sinceMillis());
-    return Math.max(0, context.loop().wallMillis() - knownMillis);
+    long ledMillis = (context.loop().nanoTime() - it.sinceNanos()) / 1_000_000;
+    return Math.clamp(it.source().nowMillis() - it.uploader().completeAsOfMillis(), 0, ledMillis);
   }
 
   private void followLeadership() {
@@ -146,7 +149,7 @@ public final class Uploaders {
         .forEach(source -> {
           Uploader uploader =
               new Uploader(source, backup, context.loop(), snapshotThreads, expiryThread);
-          running.put(source, new Running(uploader, context.loop().wallMillis()));
+          running.put(source, new Running(source, uploader, context.loop().nanoTime()));
           threads.newThread(() -> run(source, uploader)).start();
         });
   }

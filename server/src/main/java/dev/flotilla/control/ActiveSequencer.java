@@ -40,7 +40,7 @@ final class ActiveSequencer {
   final Sequencer sequencer;
 
   private final StoreScrubber scrubber;
-  private final BirthClock births;
+  final BirthClock births;
 
   /** The sequencer must have opened its epoch. */
   ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {

@@ -29,6 +29,7 @@ import dev.flotilla.protocol.OrderReceiver;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
@@ -189,6 +190,11 @@ public final class Control {
   /** Present while this node is the active sequencer. */
   public Optional<Epoch> activeEpoch() {
     return active == null ? Optional.empty() : Optional.ofNullable(lastTerm);
+  }
+
+  /** The active sequencer's comparison of the hosts' clocks. */
+  public AgreedClock clock() {
+    return active().births.agreed();
   }
 
   /** See {@link Sequencer#confirmLeadership}. It never completes if the epoch ends first. */

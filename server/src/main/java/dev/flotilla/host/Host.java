@@ -114,6 +114,10 @@ public final class Host {
     context.loop().repeat(TICK, TICK, this::tick);
   }
 
+  public CommitClock commitClock() {
+    return services.commitClock();
+  }
+
   public Replicas replicas() {
     return replicas;
   }

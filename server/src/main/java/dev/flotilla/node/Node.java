@@ -186,7 +186,7 @@ public final class Node {
             it -> new ShardLoads(context, it, backup, fleet.restoredFrom(), threads).start());
     if (backup != null) {
       Uploaders uploaders = new Uploaders(context, backup, threads);
-      roles.replicas().ifPresent(uploaders::addShards);
+      roles.host().ifPresent(it -> uploaders.addShards(it.replicas(), it.commitClock()));
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();
       roles.describeWith(uploaders::describe);

@@ -52,7 +52,7 @@ public final class Roles {
   private final List<Supplier<CompletableFuture<Void>>> handOvers = new ArrayList<>();
   private @Nullable Edge edge;
   private @Nullable Control control;
-  private @Nullable Replicas replicas;
+  private @Nullable Host host;
 
   private Roles(NodeContext context, Services services) {
     this.context = context;
@@ -88,8 +88,12 @@ public final class Roles {
     return Optional.ofNullable(control);
   }
 
+  Optional<Host> host() {
+    return Optional.ofNullable(host);
+  }
+
   Optional<Replicas> replicas() {
-    return Optional.ofNullable(replicas);
+    return host().map(Host::replicas);
   }
 
   /** Lets something other than a role add to the node's status. */
@@ -155,7 +159,7 @@ public final class Roles {
       host.replicas().watchDisk(disk::isHung);
       host.start();
       quotas.onNewEra(host::recount);
-      replicas = host.replicas();
+      this.host = host;
       port.serve(host.queries());
       port.serveReads(host::newReader);
       handOvers.add(host.replicas()::handOver);

@@ -69,6 +69,16 @@ class RestoreTest {
   }
 
   @Test
+  void fastClockOfTheFirstReleaseThatWasPutRightHidesNoWrite() throws IOException {
+    shard.add(62_000, LogEntry.newBuilder().setTerm(1).build().toByteString());
+    shard.add(7_000, commit(2, 4_000));
+    shard.add(30_000, commit(3, 28_000));
+    shard.add(40_000, commit(4, 38_000));
+
+    assertThat(stateAt(5_000)).isEqualTo(4_000);
+  }
+
+  @Test
   void timeThatAWrongClockLeavesInDoubtIsRefused() throws IOException {
     shard.add(9_000, commit(2, 60_000, 3_000));
     catalog.mark(9_000);

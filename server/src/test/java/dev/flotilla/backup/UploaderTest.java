@@ -56,6 +56,25 @@ class UploaderTest {
     assertRestoresAll();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, -60_000})
+  void objectsAreDatedByTheAgreedClockAndNotByTheNodes(long errorMillis) {
+    run(100);
+    clock.errorMillis = errorMillis;
+    write(15);
+    long written = clock.millis;
+    write(20);
+    clock.advance(RETENTION.toMillis() / 2);
+    run(10);
+
+    Chain.Listing listing = archive.listFrom(archive.snapshots().getFirst());
+    assertThat(listing.snapshots()).hasSize(2);
+    assertThat(listing.points()).allMatch(it -> it.timeMillis() <= clock.millis);
+    assertThat(uploader.completeAsOfMillis()).isBetween(clock.millis - 4_000, clock.millis);
+    assertThat(archive.entries(listing.from(listing.snapshots().getFirst()).until(written)))
+        .hasSizeGreaterThanOrEqualTo(15);
+  }
+
   @Test
   void anEntryThatIsAwaitedLeavesWithTheNextStep() {
     run(1);
@@ -333,6 +352,7 @@ class UploaderTest {
   /** A loop that runs its tasks at once. */
   private final class Clock implements Loop {
     private long millis = 1;
+    long errorMillis;
 
     void advance(long more) {
       millis += more;
@@ -346,7 +366,7 @@ class UploaderTest {
 
     @Override
     public long wallMillis() {
-      return millis;
+      return millis + errorMillis;
     }
 
     @Override
@@ -360,7 +380,7 @@ class UploaderTest {
     }
   }
 
-  private static final class FakeSource implements Source {
+  private final class FakeSource implements Source {
     final List<Position> entries = new ArrayList<>();
     long term = 1;
     long base;
@@ -382,6 +402,16 @@ class UploaderTest {
     @Override
     public Archive archiveIn(Backup backup) {
       return backup.shard(1000);
+    }
+
+    @Override
+    public long nowMillis() {
+      return clock.millis;
+    }
+
+    @Override
+    public boolean isClockChecked() {
+      return true;
     }
 
     @Override

@@ -30,6 +30,10 @@ public final class BirthClock {
     epoch.after(agreed.check(hosts), _ -> epoch.after(AgreedClock.PERIOD, this::start));
   }
 
+  public AgreedClock agreed() {
+    return agreed;
+  }
+
   long millis() {
     CommitTime now = agreed.now();
     return Math.clamp(epoch.context.loop().wallMillis(), now.earliestMillis(), now.latestMillis());
