@@ -1,8 +1,8 @@
 # The last of several fast clocks overruled two right ones
 
 - **Promise:** C16, C17
-- **State:** fixed
-- **Test:** `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`
+- **State:** partly fixed
+- **Test:** `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`; expected to fail: `theLastFastClockBesideASilentMemberGivesNoWrongPast`
 - **Cost:** While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back.
 
 An independent test of clocks found it. Two clocks were 10 minutes fast, and one was put right. A branch from 3 s after a write got 200, and lacked the write.
@@ -15,5 +15,5 @@ If most clocks agree on a time behind it all the same, the whole span is in doub
 **A try that failed.** Keeping the exact answer for two clocks that restart slow, which `CommitTimeTest` asked for. They read just as if all three had been fast and two had been put right, so
 one of the two cases would get a wrong past. That test now expects 400 within the span, and the history before it whole.
 
-**Its limit.** By reading: if most were fast, and a host then hears only one right clock and one fast one, with no doubt in its memory, that reads just like one clock that has gone back
-beside a silent member. The fast clock is believed until the third answers.
+**What stays open.** If most were fast, and a host then hears only one right clock and one fast one, with no doubt in its memory, that reads just like one clock that has gone back
+beside a silent member. The fast clock is believed until the third answers. Calling this doubt too was not tried: every clock that goes back beside a silent member would then get 400.

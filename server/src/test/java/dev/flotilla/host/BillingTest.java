@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.usage.Ranking;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BillingTest extends OneDatabase {
   private static final int NEVER = Integer.MAX_VALUE;
@@ -98,10 +101,15 @@ class BillingTest extends OneDatabase {
   }
 
   /** A restore or an override can make the source forget the freeze. */
-  @Test
-  void aMoveWhoseSourceNeverFrozeIsNoDelete() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveWhoseSourceNeverFrozeIsNoDelete(boolean isRepeated) {
     var there = database.getRoute().toBuilder().setShard(OTHER_SHARD).setSequence(1_000);
-    new MoveRig(rig).conclude(database.toBuilder().setMovingTo(there).build());
+    if (isRepeated) {
+      rig.feed(SHARD, Entry.newBuilder().setRepeat(true).setObjectRemoved(database));
+    } else {
+      new MoveRig(rig).conclude(database.toBuilder().setMovingTo(there).build());
+    }
     BreakdownQuery query = query(0, NEVER).setShard(SHARD).build();
     Breakdown source = world.await(rig.call(SHARD, ShardCalls.BREAKDOWN, query));
 

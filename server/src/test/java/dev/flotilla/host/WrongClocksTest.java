@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static dev.flotilla.host.HostRig.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sim.World;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -99,6 +101,22 @@ class WrongClocksTest extends OneDatabase {
         case 1 -> move();
         default -> pause();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("on the wrong side")
+  void theLastFastClockBesideASilentMemberGivesNoWrongPast() {
+    begin(1);
+    HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofMinutes(10)));
+    world.runFor(Duration.ofSeconds(8));
+    world.machine("c").crash();
+    world.machine("a").jumpWallClock(Duration.ofMinutes(-10));
+    for (int step = 0; step < 6; step++) {
+      world.runFor(Duration.ofSeconds(6));
+      write();
+      world.runFor(Duration.ofSeconds(3));
+      checkPast(writes.getLast());
     }
   }
 

@@ -146,7 +146,8 @@ public final class ShardState {
       }
       case OBJECT_RESTORED ->
           markLost(index, entry.getObjectRestored(), entry.getCameByMove(), batch);
-      case OBJECT_REMOVED -> delete(index, entry.getObjectRemoved(), batch);
+      // A repeat may stand for a move. If no later stay is heard of, the edge asks the catalog.
+      case OBJECT_REMOVED -> remove(index, entry.getObjectRemoved(), entry.getRepeat(), batch);
       default -> {}
     }
   }
