@@ -132,6 +132,7 @@ final class Engine {
     long leftNanos = request.deadlineNanos - nowNanos;
     if (leftNanos <= (request.started ? 0 : LAST_RUN_NANOS) && parked.remove(request)) {
       request.onUnparked(nowNanos);
+      request.staysWhole = request.keepsCommitsToItself();
       request.restartable = false;
       runOnWorker(request);
     }
@@ -298,6 +299,7 @@ final class Engine {
     } else if (refusal != null) {
       drop(request, refusal);
     } else if (request.keepsCommitsToItself()
+        && (request.restartable || !connection.commits.isEmpty())
         && node.loop.nanoTime() - request.deadlineNanos >= 0) {
       drop(
           request,
@@ -311,6 +313,7 @@ final class Engine {
       park(request);
     } else {
       request.restartable &= connection.commits.isEmpty();
+      request.staysWhole &= connection.commits.isEmpty();
       request.granted &= connection.commits.isEmpty();
       request.dependOn(connection.seenVersion());
       listener.onTurnKept(request);

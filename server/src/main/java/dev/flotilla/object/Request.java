@@ -59,6 +59,9 @@ final class Request {
   /** Whether a wait on its way here, or an earlier attempt, has taken some of its running time. */
   boolean isShortOfTime;
 
+  /** It is such a request on its last run, which cannot begin afresh, and has published nothing. */
+  boolean staysWhole;
+
   boolean started;
 
   /** Whether it has been given the lock, and has committed nothing under it. */
@@ -167,7 +170,7 @@ final class Request {
    * own, and must not leave half of a script.
    */
   boolean keepsCommitsToItself() {
-    return isShortOfTime && restartable;
+    return staysWhole || (isShortOfTime && restartable);
   }
 
   /** Throws away all that it has done. */

@@ -81,6 +81,6 @@ final class CatchUpRoomTest {
   }
 
   private double snapshots() {
-    return rig.counter("c", "flotilla.raft.snapshots.installed");
+    return rig.counter("c", "snapshots.installed");
   }
 }

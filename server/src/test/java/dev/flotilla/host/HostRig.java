@@ -246,6 +246,11 @@ final class HostRig {
           }
         };
     heldTurns.remove().run();
+    if (looks.get() == 0) {
+      // That task ran no SQL.
+      duringNextTurn(meanwhile);
+      return;
+    }
     assertThat(looks).hasValueGreaterThan(100);
   }
 

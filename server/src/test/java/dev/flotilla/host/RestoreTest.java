@@ -40,6 +40,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends OneDatabase {
+  private static final String LONG_READ =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 2000000)"
+          + " SELECT count(*) FROM n";
+
   private static final String SOUND =
       "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check = 'ok'";
 
@@ -223,13 +227,22 @@ class RestoreTest extends OneDatabase {
 
   @Test
   void aScriptThatIsSentAgainWithTooLittleTimeChangesNothing() {
-    String read =
-        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 2000000)"
-            + " SELECT count(*) FROM n";
     var script =
         rig.sendAndMeanwhile(
-            rig.query(database, INSERT, read, INSERT).setPatienceMillis(5_000),
+            rig.query(database, INSERT, LONG_READ, INSERT).setPatienceMillis(5_000),
             () -> world.runFor(Duration.ofMillis(3_100)));
+
+    assertThat(world.awaitFailure(script).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
+  void norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp() {
+    // The idle holder loses the lock after 10 s, which leaves the script a tenth of a second.
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    var script = rig.send(rig.query(database, INSERT, LONG_READ, INSERT).setPatienceMillis(12_100));
+    world.runFor(Duration.ofMillis(9_960));
+    rig.duringNextTurn(() -> world.runFor(Duration.ofMillis(300)));
 
     assertThat(world.awaitFailure(script).code()).isEqualTo(Code.UNAVAILABLE);
     assertThat(rig.number(database, COUNT)).isZero();
