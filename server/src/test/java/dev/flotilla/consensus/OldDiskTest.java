@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
@@ -39,6 +40,18 @@ final class OldDiskTest {
     setBack(machine("b"), right);
     assertThat(count()).isEqualTo(8);
     rig.awaitAgreement("a", "b", "c");
+  }
+
+  @Test
+  @ExpectedToFail("a leader lacks an acknowledged write")
+  void theShardStillWaitsWhenASecondOldCopyIsTried() {
+    Image another = machine("a").disk().copy();
+    setBackBothCopiesOfAWrite();
+    assertThat(rig.leader()).isEmpty();
+
+    setBack(machine("a"), another);
+    rig.runSeconds(10);
+    assertThat(rig.leader()).isEmpty();
   }
 
   @Test

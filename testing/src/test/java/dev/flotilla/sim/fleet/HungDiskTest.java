@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.manage.FleetStatus;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -46,6 +47,27 @@ class HungDiskTest {
 
       FleetStatus status = status(fleet);
       assertThat(status.ready()).as("%s", status.stuck()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("needs answers from more of the other routing replicas")
+  void theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet() {
+    try (Fleet fleet = new Globe(1, 3, 1).boot(1)) {
+      World world = fleet.world();
+      fleet.awaitHealth();
+      world.runFor(ofSeconds(30));
+      world.machine("site-2-a").disk().setSyncTime(ofHours(1));
+      world.runFor(ofSeconds(50));
+
+      for (String node : List.of("site-1-a", "site-3-a")) {
+        world.machine(node).powerLoss();
+        world.machine(node).restart();
+      }
+      world.runFor(ofSeconds(45));
+
+      FleetStatus status = status(fleet);
+      assertThat(status.sequencer()).as("%s", status.stuck()).isNotNull();
     }
   }
 
