@@ -2,7 +2,7 @@
 
 - **Promise:** P24, O19
 - **State:** open
-- **Test:** `transfer.KnownBugsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`, expected to fail; none for the parent key
+- **Test:** `transfer.KnownBugsTest.aDumpComesBackWhateverACommentInItsSchemaHolds` and `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail
 - **Cost:** none
 
 **Found by** an independent test of this round's SQL fixes. No fix was tried for either. Both give an error, and lose nothing.

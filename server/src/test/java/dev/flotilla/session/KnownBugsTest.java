@@ -123,6 +123,14 @@ class KnownBugsTest extends SessionFixture {
     assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
   }
 
+  @Test
+  @ExpectedToFail("foreign key mismatch")
+  void aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside() throws IOException {
+    Client client = open("sqlite-3.40-parent.db");
+
+    assertThat(client.execute("DELETE FROM item WHERE id = 3").getAffectedRowCount()).isOne();
+  }
+
   private Client open(String stored) throws IOException {
     database.load(Resources.toByteArray(Resources.getResource("stored/" + stored)));
     return connect();
