@@ -8,13 +8,17 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
+There are 312 files: 265 fixed, 23 partly fixed and 24 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | open | `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
+| [A key on a write inside a transaction counts for nothing if the COMMIT has none](clients5-key-in-transaction.md) | D24 | open | `host.KnownBugsTest.aKeyInsideATransactionCountsThoughItsCommitHasNone`, expected to fail | none |
+| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | open | `CatchUpRoomTest.aBacklogThatDoesNotFitGivesWayToASnapshot`, expected to fail. The class's other tests hold today, and say what a fix must keep. | none |
+| [A routing replica whose disk hangs keeps its vote while the catalog is quiet](core6-hung-replica-keeps-routing-vote.md) | F3, F9, B2 | open | `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet`, expected to fail | none |
+| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | open | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
@@ -28,7 +32,9 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
-| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | open | `consensus.KnownBugsTest.twoOldDisksLoseNoWrite`, expected to fail | none |
+| [A dump with `;` and CR in a comment is refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | open | `transfer.KnownBugsTest.aDumpComesBackWhateverACommentInItsSchemaHolds` and `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
+| [On a backed-up WebSocket, a transaction that has only read expires](sql6-socket-backed-up-expires-reader.md) | D9, D20 | open | `e2e/known/sql6-socket-backed-up-expires-reader.mjs`, expected to fail | none |
+| [At a clean stop, a chained COMMIT that is stored gets 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | open | `e2e/known/streams6-chained-commit-unknown-at-stop.mjs`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
 | [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
@@ -43,12 +49,14 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
-| [A growing write landed over 10 s after its account went over the limit](record3-growth-lands-after-limit.md) | B15, U12 | partly fixed | `LateCommitsTest`, the cases `OVER_LIMIT`; for what is left, `norDoesARowLandOverTheLimitThatNeedsNoPage`, expected to fail | such a request runs a second time, or gets 504 if it has earlier commits stored. Not measured. |
+| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`; expected to fail: `theLastFastClockBesideASilentMemberGivesNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
+| [An UPDATE corrupted an index that was made later on an older SQLite's stored column](sql6-stored-column-indexed-later.md) | D4, D1, O19 | partly fixed | `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadComputesAStoredColumnAgainThatHasNoIndexYet`; for what is left, `session.KnownBugsTest.anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, expected to fail | the upgrade and the upload scan each table with a stored column, and an upload that has one is copied once more; not measured |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
+| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | partly fixed | `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
 | [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
 | [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
@@ -119,6 +127,8 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [One account's lists of branches stalled other accounts' writes and lists](core5-branch-lists-stall-neighbours.md) | S15, S16, D9 | fixed | `BranchListsTest` | A routing replica runs two such scans at a time, and one for an account. A scan that has waited for 1 s goes to the next replica, and after three gets 429. |
 | [In a fleet of two regions, a drain that waited for room said nothing](core5-drain-waits-silently-two-regions.md) | O9, O4 | fixed | `FullDisksTest.theStatusNamesAWaitForRoomThoughAnotherRegionHasSome` | none |
 | [One hung disk filled the sound hosts' disks](core5-hung-follower-fills-peers.md) | F3, F8, O20 | fixed | `HealingTest.aFollowerWhoseDiskHangsIsKeptLittleMoreLogThanADeadOne` | A follower that stores nothing for 5 s may need a snapshot where the log would have done. |
+| [A member whose disk hung kept its vote, so a later reboot of the others stopped every shard](core5-hung-follower-keeps-vote.md) | F3, F9, F10, B7 | fixed | `HungDiskTest.theOthersRecoverFromAPowerCutWithoutIt`, `itLosesItsVotesWithNoFailedWriteAndGetsThemBackWithItsDisk` | A sync every second on each node, where it was every 5 s. A hung host loses its vote after about 26 s, where a dead one does after 15 s. |
+| [A host whose disk hung could not be drained](core5-hung-host-cannot-be-drained.md) | O4, F3 | fixed | `HungDiskTest.thePlacerReplacesIt` | See [the fix](core5-hung-follower-keeps-vote.md) |
 | [With one link between two sites cut, usage was late at a third site](core5-relay-detour-late.md) | B12, U1 | fixed | `RelayClientTest` | While a site's first relay is down, its nodes use another site's. |
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
@@ -201,12 +211,19 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [A moved and deleted database was live again in the usage by database](ops4-deleted-database-stays-in-usage.md) | U9, U2 | fixed | `OverrideTest.aDatabaseThatWasDeletedOnALostShardStaysDeletedInTheUsage` | A call that meets a database on its way, or one that its last shard forgot, makes one more look-up. Not measured. |
 | [A dump could not be imported if a failing virtual column was named like a type or function](ops4-dump-column-named-like-function.md) | P22, P24 | fixed | `ConversionTest.dumpComesBackWhateverItsFailingColumnIsCalled` | none |
 | [The upgrade left a stale index in use beside a mistyped virtual column](ops4-upgrade-keeps-stale-index.md) | O19, D4 | fixed | `IndexUpgradeTest.indexBesideAMistypedVirtualColumnMissesNoSoundRow`, `ConversionTest.uploadLeavesNoIndexStale` | none |
+| [An apply that cannot write the folders blocks the way back](ops5-apply-fails-in-folders.md) | O5 | fixed | `elastic.alone.ts`, "goes back to the earlier file after one whose folders could not be written" | none |
 | [Rows of a deleted database outstayed the backup's retention, in stored answers](ops5-deleted-answers-outstay-retention.md) | O34, S28 | fixed | `DeletedAnswersTest` | Two seeks for each database that is deleted or has left |
 | [A plain drain left gaps in the backup](ops5-drain-leaves-gap.md) | O27, O30, F21 | fixed | `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsPassesOverARefilledMember` | In a fleet with a backup, a newcomer gets its vote up to 4 s later, and 10 s later if the store is down. |
+| [The status is clean while a certificate has expired](ops5-expired-certificate-clean-status.md) | O10 | fixed | `node.CertificateWatchTest.oneThatHasExpiredIsMoreThanAWarning` | that node's `/ready` fails until the certificate is renewed |
 | [A `fleet restore` that was cut short among the nodes' folders could not be run again](ops5-fleet-restore-cut-short.md) | O33 | fixed | `backup-s3.test.ts`, "brings back the fleet" | none |
+| [A list of the bucket that breaks off is not asked for again](ops5-list-breaks-off.md) | O30 | fixed | `backup.StoresTest.answerThatBreaksOffIsAskedForAgain` | one more copy in memory of each object that is read |
 | [With one host on an old fleet file, the backup claimed writes that it lacked](ops5-old-file-splits-backup.md) | O27, O6, O29, O30 | fixed | `FleetStatusTest.aBackupThatGoesToTwoPlacesCoversNothing`, `VerifierTest.aLogThatEndsLongBeforeTheCatalogsIsAFault` | `backup verify` exits with 3 while a shard's backup is over 20 s behind the catalog's. |
 | [A restored fleet shut out a node that the lost fleet had forgotten](ops5-restore-with-forgotten-node.md) | O33 | fixed | `backup.RestoreTest.andThoseThatTheLostFleetHadForgotten` | none |
+| [A time before the backup began is refused with a wrong reason](ops5-time-before-backup.md) | O30 | fixed | `backup.RestoreTest.timeBeforeTheBackupBeganIsRefusedWithItsStart` | none |
 | [`backup verify` reported faults in a sound backup while old objects expired](ops5-verify-races-retention.md) | O29 | fixed | `VerifierTest.whatExpiresMeanwhileIsNoFault` | one more look-up for each log |
+| [One fast clock made a restore from the backup give an older state](ops6-fast-clock-cuts-backup.md) | O27, O30 | fixed | `UploaderTest.objectsAreDatedByTheAgreedClockAndNotByTheNodes`, `RestoreTest.fastClockOfTheFirstReleaseThatWasPutRightHidesNoWrite` | A new leader's first upload waits up to 2 s for the first comparison of clocks. A restore to a time reads 10 s more of the log. |
+| [After a fleet's restore, a database that had just moved was in the usage list twice](ops6-restore-lists-moved-twice.md) | O33 | fixed | `BillingTest.aMoveWhoseSourceNeverFrozeIsNoDelete` | None. |
+| [`backup verify` called a sound backup faulty after one clock was fast](ops6-verify-blames-clock.md) | O29 | fixed | `UploaderTest.objectsAreDatedByTheAgreedClockAndNotByTheNodes` | None of its own. |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -222,6 +239,7 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [After an upload was refused halfway, its database refused reads for 10 s](record2-refused-upload-blocks-reads.md) | B17, D9 | fixed | `CopiesTest.anUploadThatIsRefusedHalfwayLetsQueriesInAtOnce` | none |
 | [A planned change of leader cut a running script in half](record2-script-torn-at-handover.md) | D7, D9, F21 | fixed | `StreamHandoffTest.aRequestThatHasMadeSomeOfItsCommitsIsWaitedFor` | batches and scripts that may write are now held during a hand-over too, and a request that is half done can prolong that by 2 s, or longer at later attempts; not measured |
 | [A planned change of leader ended a stream with stored SQL whose write was waiting](record2-waiting-stored-sql.md) | D18, F21 | fixed | `StreamHandoffTest.aWriteThatWaitsForTheLockIsSentBackAndKeepsItsStoredSql` | none |
+| [A growing write landed over 10 s after its account went over the limit](record3-growth-lands-after-limit.md) | B15, U12 | fixed | `LateCommitsTest`: the cases `OVER_LIMIT`, `norDoesARowLandOverTheLimitThatNeedsNoPage` and `norWhileADiskAllowsOnlyDeletes` | such a request runs a second time, or gets 504 if it has earlier commits stored. Every insert and update counts its rows, as those in transactions did. |
 | [One tenant's long script stalled its whole shard at a hand-over](record3-handover-stalls-shard.md) | D9, F21, S15, S16 | fixed | `StreamHandoffTest.otherDatabasesDoNotWaitWithARequestThatIsHalfDone` | a hand-over can wait for a request's whole time before it holds anything back |
 | [A write that waited at a hand-over outlived its token and its client](record3-held-write-outlives-token.md) | S8, D30, F21 | fixed | `StreamHandoffTest.aWriteThatWasHeldBackRunsOnlyIfItsEdgeStillAwaitsIt` | one round trip to its edge for a request that has waited over 50 ms before its database |
 | [A keyed write took the answer of a twin that committed nothing](record3-keyed-twin-not-committed.md) | B8, B9, D2, D24 | fixed | `DeduplicatorTest.aWriteDoesNotTakeTheAnswerOfATwinInATransaction` | A keyed read that overlaps its twin runs a second time. |
@@ -260,6 +278,9 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [Computing stored columns again corrupted an ordinary index](sql2-second-look-breaks-index.md) | D4 | fixed | `ConversionTest.storingColumnsAnewHarmsNothingElse` | none |
 | [Computing stored columns again orphaned rows](sql2-stored-column-orphans.md) | D4, P19 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.storingColumnsAnewHarmsNothingElse` | none |
 | [The fix for old spellings rebuilt sound full-text indexes](sql2-upgrade-rebuilds-app-fts.md) | D2, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo` | none |
+| [`changes()` gave 0 in a write that had waited for the lock](sql6-changes-zero-after-waiting.md) | D16, P15 | fixed | `ChangesTest.outlastsATransactionsWaitOnTheStreamsOwnConnection` | none |
+| [Spelling an FTS5 `content=` index anew left the old words in it](sql6-fts-old-words-stay.md) | O19, D4 | fixed | `IndexUpgradeTest.oldWordsGoAndAMalformedIndexIsLeftToTheApp`, `ConversionTest.noUploadIsRefusedForAFullTextIndexOfTheApps` | none |
+| [A failure in spelling a `content=` index anew failed every request, and the import](sql6-fts-respell-fails-database.md) | O19, D8, P19, P20 | fixed | `IndexUpgradeTest.oldWordsGoAndAMalformedIndexIsLeftToTheApp`, `respellingThatTakesTooLongIsUndoneAndTheRestIsDone`, `respellingThatWritesTooMuchIsUndoneAndTheRestIsDone`, `ConversionTest.noUploadIsRefusedForAFullTextIndexOfTheApps` | an upload with such an index is copied once more on the edge's disk. An index too large to spell anew holds up the first request for half its time (15 s, with 400,000 reals in trigrams), and then stays as it was |
 | [One flipped bit in RocksDB's manifest made an only host delete its tables](store-manifest-bit.md) | O22, F3 | fixed | `RecoveryTest.onlyCopyLosesNoFileToAnyManifestRecordThatRunsPastTheEnd`, `folderInUseIsLeftAlone` | A start opens the tables and reads the log (up to 192 MiB) twice; not measured |
 | [A new database got another's auto_vacuum](streams-auto-vacuum.md) | D16, P16 | fixed | `UndoneSchemaTest.newDatabaseInheritsNoAutoVacuum` | see [streams-failed-add-column](streams-failed-add-column.md) |
 | [SQLite's own SQLITE_BUSY was taken for the write lock](streams-busy-is-not-the-lock.md) | D8, D20 | fixed | `LockingTest.busyOfSqlitesOwnIsAnErrorAndNoReasonToWait` | not measured |
@@ -282,6 +303,9 @@ There are 288 files: 249 fixed, 21 partly fixed and 18 open. Some share a cause.
 | [One tenant's long read made a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | fixed | `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped` | such a stop holds the shard's streams twice, for up to 1.5 s each time |
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
 | [A keyed repeat with stored SQL lost its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | fixed | `DeduplicatorTest.aRepeatThatStoresSqlGetsAStreamOfItsOwn` and `aRepeatKeepsWhatItsStreamHadStoredAndSet` | the baton of a stream with stored SQL is a few bytes longer |
+| [Dropping a late commit left another client's request unanswered for good](streams6-drop-forgets-answer.md) | D9, D6, D24, C29 | fixed | `LateCommitsTest.anAnswerThatWaitsBehindALostCommitStillLeaves` | none |
+| [A script that had lost time to a restore was torn if it then waited for the lock](streams6-queued-script-torn.md) | C22, D9 | fixed | `host.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp` | none |
+| [At a round trip of about 25 ms, half of the waiting writes outlived their token](streams6-watchdog-skips-half.md) | S8, D30 | fixed | `LateCommitsTest.theEdgeIsAskedAboutEveryWaitingWrite` | A request may be asked about 20 ms later. |
 | [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
 | [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
 | [A small cursor kept the large buffer that it was built in](tenant-cursor-pins-answer.md) | S15, O26 | fixed | `SocketTest.aCursorKeepsOnlyItsOwnPartOfAnAnswer`, which measures the heap | one copy of a cursor that fills under two thirds of its buffer; not measured |
@@ -320,6 +344,16 @@ Each was made by a model that had written none of the code, on real processes.
 | | The fixes of late changes and late commits | 1, `late4-*` | 48 kinds of client, with TLS and nginx; blocks and rotations during commits of 400 MB; 640 uploads through kills, pauses and stops | A rotation after the writer's edge has died; a block during a cut-over; lossy links |
 | | The fixes of restores, upgrades and `fleet apply` | 4, `ops4-*` | Eight restores of a fleet under random moves and deletes, one from a backup of 0.2.0; 34 odd schemas | The catalog's gap; S3; an apply killed midway; an FTS5 table with `tokenchars 'c='`, which failed its check once |
 | | The fixes of old disks, clocks, moves and held history | 5, `core4-*` | 70 s of moves, restores, branches and slow exports through 5 kills; a lone host through 7 kills and power cuts. Only read: drains, scrubs, group tokens, shared places. | 504s beside restores every 0.5 s; unbounded history in the minute after a failover; a drain that waits for room may hold up a repair |
+| Third, on 94ae9a3a, 50 to 60 minutes each | The core | 7, `core5-*` | 49,575 reads through 34 pauses and cuts, with none stale; 26 cases of tokens in 16 states of stale routing; readdressing; hung disks; cut links | A snapshot refused for room; several leavers on small disks; a scrub beside a hung follower; detoured queries may be charged to no account |
+| | Clients and connectors | 13, `clients5-*`, and two from its leads | 45,600 writes over TLS WebSockets and keyed HTTP through 48 rounds of faults; 98,000 statements beside SQLite; 1,320 `ALTER COLUMN`s; round trips of 30 odd files and 132 schemas | The ORMs; a retyped column in a table of 2,000 fails; one `STREAM_EXPIRED` in 12 drains |
+| | The operator's tools | 6, `ops5-*`, and four from its leads | Folders of 0.1.0 and 0.2.0 after `kill -9`, and a backup of 0.2.0; the manual's examples; S3 with 6% faults, and PostgreSQL; commands cut short; expired certificates | A fleet set back while its bucket is down; `fleet apply` trusts a cut-off edge's list; the steps with tar, systemd and keys |
+| | A record of clients | 5, `record5-*` | 558,000 requests through 35 episodes, with 5 to 45 ms between sites, delay and loss; no lost write or stale read. Its checker missed 3 to 4 of 20 planted lies for one rule, and 19 waits of up to 10 s were not traced. | Faults between clients and edges; the placer's own moves during a site's loss |
+| After it, about 30 minutes each | The fixes of SQL and clients | 7, `sql6-*` | 3,324 large statements beside SQLite; 5,402 writes of the serverless driver through kills; 256 keyed repeats. Only read: abandoned statements, and three small fixes. | Spilled journals on a full disk; `flotilla:` triggers through branches and restores; `changes()` after a `DROP TABLE` with a deferred key |
+| | The fixes of clocks, backups and the audit list | 4, `ops6-*` | 470 branches under a wrong clock; folders of both releases after `kill -9`; revocations before a fleet's loss | A revocation does not wait while the catalog's backup begins anew; accounts may crowd operators out of the audit copies' queue |
+| | The fixes of streams and hand-overs | 4, `streams6-*` | Three runs of load with dropped commits; clean stops. Only read: rows over the limit, long statements at a drain, frozen moves, a rotation's deadline. | Drops during a move or a restore; `SQLITE_BUSY_SNAPSHOT` after `BEGIN IMMEDIATE` while `block_writes` changes |
+| | The fixes of disks, scrubs and lone hosts | 2, `core6-*` | 10,508 writes through hung, empty and old disks; all hosts replaced at once. Only read: turns at scans, relays, a drain's status, the operator's small fixes. | Snapshots to a hung follower repeat; two members were briefly in one site; a list of branches keeps its turn while it waits for a shard |
+
+The fixes of the `*6-*` bugs have had no independent test.
 
 Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. Both failed, and neither lost a write or gave a stale read.
 
@@ -327,6 +361,14 @@ Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. 
 |---|---|---|---|
 | Seed 64, `pairs` | 657,784 | 97 | 143 of the two `available`s; those shown are [the wait for the hot database's lock](record-lock-queue-busy.md). One of `known-errors`: [a wrong past](fast-leader-beside-silent-member.md). No shard stayed without a leader. |
 | Seed 52, `five_sites` | 642,628 | 101 | 39 of `available`; those shown are the same wait. Three calls of 3.0 to 3.2 s in the run's first minute. |
+
+Three soaks of 15 minutes ran later, on four cores each. All failed on time alone: no other judge objected.
+
+| Soak | Operations | Faults | Violations |
+|---|---|---|---|
+| Seed 171, `split_roles`, on 72f19d6e, with builds on its cores | 356,728 | 65 | 3,705 of the two `available`s, and a create of 3.7 s. Reads took seconds for minutes. |
+| Seed 171 again, on 6bd382fb, with its cores to itself | 363,849 | 67 | 87 of the two `available`s. Those shown are waits for the hot database's lock after [every node had restarted](known-cold-restart.md), when reads took 0.4 to 5 s. |
+| Seed 172, `pairs`, just before 9086f242 | 418,803 | 63 | Eight reads of 3.1 to 5.2 s, in the run's first ten seconds |
 
 On 3514d2c8, 4 of 1,500 seeds of the simulator failed: two for [a lone host's wait](lone-host-waits-for-centre.md), and two for [a slow rotation](rotation-outlasts-deadline.md).
 
@@ -342,13 +384,13 @@ The files call these *known bugs*, by these numbers. They were read from that re
 | | Bug | Outcome |
 |---|---|---|
 | 1.1 | A lone host's old disk | [Partly fixed](disk-known-lone-old-disk.md) |
-| 1.2 | Two old disks | [Open](two-old-disks.md) |
+| 1.2 | Two old disks | [Partly fixed](two-old-disks.md) |
 | 1.3 | The override undoes deletes, and loses writes | Deletes are [fixed](disk-known-override-delete.md). The writes break no promise: no copy of them is in reach, and the operator orders it with `--accept-data-loss`. |
 | 1.4 | A restore loses the last 10 s | [Open](backup-last-seconds.md) |
 | 1.5 | Backups are off by default | No promise: a region's loss takes all three disks, and only the operator can name a place elsewhere. |
 | 1.6 | A disk that its node has left | [Partly fixed](disk-known-old-mark.md) |
 | 1.7 | An only copy's last frame | [Fixed](only-copy-last-frame.md) |
-| 1.8 | A flipped bit spreads | [Open](flipped-record-spreads.md) |
+| 1.8 | A flipped bit spreads | [Partly fixed](flipped-record-spreads.md) |
 | 1.9 | History's bounds in bytes | [Open](history-bound-in-bytes.md) |
 | 1.10 | CRLF in a dump's values | [Open](import-line-ends-in-values.md) |
 | 1.11 | The audit list loses entries | [Partly fixed](fleet-drained-audit.md). A crash's last 100 ms and a fleet's restore are as promised (S27, O33). |
@@ -374,9 +416,9 @@ The files call these *known bugs*, by these numbers. They were read from that re
 | 4.3 | Overlaps that stop a shard | Open: [a power cut](history-power-cut-after-loss.md) and [a second fault](history-second-fault-no-vote.md). Two lost disks, or one beside a reboot, are outside the fault model (F12, F13). |
 | 4.4 | 1,000 nodes get no sequencer | [Partly fixed](known-cold-fleet-redials.md), and not run again |
 | 4.5 | The catalog waits for a destroyed node | [Open](history-second-fault-no-vote.md). The test shows the same wait in a shard. |
-| 4.6 | A statement outlives its deadline | [Open](statement-outlives-deadline.md) |
+| 4.6 | A statement outlives its deadline | [Partly fixed](statement-outlives-deadline.md) |
 | 4.7 | A drain did not end on a full disk | No promise: all nodes shared a disk with 3 GB free, and a drain [waits for room](ledger-replica-overfills-host.md). That cause is inferred, and the runs were not repeated. |
-| 4.8 | Indexes that cannot be rebuilt | [Open](index-rebuild-fails-every-request.md) |
+| 4.8 | Indexes that cannot be rebuilt | [Partly fixed](index-rebuild-fails-every-request.md) |
 | 4.9 | A node stops at a failed write | It is what O21 and O22 promise, and loses nothing. |
 | 4.10 | An unfinished commit is removed in one step | [Fixed](unfinished-commit-one-step.md) |
 | 4.11 | A paused writer of the embedded store | [Open](known-embedded-store-paused-writer.md) |
@@ -390,7 +432,7 @@ The files call these *known bugs*, by these numbers. They were read from that re
 | 5.8 | Usage lagged on 1,000 nodes | [Not run again](known-cold-fleet-redials.md) |
 | 5.9 | A second fault after a site's loss | [Open](history-second-fault-no-vote.md) where two replicas are up. With two of three down, no service is promised (F11). |
 | 5.12 | A lock that its client has left | [Partly fixed](lock-kept-by-client-that-left.md) |
-| 5.13 | A large statement fails | [Partly fixed](large-statement-within-limits.md) |
+| 5.13 | A large statement fails | [Fixed](large-statement-within-limits.md) |
 | 5.14 | A clean restart fails a request | [Open](known-clean-restart-race.md) |
 | 5.15 | A distant sequencer's handover | [Open](known-distant-sequencer-handover.md) |
 | 5.16 | Drains of over 90 s | No promise gives a drain a time. The 90 s are the fault harness's. |
