@@ -106,3 +106,22 @@ A review by a non-author read these diffs. It ran only the two cases marked *run
 | `TrackedTransactionsTest`, which asserts only the baton's mark | Sound: the rest is a hash, and a new case demands that it differs each time. |
 | `backup.test.ts`, `backup-s3.test.ts` | Stricter. |
 | All others | New signatures, helpers or cases. No expectation changed. |
+
+## Tests changed from 9086f24 to 78ed511
+
+A review by a non-author read these diffs, and ran nothing.
+
+| Test, rig or script | Verdict |
+|---|---|
+| `CommitTimeTest`, with two hosts that start with slow clocks (c97b8ef) | **Weaker**, and forced: a restore to 15 s before the jump had to be exact, and now must get 400. When the commit is dated, the readings equal those of three fast clocks of which two are put right, so an exact answer in one case is a wrong past in the other. C17 already refuses a time that a jump leaves in doubt, and its words are unchanged, but more times now count as such: a span as long as the clocks' error, which can cover the whole history period. The state before the span must still be restored. Not shown: that the doubt must outlast the return of both clocks. |
+| `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, which is new with that change | It takes any failure for a refusal, and passes if every time is refused. Nothing demands an exact answer once all clocks are right again. |
+| `StreamHandoffTest.aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers` (d13f90f, just before this range) | Forced, since a hand-over now ends a transaction that is never idle, which a new case demands. The neighbour's bound is the same. **Not shown:** that this form fails without its fix, ce97bda. |
+| `HostRig.duringNextTurn` | As strict: it passes over tasks that run no SQL, and the action must still come in the middle of a statement. |
+| `CatchUpRoomTest` | Stricter: it read a counter under a wrong name, which was always zero. |
+| The known bugs on a row over the limit and on a transaction that grows a small database | As strict, and now ordinary. The second, in `SpillTest`, also checks integrity. |
+| `twoOldDisksLoseNoWrite`, and the simulator's `Disk` | As strict: the test is only renamed, and `restore` does what it did. |
+| `late-changes.test.ts` | As strict: it waits until the node has stopped, with the same assertions. |
+| `shared-store.test.ts`, `SimulationTest` | Stricter: 90 s in all again, and seed 1774 is back. |
+| `backup-fleet-rotation.mjs` | Sound: its old case is ordinary in `backup.test.ts`, and the script shows what is left. |
+| Seven scripts deleted from `e2e/known/` | Each has an ordinary test, which its bug's file names. `fleet-drained-audit` and `large-restore-refuses-queries` are partly fixed, and also have one that is expected to fail. These are unit tests, where the scripts ran real processes. |
+| All others | New constants, helpers or cases. No expectation changed. |
