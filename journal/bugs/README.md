@@ -371,6 +371,8 @@ Three soaks of 15 minutes ran later, on four cores each. All failed on time alon
 | Seed 172, `pairs`, just before 9086f242 | 418,803 | 63 | Eight reads of 3.1 to 5.2 s, in the run's first ten seconds |
 
 On 3514d2c8, 4 of 1,500 seeds of the simulator failed: two for [a lone host's wait](lone-host-waits-for-centre.md), and two for [a slow rotation](rotation-outlasts-deadline.md).
+On f908cf8f, seeds 1 to 1,500 were clean. The lone host's wait is still open, so some later seeds will fail. On two builds between those, seed 150 failed `PLACER_RESTS`: with very small shards,
+new ones were still being moved after three minutes. That was not traced.
 
 On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
 The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.
