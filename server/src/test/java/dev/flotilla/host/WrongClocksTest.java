@@ -102,6 +102,17 @@ class WrongClocksTest extends OneDatabase {
         default -> pause();
       }
     }
+
+    // Once all clocks are right, and past the dates that they gave, nothing new is in doubt.
+    world.machine(fast.getFirst()).jumpWallClock(error.negated());
+    world.runFor(error.plusSeconds(10));
+    write();
+    world.runFor(Duration.ofSeconds(6));
+    write();
+    world.runFor(Duration.ofSeconds(3));
+    answered = 0;
+    checkPast(writes.getLast());
+    assertThat(answered).as("times that were not refused, after %s", story).isOne();
   }
 
   @Test
