@@ -1,9 +1,9 @@
 # A second old copy on the same machine is not known to be old
 
 - **Promise:** B8, B9
-- **State:** open
-- **Test:** `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`
+- **Cost:** 16 bytes of shared memory for each disk that a node tries in one boot.
 
 An independent test of this round's fixes found it. Two members, a and b, get old copies of their disks, and the shard waits, as it should.
 The operator then gives a a later copy, which is still from before a write. No machine has rebooted or lost its mark.
@@ -14,5 +14,10 @@ The unit test puts the same copy back twice, which is enough. It passes if a onl
 **Cause.** The start on the first old copy draws a new incarnation, and overwrites the mark with it (`LoggedStore`). The second copy has the former incarnation,
 so `SyncPoint.isBehind` is false. The note that the store is old (`KnownOld`) was on the first copy's disk, and went with it.
 
-**To try.** No fix has been tried: it was found too late. Let the mark keep the last point of the few incarnations that it has replaced in this boot,
-and note a store that is behind any of them. The right disk reaches its incarnation's point, so it still passes.
+**Fix.** A start that replaces the mark's incarnation first appends its last point to the mark's file. A store that is behind any such point is noted as old.
+The right disk reaches its incarnation's point, so it still passes. Keeping only the last few was not chosen: a node that starts again and again on an empty folder would push out the one that matters.
+
+Both tests and the script failed before the fix.
+
+**Not covered.** A disk that was swapped out whole reaches its point too, so it passes even if the node has since acknowledged writes from another disk.
+The mark cannot tell that from the right disk's return. It is treated as after a reboot, so it takes [a second old disk](two-old-disks.md) to lose a write.

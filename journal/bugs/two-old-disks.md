@@ -13,6 +13,9 @@ This file first said that no fix was possible. A review found that the loss need
 **Fix.** Such a store notes that it is old, durably, before its new incarnation ends the evidence. The note passes to each replica's record, and stays until that replica has recovered.
 Meanwhile the replica answers no probe, like an empty one. Under an override it does answer, so that the best log is found.
 
+Each test of `OldDiskTest` has been seen to fail. With the note taken out, all do but two, which guard against waiting too much:
+`oneHealsByItselfAndThenVouchesAgain` fails if the note is never cleared, and `theOnlyHostOfAFleetGoesOnByItself` if it also stops a lone voter.
+
 **Why the mark is proof.** It is written only after its frame is durable, and counts only within one incarnation. A kill or a torn tail leaves the store at the mark or past it.
 A corrupt store is replaced by an empty one, which has no incarnation. A lone voter needs nobody's word, so a fleet of one host still starts from a copy of its folder.
 

@@ -80,7 +80,7 @@ public abstract class LoggedStore implements Store, EntryLog {
       tails = recovery.tails;
       end = recovery.end();
     }
-    if (reached.isBehind(mark)) {
+    if (reached.isBehind(mark) || parts.mark.replaced().stream().anyMatch(reached::isBehind)) {
       LOG.warn("The store is an old copy: this machine had synced more of it");
       KnownOld.note(parts.tables); // The new incarnation's first frame ends the evidence.
     }
@@ -94,6 +94,9 @@ public abstract class LoggedStore implements Store, EntryLog {
     parts.tables.write(start.addTo(missed));
     if (stored == null) {
       parts.tables.flush();
+    }
+    if (mark.incarnation() != first.incarnation() && !mark.equals(SyncPoint.NONE)) {
+      parts.mark.keepReplaced(mark); // This disk may be only the first of several that are tried.
     }
     parts.mark.write(first);
     this.incarnation = first.incarnation();

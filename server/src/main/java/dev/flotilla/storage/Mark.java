@@ -1,5 +1,7 @@
 package dev.flotilla.storage;
 
+import java.util.List;
+
 /**
  * A node's last sync point, kept where it outlives the process but not the machine. It is no part
  * of any copy of the disk, so it can vouch for a store where the store cannot.
@@ -8,4 +10,10 @@ public interface Mark {
   SyncPoint read();
 
   void write(SyncPoint point);
+
+  /** The last point of each incarnation that another has replaced on this machine. */
+  List<SyncPoint> replaced();
+
+  /** Adds to {@link #replaced}. Call it before the next incarnation's first write. */
+  void keepReplaced(SyncPoint last);
 }

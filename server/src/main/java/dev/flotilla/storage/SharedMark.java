@@ -10,6 +10,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -20,6 +21,8 @@ import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * A mark in shared memory, mapped so that writing it is no system call.
  *
  * <p>It is named after the node and not the folder: whatever disk the node runs on next overwrites
- * it, so an earlier disk is never vouched for again.
+ * it, so an earlier disk is never vouched for again. The points that were replaced follow it in the
+ * file.
  */
 final class SharedMark implements Mark, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedMark.class);
@@ -78,6 +82,32 @@ final class SharedMark implements Mark, AutoCloseable {
     words.setAtIndex(WORD, 0, point.incarnation());
     VarHandle.storeStoreFence();
     words.setAtIndex(WORD, 1, point.counter());
+  }
+
+  @Override
+  public List<SyncPoint> replaced() {
+    List<SyncPoint> points = new ArrayList<>();
+    ByteBuffer point = ByteBuffer.allocate(SyncPoint.BYTES);
+    try {
+      while (file != null
+          && file.read(point.clear(), (points.size() + 1L) * SyncPoint.BYTES) == SyncPoint.BYTES) {
+        points.add(SyncPoint.of(point.array()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return points;
+  }
+
+  @Override
+  public void keepReplaced(SyncPoint last) {
+    try {
+      if (file != null) {
+        file.write(ByteBuffer.wrap(last.bytes()), file.size());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.flotilla.consensus;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
@@ -43,15 +42,17 @@ final class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail("a leader lacks an acknowledged write")
   void theShardStillWaitsWhenASecondOldCopyIsTried() {
     Image another = machine("a").disk().copy();
-    setBackBothCopiesOfAWrite();
+    Image right = setBackBothCopiesOfAWrite();
     assertThat(rig.leader()).isEmpty();
 
     setBack(machine("a"), another);
     rig.runSeconds(10);
     assertThat(rig.leader()).isEmpty();
+
+    setBack(machine("b"), right);
+    assertThat(count()).isEqualTo(8);
   }
 
   @Test

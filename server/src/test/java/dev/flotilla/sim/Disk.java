@@ -9,6 +9,8 @@ import dev.flotilla.storage.Mark;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.SyncPoint;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ public final class Disk {
   private final LogSizes sizes;
   private MemoryStore store;
   private SyncPoint mark = SyncPoint.NONE;
+  private final List<SyncPoint> replacedMarks = new ArrayList<>();
   private Image visible = Image.EMPTY;
   private Image synced = Image.EMPTY;
   private Consumer<Batch> observer = _ -> {};
@@ -93,10 +96,12 @@ public final class Disk {
   public Runnable moveElsewhere() {
     Image left = synced();
     SyncPoint markLeft = mark;
+    List<SyncPoint> replacedLeft = List.copyOf(replacedMarks);
     forgetIncarnation();
     return () -> {
       restore(left);
       mark = markLeft;
+      replacedMarks.addAll(replacedLeft);
     };
   }
 
@@ -168,6 +173,16 @@ public final class Disk {
             platter.step();
             mark = point;
           }
+
+          @Override
+          public List<SyncPoint> replaced() {
+            return replacedMarks;
+          }
+
+          @Override
+          public void keepReplaced(SyncPoint last) {
+            replacedMarks.add(last);
+          }
         };
     return new LoggedStore.Parts(
         loop, platter, platter, sharedMemory, sizes, sync, checkpoint, flush);
@@ -225,5 +240,6 @@ public final class Disk {
 
   void forgetIncarnation() {
     mark = SyncPoint.NONE;
+    replacedMarks.clear();
   }
 }

@@ -86,6 +86,21 @@ class RecoveryTest {
   }
 
   @Test
+  void everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot() throws IOException {
+    copy("disk", "old");
+    copy("disk", "same");
+    writeAndSync(WRITES);
+    copy("disk", "later");
+    writeAndSync(WRITES + 1);
+
+    assertThat(KnownOld.isNoted(open("empty"))).isFalse();
+    for (String copy : List.of("old", "same", "later")) {
+      assertThat(KnownOld.isNoted(open(copy))).as(copy).isTrue();
+    }
+    assertThat(KnownOld.isNoted(open("disk"))).isFalse();
+  }
+
+  @Test
   void diskThatWasSwappedOutIsNotVouchedForAgain() throws IOException {
     assertOpens("empty", /* sameIncarnation= */ false, 0);
     assertOpens("disk", /* sameIncarnation= */ false, WRITES);
