@@ -31,8 +31,8 @@ A review by a non-author read them at 9086f24. It built none of the fixes that i
 | X4 | Sound for the exact hours. The shards' own hours go by commit, so they would change hours that are over. |
 | X7, X13 | Sound. |
 | X8 | Sound for uploads and dumps, but **incomplete**: a restore in place may take 30 minutes (`CopyCalls.RESTORE_TIME`), and the guarantees still give it 35 s. |
-| X11 | **Not shown.** An edge could wait for room and fetch the answer again, as it does when a node has no room for it. The limits now also say that every 504 of theirs has run, which is false of an abandoned statement. |
-| X14 | Sound across regions. **Not shown** for a restore to a database's own past: a branch gets that content in the same shard without writing a page, so the cost is this design's. |
+| X11 | **Not shown.** An edge could wait for room and fetch the answer again, as it does when a node has no room for it. The limits now also say that every 504 of theirs has run, which is false of an abandoned statement. It is now [an open bug](bugs/answer-finds-no-room.md). |
+| X14 | Sound across regions. **Not shown** for a restore to a database's own past: a branch gets that content in the same shard without writing a page, so the cost is this design's. What users meet of it is [an open bug](bugs/large-restore-refuses-queries.md). |
 
 | Open bug | Verdict on "no fix is possible" |
 |---|---|

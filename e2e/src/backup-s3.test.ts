@@ -75,6 +75,25 @@ describe("a backup in a bucket", () => {
     assert.deepEqual(await rows(successor, "again"), [[7]]);
   });
 
+  it("does not take a fleet that was made since in a failed restore's folder for restored", async (t) => {
+    const other = await Fleet.create();
+    t.after(() => other.destroy());
+    assert.equal((await other.configure("init", topology(ports.first + 3))).status, 0);
+    await writeFile(join(other.dir, "nodes", "only", "restoring"), "an earlier attempt");
+
+    const file = join(successor.root, "topology.json");
+    const { stderr } = await run([
+      "fleet",
+      "restore",
+      file,
+      "--from",
+      lost.dir,
+      "--dir",
+      other.dir,
+    ]);
+    assert.match(stderr, /already holds a fleet/);
+  });
+
   it("names a key that the store refuses, and does not print it", async () => {
     const wrong = { ...s3, secret_access_key: "not the secret" };
     assert.equal((await lost.configure("init", topology(ports.first, wrong))).status, 0);

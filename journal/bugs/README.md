@@ -8,10 +8,11 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 312 files: 265 fixed, 23 partly fixed and 24 open. Some share a cause.
+There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
+| [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | open | `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
@@ -32,6 +33,7 @@ There are 312 files: 265 fixed, 23 partly fixed and 24 open. Some share a cause.
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
+| [History that slow clocks have dated expires early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | open | `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated`, expected to fail | none |
 | [A dump with `;` and CR in a comment is refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | open | `transfer.KnownBugsTest.aDumpComesBackWhateverACommentInItsSchemaHolds` and `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
 | [On a backed-up WebSocket, a transaction that has only read expires](sql6-socket-backed-up-expires-reader.md) | D9, D20 | open | `e2e/known/sql6-socket-backed-up-expires-reader.mjs`, expected to fail | none |
 | [At a clean stop, a chained COMMIT that is stored gets 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | open | `e2e/known/streams6-chained-commit-unknown-at-stop.mjs`, expected to fail | none |
@@ -49,7 +51,7 @@ There are 312 files: 265 fixed, 23 partly fixed and 24 open. Some share a cause.
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
-| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`; expected to fail: `theLastFastClockBesideASilentMemberGivesNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back. |
+| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`; expected to fail: `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
 | [An UPDATE corrupted an index that was made later on an older SQLite's stored column](sql6-stored-column-indexed-later.md) | D4, D1, O19 | partly fixed | `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadComputesAStoredColumnAgainThatHasNoIndexYet`; for what is left, `session.KnownBugsTest.anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, expected to fail | the upgrade and the upload scan each table with a stored column, and an upload that has one is copied once more; not measured |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |

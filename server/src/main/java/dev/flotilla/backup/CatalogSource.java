@@ -17,22 +17,12 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** The catalog's published entries, on the active sequencer. An epoch stands for a term. */
-record CatalogSource(Control control, Epoch epoch, AgreedClock clock) implements Source {
+record CatalogSource(Control control, Epoch epoch, AgreedClock clock) implements Source.Agreed {
   private static final int READ_ENTRIES = 500;
 
   @Override
   public Archive archiveIn(Backup backup) {
     return backup.catalog();
-  }
-
-  @Override
-  public long nowMillis() {
-    return clock.now().earliestMillis();
-  }
-
-  @Override
-  public boolean isClockChecked() {
-    return clock.isChecked();
   }
 
   @Override

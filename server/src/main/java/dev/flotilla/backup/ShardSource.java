@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.LeaderLog;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.history.CommitClock;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -18,23 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A shard that this node leads. */
-record ShardSource(NodeContext context, LeaderLog log, CommitClock clock) implements Source {
+record ShardSource(NodeContext context, LeaderLog log, AgreedClock clock) implements Source.Agreed {
   /** Entries that have left memory are read from the disk, on the loop. */
   private static final int READ_BYTES = 256 << 10;
 
   @Override
   public Archive archiveIn(Backup backup) {
     return backup.shard(log.shard());
-  }
-
-  @Override
-  public long nowMillis() {
-    return clock.now().earliestMillis();
-  }
-
-  @Override
-  public boolean isClockChecked() {
-    return clock.isChecked();
   }
 
   @Override

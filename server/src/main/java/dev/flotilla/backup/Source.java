@@ -1,6 +1,7 @@
 package dev.flotilla.backup;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.raft.Position;
@@ -62,4 +63,19 @@ interface Source {
 
   /** The state at {@link #last}. */
   Copy copy();
+
+  /** One that is dated by several hosts' clocks. */
+  interface Agreed extends Source {
+    AgreedClock clock();
+
+    @Override
+    default long nowMillis() {
+      return clock().now().earliestMillis();
+    }
+
+    @Override
+    default boolean isClockChecked() {
+      return clock().isChecked();
+    }
+  }
 }

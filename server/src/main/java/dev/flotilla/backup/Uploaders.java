@@ -51,8 +51,8 @@ public final class Uploaders {
   /** Call it before any of the replicas can have led. */
   public void addShards(Replicas replicas, CommitClock clock) {
     replicas.keepLogsUntilReleased();
-    suppliers.add(
-        () -> replicas.leaderLogs().stream().map(log -> new ShardSource(context, log, clock)));
+    suppliers.add(() ->
+        replicas.leaderLogs().stream().map(log -> new ShardSource(context, log, clock.agreed())));
     LoopCalls onLoop = new LoopCalls(context.loop());
     RoutingClient routing = new RoutingClient(context);
     CatalogTail tail =

@@ -2,6 +2,7 @@ package dev.flotilla.shard;
 
 import static dev.flotilla.pages.VolumeState.isBehind;
 import static java.util.Comparator.comparingLong;
+import static java.util.function.BinaryOperator.minBy;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
@@ -10,7 +11,9 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -56,6 +59,9 @@ public final class AgreedClock {
    * never believed over one that is not.
    */
   private Reading reached;
+
+  /** The furthest back that each host's clock has been seen, against the monotonic clock. */
+  private final Map<String, Reading> slowest = new HashMap<>();
 
   /** {@code reachedMillis} is from {@link #reachedMillis} before a restart, or 0. */
   public AgreedClock(NodeContext context, long reachedMillis) {
@@ -108,6 +114,11 @@ public final class AgreedClock {
     return check.judged;
   }
 
+  private Reading noted(String host, Reading reading) {
+    slowest.merge(host, reading, minBy(comparingLong(it -> it.expectedAt(reading.nanos))));
+    return reading;
+  }
+
   private static boolean agree(long one, long other) {
     return !isBehind(one, other) && !isBehind(other, one);
   }
@@ -136,7 +147,7 @@ public final class AgreedClock {
             long took = context.loop().nanoTime() - asked;
             // After a pause of this node, an answer can come before its timeout is seen.
             if (took <= TIMEOUT.toNanos()) {
-              answers.add(new Reading(answer.getWallMillis(), asked + took / 2));
+              answers.add(noted(host, new Reading(answer.getWallMillis(), asked + took / 2)));
               judge(/* isOver= */ false);
             }
           })
@@ -145,7 +156,7 @@ public final class AgreedClock {
 
     void judge(boolean isOver) {
       long now = context.loop().nanoTime();
-      Reading own = new Reading(context.loop().wallMillis(), now);
+      Reading own = noted(context.name(), new Reading(context.loop().wallMillis(), now));
       List<Long> all = new ArrayList<>(answers.stream().map(it -> it.expectedAt(now)).toList());
       if (hosts.contains(context.name())) {
         all.add(own.millis);
@@ -182,7 +193,8 @@ public final class AgreedClock {
 
     /**
      * If most clocks agree on a time before {@link #reached}, either they have gone back or they
-     * had been fast. That doubt stays while one of them is silent.
+     * had been fast. That doubt stays while one of them is silent. So it is with one clock that
+     * goes back to where another has been.
      */
     private CommitTime spanOfSplit(List<Long> all, List<Long> credible, long now) {
       if (agreedAmong(all).isPresent()) {
@@ -190,9 +202,18 @@ public final class AgreedClock {
       }
       CommitTime steady = spanOfSteady(credible, now);
       Verdict last = verdict;
-      return last != null && last.allows(all.getFirst(), now)
-          ? new CommitTime(all.getFirst(), steady.latestMillis())
+      long first = all.getFirst();
+      return (last != null && last.allows(first, now)) || haveMostBeenBackAt(first, now)
+          ? new CommitTime(first, steady.latestMillis())
           : steady;
+    }
+
+    private boolean haveMostBeenBackAt(long millis, long now) {
+      return hosts.stream()
+              .map(slowest::get)
+              .filter(it -> it != null && !isBehind(millis, it.expectedAt(now)))
+              .count()
+          >= majority;
     }
 
     /** Leaves out the clocks that have jumped since the last check, unless all have. */

@@ -44,6 +44,16 @@ class StoresTest {
   }
 
   @Test
+  void twoServersOnOneHostAreTwoPlaces() {
+    assertThat(placeAt("http://store:9000")).isNotEqualTo(placeAt("http://store:9001"));
+  }
+
+  private static String placeAt(String endpoint) {
+    var bucket = new BackupSettings.Bucket("b", "", "r", URI.create(endpoint), "id", "secret");
+    return new BackupSettings(null, bucket, 60L).place();
+  }
+
+  @Test
   void nothingIsWrittenToTheMountPointOfAnAbsentDisk(@TempDir Path machine) throws IOException {
     Path root = Files.createDirectory(machine.resolve("backup"));
     BackupSettings settings = BackupSettings.inFolder(root, null);

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random clock jumps, crashes, restarts and moves between writes. A past time gives the state at
@@ -115,14 +116,58 @@ class WrongClocksTest extends OneDatabase {
     assertThat(answered).as("times that were not refused, after %s", story).isOne();
   }
 
-  @Test
-  @ExpectedToFail("on the wrong side")
-  void theLastFastClockBesideASilentMemberGivesNoWrongPast() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void theLastFastClockBesideASilentMemberGivesNoWrongPast(String putRight) {
     begin(1);
     HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofMinutes(10)));
+    checkPastsWithoutC(putRight);
+  }
+
+  @Test
+  void aSilentMemberThatWasPutRightStillCounts() {
+    beginWithFastClocks();
+    world.machine("c").jumpWallClock(Duration.ofMinutes(-10));
+    checkPastsWithoutC("a");
+  }
+
+  @Test
+  @ExpectedToFail("on the wrong side")
+  void clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast() {
+    beginWithFastClocks();
+    checkPastsWithoutC("a");
+  }
+
+  @Test
+  @ExpectedToFail("writes before the history's start")
+  void newHostsExpireNothingEarlyThatSlowClocksHaveDated() {
+    begin(1);
+    Duration error = HostRig.HISTORY.multipliedBy(2);
+    world.runFor(error.plusSeconds(30));
+    HOSTS.forEach(host -> world.machine(host).jumpWallClock(error.negated()));
+    world.runFor(Duration.ofSeconds(10));
+    write();
+    HOSTS.forEach(host -> world.machine(host).jumpWallClock(error));
+    for (String host : HOSTS) {
+      world.machine(host).crash();
+      world.machine(host).disk().wipe();
+      world.machine(host).restart();
+      world.runFor(Duration.ofSeconds(20));
+    }
+    checkNothingExpiredEarly();
+  }
+
+  private void beginWithFastClocks() {
+    begin(1);
+    HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofMinutes(10)));
+    HOSTS.forEach(host -> world.machine(host).restart());
+    world.runFor(Duration.ofSeconds(8));
+  }
+
+  private void checkPastsWithoutC(String putRight) {
     world.runFor(Duration.ofSeconds(8));
     world.machine("c").crash();
-    world.machine("a").jumpWallClock(Duration.ofMinutes(-10));
+    world.machine(putRight).jumpWallClock(Duration.ofMinutes(-10));
     for (int step = 0; step < 6; step++) {
       world.runFor(Duration.ofSeconds(6));
       write();

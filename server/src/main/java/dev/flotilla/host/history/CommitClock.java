@@ -33,6 +33,10 @@ public final class CommitClock {
     context.loop().repeat(SAVE_PERIOD, SAVE_PERIOD, this::save);
   }
 
+  public AgreedClock agreed() {
+    return agreed;
+  }
+
   /** For any thread. */
   public CommitTime now() {
     return agreed.now();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -34,6 +35,18 @@ class BudgetTest {
     assertThat(budget.heldBytes()).isEqualTo(2 * 180L * MIB);
     assertThat(world.await(budget.holding(1, 1_000, () -> completedFuture("small"))))
         .isEqualTo("small");
+  }
+
+  @Test
+  @ExpectedToFail("an answer whose statements ran")
+  void anAnswerWaitsForRoom() {
+    budget.holdAnswer(1, 250L * MIB);
+    CompletableFuture<String> answer =
+        completedFuture(null).thenCompose(_ -> budget.encode(1, 10 * MIB, () -> "large"));
+    budget.releaseAnswer(1, 250L * MIB);
+    world.runUntil(answer::isDone);
+
+    assertThat(answer).as("an answer whose statements ran").isCompletedWithValue("large");
   }
 
   @Test
