@@ -4,7 +4,6 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_CONSTRAINT;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_ERROR;
 import static dev.flotilla.sqlite.Quote.name;
 import static dev.flotilla.sqlite.Quote.text;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
@@ -227,14 +226,8 @@ final class ColumnChange {
 
   /** Reads the rows by the old definition, and leaves the table with the new one. */
   private void copyRows(StoredTable rows, TableText after) {
-    String columns =
-        rows.columns().stream().map(Quote::name).collect(joining(", "))
-            + (rows.hiddenRowid().isEmpty() ? "" : ", " + rows.hiddenRowid());
-    runner.runUnchecked(after.twin(TWIN));
     try {
-      runner.runUnchecked(
-          "INSERT OR ABORT INTO main.%s (%s) SELECT %<s FROM %s"
-              .formatted(name(TWIN), columns, rows.source()));
+      fillTwin(rows, after);
     } catch (SqlFailure failure) {
       throw failure.replacing(TWIN, table);
     }
@@ -246,5 +239,43 @@ final class ColumnChange {
     runner.runUnchecked("DROP TABLE main." + name(TWIN));
     define(after);
     sql.run("REINDEX main." + name(table));
+  }
+
+  private void fillTwin(StoredTable rows, TableText after) {
+    List<String> columns = new ArrayList<>(Lists.transform(rows.columns(), Quote::name));
+    if (!rows.hiddenRowid().isEmpty()) {
+      columns.add(rows.hiddenRowid());
+    }
+    if (fitInAQuery(columns, rows)) {
+      runner.runUnchecked(after.twin(TWIN));
+      insertIntoTwin(columns, rows);
+      return;
+    }
+    // The widest table leaves a query no room for the rowid, so one column follows by itself.
+    columns.removeIf(each -> Ascii.equalsIgnoreCase(each, name(column)));
+    TableText loose = after.nullable();
+    runner.runUnchecked(loose.withColumn(loose.column() + " DEFAULT NULL").twin(TWIN));
+    insertIntoTwin(columns, rows);
+    runner.runUnchecked(
+        "UPDATE OR ABORT main.%1$s SET %2$s = (SELECT %2$s FROM main.%3$s WHERE %4$s = %1$s.%4$s)"
+            .formatted(name(TWIN), name(column), name(table), rows.hiddenRowid()));
+  }
+
+  private boolean fitInAQuery(List<String> columns, StoredTable rows) {
+    try {
+      sql.check("SELECT %s FROM %s".formatted(String.join(", ", columns), rows.source()));
+      return true;
+    } catch (SqlFailure failure) {
+      if (!failure.getMessage().startsWith("too many columns")) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private void insertIntoTwin(List<String> columns, StoredTable rows) {
+    runner.runUnchecked(
+        "INSERT OR ABORT INTO main.%s (%s) SELECT %<s FROM %s"
+            .formatted(name(TWIN), String.join(", ", columns), rows.source()));
   }
 }

@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import static dev.flotilla.session.Requests.execute;
 import static dev.flotilla.session.Requests.sequence;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sqlite.Sqlite;
@@ -12,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,27 @@ class AlterColumnTest extends SessionFixture {
             CREATE TRIGGER logged AFTER UPDATE ON t BEGIN INSERT INTO log VALUES (1); END;
             INSERT INTO t (c) VALUES ('a'), ('B');
             """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c, INT NOT NULL UNIQUE DEFAULT 7", "c1999, INT"})
+  void theWidestTableIsRetypedAndKeepsItsRowids(String column, String definition) {
+    String others =
+        IntStream.range(1, 2000).mapToObj(at -> ", c" + at + " TEXT").collect(joining());
+    client.run(
+        "CREATE TABLE wide (c TEXT UNIQUE" + others + ")",
+        "INSERT INTO wide (rowid, c, c1, c1999) VALUES (-4, 7, 'a', 7), (9, 8, NULL, 8)");
+
+    client.run("ALTER TABLE wide ALTER COLUMN %s TO %<s %s".formatted(column, definition));
+
+    assertThat(
+            client.query(
+                "SELECT group_concat(rowid || quote(%s) || quote(c1)) FROM wide NOT INDEXED"
+                    .formatted(column)))
+        .isEqualTo("-47'a',98NULL");
+    assertThat(client.error("ALTER TABLE wide ALTER COLUMN c1 TO c1 NUMERIC NOT NULL"))
+        .contains("SQLITE_CONSTRAINT", "wide.c1");
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
 
   @Test
