@@ -1,14 +1,22 @@
-# A dump with `;` and CR in a comment is refused, and a set-aside parent key stops deletes
+# A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes
 
 - **Promise:** P24, O19
-- **State:** open
-- **Test:** `transfer.KnownBugsTest.aDumpComesBackWhateverACommentInItsSchemaHolds` and `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail
+- **State:** partly fixed
+- **Test:** `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail
 - **Cost:** none
 
-**Found by** an independent test of this round's SQL fixes. No fix was tried for either. Both give an error, and lose nothing.
+**Found by** an independent test of this round's SQL fixes. Both give an error, and lose nothing.
 
-**The dump.** A `--` comment in a schema that holds `;` and then a lone CR makes the database's own dump fail at import. By its text it cannot be told from
-[a comment that swallows statements](import-comment-swallows-cr-lines.md), which lost rows with no error, so the refusal stays.
+**The dump: fixed.** A `--` comment in a schema that holds `;` and then a lone CR made the database's own dump fail at import. By its text it cannot be told from
+[a comment that swallows statements](import-comment-swallows-cr-lines.md). So the dump now says so, in a comment line before that one definition, and the import heeds it. The test failed before.
+Another tool's dump has no such line, and is still refused.
 
-**The parent key.** A unique index that no longer holds after the upgrade is set aside. If a foreign key rests on it, SQLite answers writes to both tables with `foreign key mismatch`, deletes included.
-The manual promised deletes, and now names `PRAGMA foreign_keys = OFF`. With two equal parent keys, a cascade could not tell whose children to delete.
+**The parent key: open.** A unique index that no longer holds after the upgrade is set aside. If a foreign key rests on it, SQLite answers writes to both tables with `foreign key mismatch`, deletes included.
+The manual names `PRAGMA foreign_keys = OFF`. SQLite compiles a key only against a whole unique index, and with two equal parent keys there is none. Tried in the `sqlite3` shell:
+
+| Try | Result |
+|---|---|
+| Build a plain index, and call it `UNIQUE` in the schema | Deletes compile, but a look-up finds one of the two rows, and `integrity_check` fails |
+| A partial unique index that leaves one of them out | `foreign key mismatch` as before |
+
+To run the delete with keys off unasked would leave orphans with no error.

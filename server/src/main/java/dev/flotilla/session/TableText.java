@@ -115,6 +115,22 @@ public record TableText(String head, String column, String tail) {
     return tokens.isAt("") ? body : body + " WITHOUT ROWID";
   }
 
+  /** With BINARY for each collation that SQLite does not have by itself. */
+  public static String withoutAppCollations(String createTable) {
+    StringBuilder plain = new StringBuilder();
+    int copied = 0;
+    for (SqlTokens tokens = new SqlTokens(createTable); !tokens.isAt(""); ) {
+      if (Ascii.equalsIgnoreCase(tokens.next(), "COLLATE")) {
+        int start = tokens.start();
+        if (!SqlTokens.unquote(tokens.next()).matches("(?i)BINARY|NOCASE|RTRIM")) {
+          plain.append(createTable, copied, start).append(" BINARY ");
+          copied = tokens.previousEnd();
+        }
+      }
+    }
+    return plain.append(createTable, copied, createTable.length()).toString();
+  }
+
   /** The column's, in upper case. */
   String collation() {
     String collation = "BINARY";

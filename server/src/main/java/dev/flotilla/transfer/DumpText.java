@@ -25,6 +25,9 @@ final class DumpText {
 
   private static final Pattern SQL_AFTER_RETURN = Pattern.compile("\\r[ \\t]*+(?!--)\\S");
 
+  /** Our line before a definition whose comment would be taken for one that swallows lines. */
+  private static final String AS_DEFINED = "-- Each CR below is part of the definition.\n";
+
   /** The shell's own command at the top of what its {@code .recover} writes. */
   private static final String SHELL_PREAMBLE = ".dbconfig defensive off";
 
@@ -77,20 +80,36 @@ final class DumpText {
     if (!hasLoneReturn) {
       return;
     }
-    String statement = statementAt(offset);
+    int comment = swallowingComment(statementAt(offset));
+    if (comment >= 0) {
+      long at = offset + comment;
+      throw Code.BAD_REQUEST.because(
+          "the dump mixes line ends: the comment at line %s, byte %s ends in CR, so it would hide the SQL after it; save the dump with LF throughout"
+              .formatted(lineAt(at), at));
+    }
+  }
+
+  /** A definition as a dump must have it, so that {@link #refuseSwallowedLines} lets it pass. */
+  static String vouchedFor(String definition) {
+    return swallowingComment("\n" + definition) < 0 ? definition : AS_DEFINED + definition;
+  }
+
+  /** Where the first one starts, or -1. */
+  private static int swallowingComment(String statement) {
     int gap = gapBefore(statement);
     boolean isDumpedSchema = statement.startsWith("\nCREATE ", gap - 1);
+    boolean isVouchedFor = statement.startsWith(AS_DEFINED, gap - AS_DEFINED.length());
     for (Matcher found = QUOTE_OR_COMMENT.matcher(statement); found.find(); ) {
       String comment = found.group(1);
       if (comment != null
           && SQL_AFTER_RETURN.matcher(comment).find()
-          && (!isDumpedSchema || found.start() < gap || comment.contains(";\r"))) {
-        long at = offset + found.start();
-        throw Code.BAD_REQUEST.because(
-            "the dump mixes line ends: the comment at line %s, byte %s ends in CR, so it would hide the SQL after it; save the dump with LF throughout"
-                .formatted(lineAt(at), at));
+          && (!isDumpedSchema
+              || found.start() < gap
+              || (comment.contains(";\r") && !isVouchedFor))) {
+        return found.start();
       }
     }
+    return -1;
   }
 
   private Failure notText(long offset) throws IOException {

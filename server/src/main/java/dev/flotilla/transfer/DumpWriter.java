@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.session.SqlTokens;
+import dev.flotilla.session.TableText;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
 import java.io.Closeable;
@@ -66,8 +67,9 @@ final class DumpWriter implements Closeable {
         planVirtualTable(table.get(0), table.get(1));
       } else {
         var loose = misfits.definitionsFor(table.get(0), table.get(1));
-        planTable(table.get(0), loose.forRows());
-        forIndexes.append(redefinition(table.get(0), loose.forRows(), loose.forIndexes()));
+        String forRows = creatable(table.get(0), loose.forRows());
+        planTable(table.get(0), forRows);
+        forIndexes.append(redefinition(table.get(0), forRows, loose.forIndexes()));
         trueDefinitions.append(redefinition(table.get(0), loose.forIndexes(), table.get(1)));
       }
     }
@@ -84,6 +86,23 @@ final class DumpWriter implements Closeable {
       add(value == 0 ? "" : "PRAGMA " + pragma + "=" + value + ";\n");
     }
     add(hasVirtualTables ? "PRAGMA writable_schema=OFF;\nCOMMIT;\n" : "COMMIT;\n");
+  }
+
+  /**
+   * SQLite loads a table with a collation of the app's, but does not create one. Another may stand
+   * in only where nothing that an INSERT stores can rest on it.
+   */
+  private String creatable(String table, String definition) {
+    String plain = TableText.withoutAppCollations(definition);
+    String resting =
+        """
+        SELECT (SELECT count(*) FROM temp.pragma_table_xinfo(?1, 'main') WHERE hidden = 3)
+          + (SELECT count(*) FROM temp.pragma_index_list(?1, 'main') i,
+              temp.pragma_index_xinfo(i.name, 'main') x
+            WHERE upper(x.coll) NOT IN ('BINARY', 'NOCASE', 'RTRIM') OR (i.origin != 'c'
+              AND x.cid IN (SELECT cid FROM temp.pragma_table_xinfo(?1, 'main') WHERE hidden)))
+        """;
+    return plain.equals(definition) || database.number(resting, table) > 0 ? definition : plain;
   }
 
   private static String redefinition(String table, String from, String to) {
@@ -136,6 +155,7 @@ final class DumpWriter implements Closeable {
     return Stream.of(";", "\n;", "*/;")
             .map(ending -> sql + ending)
             .filter(whole -> SqlSplitter.lengthOfFirst(whole) == whole.length())
+            .map(DumpText::vouchedFor)
             .findFirst()
             .orElseThrow(() ->
                 Code.BAD_REQUEST.because(

@@ -1,6 +1,5 @@
 package dev.flotilla.transfer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,19 +23,6 @@ class KnownBugsTest {
     byte[] file = convert.load("CREATE TABLE t AS SELECT hex('a\r\nb') AS x;\r\n".getBytes(UTF_8));
 
     assertThat(new String(convert.dump(file), UTF_8)).as("the value in hex").contains("610D0A62");
-  }
-
-  @Test
-  @ExpectedToFail("mixes line ends")
-  void aDumpComesBackWhateverACommentInItsSchemaHolds(@TempDir Path dir) throws IOException {
-    Conversions convert =
-        new Conversions(
-            () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
-    String file =
-        new String(convert.load("CREATE TABLE t (a -- x;_b\n, c);".getBytes(UTF_8)), ISO_8859_1);
-    byte[] dump = convert.dump(file.replace("x;_b", "x;\rb").getBytes(ISO_8859_1));
-
-    assertThat(convert.dump(convert.load(dump))).isEqualTo(dump);
   }
 
   @Test

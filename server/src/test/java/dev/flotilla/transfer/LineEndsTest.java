@@ -1,5 +1,6 @@
 package dev.flotilla.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Dumps with both CR and LF, which are loaded as they are. */
 class LineEndsTest {
   @TempDir Path dir;
+
+  private final Conversions convert =
+      new Conversions(
+          () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
   @ParameterizedTest
   @ValueSource(
@@ -51,10 +56,22 @@ class LineEndsTest {
     assertThat(loadAndDump(dump)).isEqualTo(dump);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (a -- x;_b\n, c);",
+        "CREATE TABLE t (a); CREATE INDEX i ON t (a) -- x;_b\n;",
+        "CREATE TABLE t (a); CREATE TRIGGER r INSERT ON t BEGIN -- x;_b\n SELECT 1; END;"
+      })
+  void aDumpComesBackWhateverACommentInItsSchemaHolds(String schema) throws IOException {
+    String file = new String(convert.load(schema.getBytes(UTF_8)), ISO_8859_1);
+    byte[] dump = convert.dump(file.replace("x;_b", "x;\rb").getBytes(ISO_8859_1));
+
+    assertThat(new String(dump, UTF_8)).contains("x;\rb");
+    assertThat(convert.dump(convert.load(dump))).isEqualTo(dump);
+  }
+
   private String loadAndDump(String dump) throws IOException {
-    Conversions convert =
-        new Conversions(
-            () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
     return new String(convert.dump(convert.load(dump.getBytes(UTF_8))), UTF_8);
   }
 }
