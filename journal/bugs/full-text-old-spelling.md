@@ -2,8 +2,8 @@
 
 - **Promise:** O19, D4
 - **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`; for what is left, `session.KnownBugsTest.anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, expected to fail
-- **Cost:** the upgrade scans each `content=` table once, and indexes its rows with such reals three times; not measured
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `session.KnownBugsTest.anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled`, expected to fail
+- **Cost:** the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured
 
 The journal had admitted it: a search for a real's present spelling missed its row. `FullTextIndexes` rebuilds an index that keeps its own text, if that has a real that
 15 digits spell differently and the index fails its check.
@@ -14,5 +14,14 @@ In FTS4, an index is rebuilt if it passes its check in the old spelling only.
 
 An independent test once saw a table with `tokenchars 'c='` fail its check after an upgrade. A pattern took that for `content=`. The options are now read as tokens.
 
-**Left.** Words that the app chose itself stay as they are, and no fix is possible, since their text is nowhere. That includes `content=''`. FTS4 does not show a row's words, so an index of only some rows stays too.
-Nor is a real noticed that a view or a virtual column has already made into text.
+An FTS4 index of only some rows is now done row by row too. FTS4 does not list a row's words, but a search for each of the twin's words, with `matchinfo`, gives the word's count and the row's length in each column.
+A real that a view or a virtual column has made into text is noticed by the text's total length in the two spellings. Both tests failed before, and a real upgrade from 0.1.0 gives the same rows.
+
+| Tried | Why not |
+|---|---|
+| Filling and dropping the FTS4 twin as the FTS5 one | Each write loads the schema again. The twin's old instance stayed in the transaction, and failed every savepoint after the drop. |
+| The same for the index itself | It [lost its new words](upgrade-empties-fts4.md). |
+
+**Left.** Words that the app chose itself stay as they are, and no fix is possible, since their text is nowhere: `8` may have come from `0.8` or from `0.1 + 0.7`. That includes `content=''`.
+An FTS4 index of only some rows also stays if it has `matchinfo=fts3`, which keeps no lengths, and so do its rows with a `languageid` other than 0.
+So does an index that is too large to spell anew in half of a request's time.

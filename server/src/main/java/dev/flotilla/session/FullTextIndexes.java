@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A full-text index holds a real number as SQLite spelled it, which once was with 15 digits. One
@@ -77,7 +78,7 @@ public final class FullTextIndexes {
   /** Those that keep their own text. */
   public void rebuildStale() {
     for (Table table : tables()) {
-      if (table.keepsContent() && hasLongReals(table) && !isSound(table)) {
+      if (table.keepsContent() && hasLongReals(table, /* inText= */ false) && !isSound(table)) {
         write(command(table, "", "'rebuild'"));
       }
     }
@@ -97,14 +98,28 @@ public final class FullTextIndexes {
   }
 
   private void respell(Table table) {
-    if (!hasLongReals(table)) {
+    boolean inText = getsRealsAsText(table);
+    if (!hasLongReals(table, inText) || (!table.isFts5() && isSound(table))) {
       return;
     }
-    if (table.isFts5()) {
-      respellRows(table);
-    } else if (!isSound(table) && wasSound(table)) {
+    if (!table.isFts5() && wasSound(table)) {
       write(command(table, "", "'rebuild'"));
+    } else {
+      respellRows(table, withLongReals(table, inText));
     }
+  }
+
+  /** Whether its text depends on how reals are spelled, as that of a view or virtual column may. */
+  private boolean getsRealsAsText(Table table) {
+    String lengths =
+        indexedColumns(table)
+            .map("sum(iif(typeof(%1$s) = 'text', length(%1$s), 0))"::formatted)
+            .collect(joining(", "));
+    String query =
+        "SELECT json_array(%s) FROM main.%s".formatted(lengths, Quote.name(table.name()));
+    List<String> before = new ArrayList<>();
+    return sql.succeeds(() -> sql.withShortReals().accept(() -> before.addAll(sql.apply(query))))
+        && !sql.apply(query).equals(before);
   }
 
   private boolean isSound(Table table) {
@@ -126,7 +141,7 @@ public final class FullTextIndexes {
   }
 
   /** Indexes anew each row whose words are those that a twin gets from the old spelling. */
-  private void respellRows(Table table) {
+  private void respellRows(Table table, String changed) {
     String name = Quote.name(table.name());
     String twin = Quote.name(TWIN);
     String columns = "rowid, " + String.join(", ", columns(table));
@@ -138,12 +153,27 @@ public final class FullTextIndexes {
             .collect(joining());
     String chosen = "rowid" + asText + source;
     sql.run("CREATE TABLE " + ROWS + " (doc INTEGER PRIMARY KEY)");
+    write("INSERT INTO %s SELECT rowid %s".formatted(ROWS, changed));
     sql.run("CREATE VIRTUAL TABLE main." + twin + " " + table.module());
+    String fillTwin = "INSERT INTO main.%s (%s) SELECT %s".formatted(twin, columns, chosen);
+    if (table.isFts5()) {
+      keepFts5RowsLikeTheTwins(name, twin, fillTwin);
+      writeOld(
+          "INSERT INTO main.%1$s (%1$s, %2$s) SELECT 'delete', %3$s"
+              .formatted(name, columns, chosen));
+    } else {
+      keepFts4RowsLikeTheTwins(name, twin, fillTwin);
+      writeOld("DELETE" + source);
+    }
+    write("INSERT INTO main.%s (%s) SELECT %s".formatted(name, columns, chosen));
+    drop(ROWS);
+  }
+
+  private void keepFts5RowsLikeTheTwins(String name, String twin, String fillTwin) {
     String vocabulary = "CREATE VIRTUAL TABLE %s USING fts5vocab(%s, instance)";
     sql.run(vocabulary.formatted(WORDS, name));
     sql.run(vocabulary.formatted(TWIN_WORDS, twin));
-    write("INSERT INTO %s SELECT rowid %s".formatted(ROWS, withLongReals(table)));
-    writeOld("INSERT INTO main.%s (%s) SELECT %s".formatted(twin, columns, chosen));
+    writeOld(fillTwin);
     write(
         """
         DELETE FROM %1$s WHERE doc NOT IN (SELECT +doc FROM %3$s)
@@ -151,48 +181,78 @@ public final class FullTextIndexes {
           OR doc IN (SELECT doc FROM (SELECT * FROM %2$s WHERE doc IN %1$s EXCEPT SELECT * FROM %3$s))
         """
             .formatted(ROWS, WORDS, TWIN_WORDS));
-    writeOld(
-        "INSERT INTO main.%1$s (%1$s, %2$s) SELECT 'delete', %3$s"
-            .formatted(name, columns, chosen));
-    write("INSERT INTO main.%s (%s) SELECT %s".formatted(name, columns, chosen));
-    for (String scratch : List.of(TWIN_WORDS, WORDS, "main." + twin, ROWS)) {
-      sql.run("DROP TABLE " + scratch);
+    drop(WORDS, TWIN_WORDS, "main." + twin);
+  }
+
+  /**
+   * FTS4 does not list a row's words. But a search for each of the twin's gives, for each row and
+   * column, how often it has that word, and how many words it has in all.
+   *
+   * <p>Nothing here may load the schema again, and the twin must be dropped and not just undone.
+   * Otherwise SQLite keeps it in the transaction, and fails at the next savepoint.
+   */
+  private void keepFts4RowsLikeTheTwins(String name, String twin, String fillTwin) {
+    sql.run("CREATE VIRTUAL TABLE %s USING fts4aux(%s)".formatted(TWIN_WORDS, twin));
+    String hits =
+        """
+        SELECT w.term, t.docid, matchinfo(t.%2$s, 'yl') FROM %1$s w CROSS JOIN main.%2$s t
+        WHERE w.col = '*' AND t.%2$s MATCH '"' || replace(w.term, '"', ' ') || '"'
+        """;
+    String dropOthers =
+        """
+        WITH twins (term, doc, counts) AS MATERIALIZED (%2$s)
+        DELETE FROM %1$s WHERE doc NOT IN (SELECT doc FROM twins)
+          OR doc IN (SELECT doc FROM (SELECT * FROM twins EXCEPT %3$s))
+        """
+            .formatted(ROWS, hits.formatted(TWIN_WORDS, twin), hits.formatted(TWIN_WORDS, name));
+    boolean isCompared =
+        sql.succeeds(() -> {
+          sql.withShortReals().accept(() -> sql.run(fillTwin));
+          // At a savepoint, a full-text table stores what it holds in memory.
+          sql.run("SAVEPOINT stored");
+          sql.run("RELEASE stored");
+          sql.run(dropOthers);
+        });
+    drop(TWIN_WORDS, "main." + twin);
+    if (!isCompared) {
+      write("DELETE FROM " + ROWS);
     }
+  }
+
+  private void drop(String... tables) {
+    Stream.of(tables).forEach(table -> sql.run("DROP TABLE " + table));
   }
 
   private void writeOld(String statement) {
     sql.withShortReals().accept(() -> write(statement));
   }
 
-  /** At a savepoint, a full-text table stores what it holds in memory. */
   private void write(String statement) {
     sql.unchecked().accept(statement);
-    sql.run("SAVEPOINT stored");
-    sql.run("RELEASE stored");
   }
 
   /** A table that cannot be read, as for want of its tokenizer, is left alone. */
-  private boolean hasLongReals(Table table) {
-    try {
-      return !sql.apply("SELECT '' " + withLongReals(table) + " LIMIT 1").isEmpty();
-    } catch (RuntimeException e) {
-      if (!sql.isAboutData().test(e)) {
-        throw e;
-      }
-      return false;
-    }
+  private boolean hasLongReals(Table table, boolean inText) {
+    List<String> rows = new ArrayList<>();
+    return sql.succeeds(
+            () -> rows.addAll(sql.apply("SELECT '' " + withLongReals(table, inText) + " LIMIT 1")))
+        && !rows.isEmpty();
   }
 
-  /** A query from FROM on, for the rows with a real that 15 digits spell differently. */
-  private String withLongReals(Table table) {
-    String anyIs =
-        columns(table).stream()
-            .filter(column -> !table.unindexed().contains(column))
-            .map(
-                "typeof(%1$s) = 'real' AND printf('%%!.15g', %1$s) != CAST(%1$s AS TEXT)"
-                    ::formatted)
-            .collect(joining(", "));
+  /**
+   * A query from FROM on, for the rows with a real that 15 digits spell differently, or {@code
+   * inText} with what may be one.
+   */
+  private String withLongReals(Table table, boolean inText) {
+    String test =
+        "typeof(%1$s) = 'real' AND printf('%%!.15g', %1$s) != CAST(%1$s AS TEXT)"
+            + (inText ? " OR replace(%1$s, '.', '') GLOB '*" + "[0-9]".repeat(16) + "*'" : "");
+    String anyIs = indexedColumns(table).map(test::formatted).collect(joining(", "));
     return "FROM main.%s WHERE 1 IN (%s)".formatted(Quote.name(table.name()), anyIs);
+  }
+
+  private Stream<String> indexedColumns(Table table) {
+    return columns(table).stream().filter(column -> !table.unindexed().contains(column));
   }
 
   private List<String> columns(Table table) {

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.wire.move.StreamState;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,8 @@ final class IndexUpgrade {
 
   /** False if the write lock is busy, and it has to be run again. */
   boolean run() {
+    StreamState.Builder counters = StreamState.newBuilder();
+    boolean isPacked = runner.pack(counters);
     terms.setUpkeep(true);
     try {
       if (!computed.exist() && fullText.tables().isEmpty() && computed.unindexed().isEmpty()) {
@@ -62,6 +65,9 @@ final class IndexUpgrade {
               + " runs");
     } finally {
       terms.setUpkeep(false);
+      if (isPacked) {
+        runner.unpack(counters.build());
+      }
     }
   }
 

@@ -222,6 +222,55 @@ class IndexUpgradeTest extends SessionFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
+  void aRebuiltFts4IndexOutlastsALaterStepThatIsUndone(int writer) throws IOException {
+    load("sqlite-3.40-texts.db", writer);
+
+    assertThat(connect().query("SELECT count(*) FROM own WHERE own MATCH '7999* OR 2'"))
+        .isEqualTo("6");
+  }
+
+  @Test
+  void anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled() throws IOException {
+    load("sqlite-3.40-search.db", 3_040_001);
+
+    assertThat(
+            connect().query("SELECT docid FROM old_some WHERE old_some MATCH '3000000000000003'"))
+        .isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom(int writer)
+      throws IOException {
+    load("sqlite-3.40-texts.db", writer);
+    Client client = connect();
+    String found = "SELECT group_concat(rowid ORDER BY +rowid) || '' FROM %s WHERE %<s MATCH '%s'";
+
+    for (String table : List.of("mixed", "stemmed", "viewed4", "viewed5")) {
+      assertThat(client.query(found.formatted(table, "79999999999999993")))
+          .as(table)
+          .isEqualTo("1,6");
+      assertThat(client.query(found.formatted(table, "8"))).as(table).isEqualTo("3,4");
+      assertThat(client.query(found.formatted(table, "pens OR draft OR own OR more OR pad")))
+          .as(table)
+          .isEqualTo("1,3,4,5");
+    }
+    assertThat(client.query("SELECT total_changes(), last_insert_rowid()")).isEqualTo("0|0");
+    assertThat(client.query(found.formatted("uncounted", "8"))).isEqualTo("1,3,4,6");
+    assertThat(client.query(found.formatted("mixed", "79*"))).isEqualTo("1,6");
+    for (String table : List.of("virtual4", "virtual5")) {
+      assertThat(client.query(found.formatted(table, "79999999999999993")))
+          .as(table)
+          .isEqualTo("1,2,3,4,6");
+      assertThat(client.query("PRAGMA integrity_check(" + table + ")")).isEqualTo("ok");
+    }
+    client.run("INSERT INTO virtual5 (virtual5, rank) VALUES ('integrity-check', 1)");
+    assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'flotilla%'"))
+        .isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
   void oldWordsGoAndAMalformedIndexIsLeftToTheApp(int writer) throws IOException {
     load("sqlite-3.40-words.db", writer);
     Client client = connect();

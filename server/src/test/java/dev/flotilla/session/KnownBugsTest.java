@@ -23,12 +23,10 @@ class KnownBugsTest extends SessionFixture {
 
   @Test
   @ExpectedToFail("rows found")
-  void anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled() throws IOException {
-    assertThat(
-            open("sqlite-3.40-search.db")
-                .query("SELECT count(*) FROM old_some WHERE old_some MATCH '3000000000000003'"))
+  void anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled() throws IOException {
+    assertThat(open("sqlite-3.40-search.db").query("SELECT count(*) FROM some('3000000000000003')"))
         .as("rows found")
-        .isEqualTo("1");
+        .isEqualTo("2");
   }
 
   @Test

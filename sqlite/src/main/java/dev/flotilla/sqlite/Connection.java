@@ -323,6 +323,12 @@ public final class Connection implements AutoCloseable {
     configure(DBCONFIG_ENABLE_FKEY, false);
     try {
       execute(sql);
+      if (!isAutocommit()) {
+        // Has full-text tables store what they hold in memory. Once the schema is forgotten, FTS4
+        // no longer does so at a savepoint, but still drops it when any statement is undone.
+        execute("SAVEPOINT stored");
+        execute("RELEASE stored");
+      }
     } finally {
       setUnchecked(false);
       setHistory(before);
