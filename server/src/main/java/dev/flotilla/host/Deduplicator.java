@@ -99,7 +99,7 @@ final class Deduplicator {
   boolean answerIfRepeat(QueryCall call, DatabaseObject object) {
     Receipt receipt =
         receiptOf(call, call.idempotencyKey).or(() -> receiptOf(call, call.formerKey)).orElse(null);
-    if (receipt == null) {
+    if (receipt == null || receipt.getCommittedUnderKey()) {
       return false;
     }
     object.endTransaction(call.baton);
@@ -188,7 +188,7 @@ final class Deduplicator {
     if (!receipt.hasAnswer() || !fits(receipt.getAnswer(), repeat)) {
       throw Code.CONFLICT.because(
           "a request with this Idempotency-Key has written, but was cut short, had an answer too"
-              + " large to keep, or differed in its close");
+              + " large to keep, differed in its close, or left the COMMIT to a later request");
     }
     return StoredAnswers.current(receipt.getAnswer()).setBaton(baton).build().toByteString();
   }

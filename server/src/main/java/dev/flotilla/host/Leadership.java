@@ -320,6 +320,11 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public boolean hasReceipt(long sequence, String key) {
+    return state.receipts.find(sequence, key).isPresent();
+  }
+
+  @Override
   public DeleteCeilings deleteCeilings() {
     return deleteCeilings;
   }

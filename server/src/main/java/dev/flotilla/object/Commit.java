@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
 
 /**
@@ -8,5 +9,6 @@ import java.util.List;
  * its {@link Version#spill} come before {@code parts}.
  *
  * @param grows whether a database that may not grow would have refused it
+ * @param keys the idempotency keys that it is the first to store
  */
-record Commit(Version version, List<CommitEntry> parts, boolean grows) {}
+record Commit(Version version, List<CommitEntry> parts, boolean grows, List<WriteKey> keys) {}

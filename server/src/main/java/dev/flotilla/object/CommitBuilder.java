@@ -12,6 +12,7 @@ import dev.flotilla.pages.Page;
 import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.session.StagedPages;
 import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ final class CommitBuilder {
   private final Before before;
   private final Runnable onProgress;
   private final boolean grows;
+  private final List<WriteKey> keys;
   private final List<CommitEntry> parts = new ArrayList<>(1);
 
   /** By chain cost. A spill's pages share them, or millions would fill the heap. */
@@ -54,7 +56,13 @@ final class CommitBuilder {
 
   /** {@code onProgress} is called for each page of a commit that has spilled. */
   CommitBuilder(
-      WorkingCopy pages, Version previous, Before before, Runnable onProgress, boolean grows) {
+      WorkingCopy pages,
+      Version previous,
+      Before before,
+      Runnable onProgress,
+      boolean grows,
+      List<WriteKey> keys) {
+    this.keys = keys;
     this.grows = grows;
     this.onProgress = onProgress;
     this.pages = pages;
@@ -101,7 +109,7 @@ final class CommitBuilder {
     Version.Changes changes = new Version.Changes(previous, numbers, changed, count, spill);
     Version version = new Version(revision, pages.newContentId(), schema, changes);
     version.header = header;
-    return new Commit(version, parts, grows);
+    return new Commit(version, parts, grows, keys);
   }
 
   /**

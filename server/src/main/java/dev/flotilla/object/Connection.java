@@ -11,10 +11,13 @@ import dev.flotilla.session.Restriction;
 import dev.flotilla.session.SchemaMemo;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.StagedPages;
+import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ final class Connection implements Backing {
 
   /** What the turn has committed, in order. */
   final List<Commit> commits = new ArrayList<>(1);
+
+  /** The running request's, until a commit has it. */
+  @Nullable WriteKey writeKey;
 
   private final Executor background;
   private final PageLoader loader = new PageLoader();
@@ -225,12 +231,36 @@ final class Connection implements Backing {
   public void commit(StagedPages written, int pageCount, long rowsWritten, boolean schemaChanged) {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
     Commit commit =
-        new CommitBuilder(database.pages, latest, this::stored, this::onProgress, nextCommitGrows)
+        new CommitBuilder(
+                database.pages,
+                latest,
+                this::stored,
+                this::onProgress,
+                nextCommitGrows,
+                keysOfCommit())
             .build(written, pageCount, rowsWritten, schema, database.nextTime());
     commits.add(commit);
+    writeKey = null;
     committedBytes += commit.version().weightBytes;
     latest = commit.version();
     beginRead();
+  }
+
+  private List<WriteKey> keysOfCommit() {
+    if (writeKey == null && session.writeKeys().isEmpty()) {
+      return List.of();
+    }
+    Map<String, WriteKey> distinct = new LinkedHashMap<>();
+    session.writeKeys().forEach(it -> distinct.putIfAbsent(it.getKey(), it));
+    if (writeKey != null) {
+      distinct.putIfAbsent(writeKey.getKey(), writeKey);
+    }
+    return List.copyOf(distinct.values());
+  }
+
+  @Override
+  public @Nullable WriteKey writeKey() {
+    return writeKey;
   }
 
   @Override

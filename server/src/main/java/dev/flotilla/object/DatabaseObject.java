@@ -663,6 +663,11 @@ public final class DatabaseObject {
     }
 
     @Override
+    public boolean repeatsKey(Commit commit) {
+      return gate.repeatsKey(commit);
+    }
+
+    @Override
     public boolean mayLoseHead() {
       return gate.hasUnsent();
     }

@@ -37,12 +37,18 @@ final class Engine {
     /** Whether the head is a commit that may yet be dropped. */
     boolean mayLoseHead();
 
+    /** Whether a published commit has one of this one's idempotency keys. */
+    boolean repeatsKey(Commit commit);
+
     /** A page is damaged, or the database needs a newer SQLite. Nothing of the turn is kept. */
     void onBroken(Throwable cause);
   }
 
   /** This many writers may always wait. More may while their account has room on the host. */
   private static final int ASSURED_PARKED = 512;
+
+  /** A transaction's keys go into one log entry. */
+  private static final int MAX_WRITE_KEYS = 10_000;
 
   /** A longer pipeline is not tried on the loop. */
   private static final int MAX_BRIEF_BYTES = 16 << 10;
@@ -298,6 +304,13 @@ final class Engine {
       drop(request, Failure.of(bug));
     } else if (refusal != null) {
       drop(request, refusal);
+    } else if (connection.session.writeKeys().size() > MAX_WRITE_KEYS) {
+      drop(
+          request,
+          Code.BAD_REQUEST.because(
+              ("the transaction was rolled back, since at most %s of its requests may write under"
+                      + " an Idempotency-Key. One on its COMMIT protects all of it")
+                  .formatted(MAX_WRITE_KEYS)));
     } else if (request.keepsCommitsToItself()
         && (request.restartable || !connection.commits.isEmpty())
         && node.loop.nanoTime() - request.deadlineNanos >= 0) {
@@ -323,7 +336,13 @@ final class Engine {
   }
 
   /** One that has left no trace is sent again, so that each statement gets its own verdict. */
-  private static @Nullable Failure refusal(Request request, List<Commit> unpublished) {
+  private @Nullable Failure refusal(Request request, List<Commit> unpublished) {
+    // Only a request's first commit brings keys.
+    if (!unpublished.isEmpty() && listener.repeatsKey(unpublished.getFirst())) {
+      return Code.BAD_REQUEST.because(
+          "the transaction was rolled back, since another has committed one of its writes, with"
+              + " the same Idempotency-Key and statements");
+    }
     Failure refusal = request.permit.refusal(unpublished);
     return refusal != null && request.restartable
         ? Code.FENCED.because(refusal.getMessage())

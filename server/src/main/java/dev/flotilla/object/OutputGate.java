@@ -7,9 +7,12 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,7 @@ final class OutputGate {
   private final Listener listener;
   private final Deque<Unsent> unsent = new ArrayDeque<>(1);
   private final Deque<Request> held = new ArrayDeque<>(1);
+  private final Set<String> unstoredKeys = new HashSet<>(0);
 
   private long bytesInLog;
   private long lastSentVersion;
@@ -86,6 +90,7 @@ final class OutputGate {
       Version version = commit.version();
       request.permit.unsentCommits++;
       database.pages.publish(version);
+      commit.keys().forEach(it -> unstoredKeys.add(it.getKey()));
       database.lock.addBacklog(version.weightBytes);
       request.firstCommit = Math.min(request.firstCommit, version.number);
       request.lastCommit = version.number;
@@ -96,11 +101,25 @@ final class OutputGate {
       }
       for (CommitEntry part : commit.parts()) {
         ByteString command =
-            part.hasMore() ? part.command() : ReceiptWriter.attach(part, request, hasAnswer);
+            part.hasMore()
+                ? part.command()
+                : ReceiptWriter.attach(part, request, commit.keys(), hasAnswer);
         unsent.addLast(new Part(request, commit, command, !part.hasMore()));
       }
     }
     send();
+  }
+
+  /** Whether an earlier commit, stored or on its way, has one of this one's idempotency keys. */
+  boolean repeatsKey(Commit commit) {
+    long sequence = database.record.getRoute().getSequence();
+    for (WriteKey key : commit.keys()) {
+      if (unstoredKeys.contains(key.getKey())
+          || database.shard.hasReceipt(sequence, key.getKey())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Releases a request once the version that it awaits is stored. */
@@ -265,6 +284,7 @@ final class OutputGate {
     if (part.isLast) {
       Version version = part.commit.version();
       database.lock.addBacklog(-version.weightBytes);
+      part.commit.keys().forEach(it -> unstoredKeys.remove(it.getKey()));
       if (version.spill != null) {
         context.background().execute(version.spill::close);
       }

@@ -14,16 +14,20 @@ import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Receipt;
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.Arrays;
+import java.util.List;
 
 /** Encodes the {@link Receipt} that goes with a request's commit. */
 final class ReceiptWriter {
   private ReceiptWriter() {}
 
   /** The log entry. {@code withAnswer} is for the last commit of a request that has finished. */
-  static ByteString attach(CommitEntry commit, Request request, boolean withAnswer) {
-    boolean isStored = !request.call.idempotencyKey.isEmpty() || request.turn != null;
-    return commit.commandWith(encode(request, withAnswer), isStored);
+  static ByteString attach(
+      CommitEntry commit, Request request, List<WriteKey> keys, boolean withAnswer) {
+    boolean isStored =
+        !request.call.idempotencyKey.isEmpty() || request.turn != null || !keys.isEmpty();
+    return commit.commandWith(encode(request, keys, withAnswer), isStored);
   }
 
   /** Whether a repeat should get a finished request's answer, which none of its commits has. */
@@ -40,14 +44,16 @@ final class ReceiptWriter {
         LateAnswer.newBuilder()
             .setAccount(database.getAccount())
             .setSequence(database.getRoute().getSequence())
-            .setReceipt(Records.parse(Receipt.parser(), encode(request, /* withAnswer= */ true)));
+            .setReceipt(
+                Records.parse(
+                    Receipt.parser(), encode(request, List.of(), /* withAnswer= */ true)));
     return Command.newBuilder()
         .setOwn(DataCommand.newBuilder().setLateAnswer(late).build().toByteString())
         .build()
         .toByteString();
   }
 
-  private static byte[] encode(Request request, boolean withAnswer) {
+  private static byte[] encode(Request request, List<WriteKey> keys, boolean withAnswer) {
     QueryCall call = request.call;
     Buffer out = new Buffer();
     int attempt = WireWriter.begin(out, Receipt.ATTEMPT_FIELD_NUMBER);
@@ -82,6 +88,11 @@ final class ReceiptWriter {
     if (request.turn != null) {
       WireWriter.string(out, Receipt.STREAM_FIELD_NUMBER, request.turn.key());
       WireWriter.number(out, Receipt.TURN_FIELD_NUMBER, request.turn.number());
+    }
+    for (WriteKey key : keys) {
+      if (!key.getKey().equals(call.idempotencyKey)) {
+        WireWriter.message(out, Receipt.EARLIER_FIELD_NUMBER, key);
+      }
     }
     return Arrays.copyOf(out.array(), out.size());
   }

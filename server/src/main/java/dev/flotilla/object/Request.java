@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.session.Session;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class Request {
   final long admittedNanos;
   final long deadlineNanos;
   final boolean readOnly;
+  private final @Nullable WriteKey writeKey;
 
   /** The call's, until a worker needs them: a request can end while its worker still runs. */
   Buffer requests;
@@ -118,6 +120,13 @@ final class Request {
     this.deadlineNanos = deadlineNanos;
     this.readOnly = call.grant.getReadOnly();
     this.requests = call.requests;
+    this.writeKey =
+        call.idempotencyKey.isEmpty()
+            ? null
+            : WriteKey.newBuilder()
+                .setKey(call.idempotencyKey)
+                .setContext(Batons.contextOf(call.baton))
+                .build();
   }
 
   Session.Progress advance(boolean brief) {
@@ -127,6 +136,7 @@ final class Request {
       if (carried != null) {
         session.unpack(carried);
       }
+      connection.writeKey = writeKey;
       session.start(requests, connection.answer.clear(), readOnly, deadlineNanos);
       if (dropped != null) {
         session.interrupt();

@@ -17,6 +17,9 @@ public interface ShardPort {
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
   CompletableFuture<Void> replicate(ByteString entry);
 
+  /** Whether a stored commit of the database has this idempotency key. */
+  boolean hasReceipt(long sequence, String key);
+
   /** Whether {@link #confirmLeadership} would complete at once. For any thread. */
   boolean leadsAlone();
 

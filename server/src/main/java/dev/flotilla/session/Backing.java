@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import dev.flotilla.pages.Page;
+import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ public interface Backing {
    * @param schemaChanged it changed something that a connection remembers
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
+
+  /** What the pipeline's writes are to be noted under. See {@link Session#writeKeys}. */
+  default @Nullable WriteKey writeKey() {
+    return null;
+  }
 
   /** Gives the write lock back. */
   void endWrite();

@@ -12,6 +12,8 @@ import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -363,12 +365,27 @@ final class Runner {
       sandbox.relax();
     }
     if (finished) {
-      tally.add(execution.effect());
+      keepEffect();
       tally.follow(prepared.traits());
       endStatement(/* succeeded= */ true);
     }
     settle();
     return finished;
+  }
+
+  private void keepEffect() {
+    Tally.Effect effect = execution.effect();
+    tally.add(effect);
+    WriteKey key = sandbox.terms().writeKey();
+    if (key != null
+        && effect.own() != Tally.Change.NONE
+        && (effect.rowsWritten() > 0 || !execution.prepared().kind().changesRows())) {
+      tally.onWrite(key);
+    }
+  }
+
+  List<WriteKey> writeKeys() {
+    return tally.keys();
   }
 
   /** The stream ends next, and {@link #detach} clears up after the statement. */
@@ -401,7 +418,7 @@ final class Runner {
     execution.prepared().statement().reset();
     boolean mayBeHalfDone = mayStopHalfway && execution.mayHaveLeftRows();
     if (execution.keptChanges()) {
-      tally.add(execution.effect());
+      keepEffect();
     } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {
       tally.add(Tally.Effect.FAILED);
     }
@@ -417,15 +434,17 @@ final class Runner {
 
   private void settle() {
     long rowsWritten = sandbox.terms().isUpkeep() ? Backing.UPKEEP : tally.total().rowsWritten();
-    if (connection.isAutocommit()) {
-      tally.reset();
-    }
+    boolean hasEnded = connection.isAutocommit();
     try {
       file.settle(rowsWritten);
     } catch (RuntimeException e) {
       // SQLite takes the commit for made.
       freshness.onRolledBack();
       throw e;
+    } finally {
+      if (hasEnded) {
+        tally.reset();
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package dev.flotilla.session;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,12 @@ public interface Session extends AutoCloseable {
 
   /** Whether an explicit transaction is open, or lost and not yet rolled back by the client. */
   boolean inTransaction();
+
+  /**
+   * The {@link Backing#writeKey} of each pipeline that has a write in the open transaction, unless
+   * that has been undone. Within {@link Backing#commit}, they are those of that transaction.
+   */
+  List<WriteKey> writeKeys();
 
   /** An estimate of the rows that the pipeline has read. */
   long rowsRead();

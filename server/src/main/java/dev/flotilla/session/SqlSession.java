@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +14,7 @@ import org.slf4j.LoggerFactory;
 final class SqlSession implements Session {
   private static final Logger LOG = LoggerFactory.getLogger(SqlSession.class);
   private static final long OWN_HEAP_BYTES = 1024;
+  private static final long WRITE_KEY_BYTES = 160;
 
   private enum State {
     IDLE,
@@ -124,13 +127,21 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public List<WriteKey> writeKeys() {
+    return runner == null ? List.of() : runner.writeKeys();
+  }
+
+  @Override
   public long rowsRead() {
     return terms.rowsRead();
   }
 
   @Override
   public long memoryBytes() {
-    return OWN_HEAP_BYTES + storedSql.bytes() + (runner == null ? 0 : runner.memoryBytes());
+    return OWN_HEAP_BYTES
+        + storedSql.bytes()
+        + WRITE_KEY_BYTES * writeKeys().size()
+        + (runner == null ? 0 : runner.memoryBytes());
   }
 
   @Override

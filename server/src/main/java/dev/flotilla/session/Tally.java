@@ -2,7 +2,9 @@ package dev.flotilla.session;
 
 import static com.google.common.collect.Comparators.max;
 
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -58,9 +60,10 @@ final class Tally {
     ADDS
   }
 
-  private record Savepoint(String name, Effect before) {}
+  private record Savepoint(String name, Effect before, int keysBefore) {}
 
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<WriteKey> keys = new ArrayList<>();
   private Effect total = Effect.NONE;
   private boolean watchedForRollback;
   private boolean saidBegin;
@@ -84,16 +87,31 @@ final class Tally {
     }
   }
 
+  /** Of the requests that have written, in order. */
+  List<WriteKey> keys() {
+    return Collections.unmodifiableList(keys);
+  }
+
+  void onWrite(WriteKey key) {
+    if (keys.isEmpty() || !keys.getLast().equals(key)) {
+      keys.add(key);
+    }
+  }
+
   /** Follows a statement that succeeded. */
   void follow(Traits statement) {
     switch (statement.kind()) {
       case BEGIN -> saidBegin = true;
-      case SAVEPOINT -> savepoints.add(new Savepoint(statement.savepoint(), total));
+      case SAVEPOINT -> savepoints.add(new Savepoint(statement.savepoint(), total, keys.size()));
       case RELEASE -> {
         unwindTo(statement.savepoint());
         savepoints.removeLast();
       }
-      case ROLLBACK_TO -> total = unwindTo(statement.savepoint()).before();
+      case ROLLBACK_TO -> {
+        Savepoint savepoint = unwindTo(statement.savepoint());
+        total = savepoint.before();
+        keys.subList(savepoint.keysBefore(), keys.size()).clear();
+      }
       default -> {}
     }
   }
@@ -118,6 +136,7 @@ final class Tally {
     if (!savepoints.isEmpty()) {
       savepoints.clear();
     }
+    keys.clear();
     watchedForRollback = false;
     saidBegin = false;
   }

@@ -4,9 +4,11 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
 
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What one pipeline may do and for how long, and what it has used. */
 final class Terms {
@@ -75,6 +77,10 @@ final class Terms {
   /** See {@link Backing#isAwaited}. */
   boolean isAwaited() {
     return backing.isAwaited();
+  }
+
+  @Nullable WriteKey writeKey() {
+    return backing.writeKey();
   }
 
   long account() {

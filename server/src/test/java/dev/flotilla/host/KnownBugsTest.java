@@ -33,24 +33,6 @@ class KnownBugsTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the rows of a repeated job")
-  void aKeyInsideATransactionCountsThoughItsCommitHasNone() {
-    rig.run(database, "CREATE TABLE jobs (a)");
-    for (int i = 0; i < 2; i++) {
-      String baton = rig.run(rig.open(database, "BEGIN")).getBaton();
-      var write = rig.open(database, "INSERT INTO jobs VALUES (1)").setBaton(baton);
-      var _ =
-          rig.send(write.setIdempotencyKey("job"))
-              .thenCompose(it -> rig.send(rig.query(database, "COMMIT").setBaton(it.getBaton())));
-      world.runFor(Duration.ofSeconds(1));
-    }
-
-    assertThat(rig.number(database, "SELECT count(*) FROM jobs"))
-        .as("the rows of a repeated job")
-        .isEqualTo(1);
-  }
-
-  @Test
   @ExpectedToFail("rows_read")
   void theLastSecondsReadsOutliveTheirLeader() {
     rig.run(database, fill(10));

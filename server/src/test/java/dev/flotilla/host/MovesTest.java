@@ -161,6 +161,19 @@ class MovesTest extends OneDatabase {
   }
 
   @Test
+  void soDoesAKeyInsideATransactionThatCommitsDuringTheCopy() {
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT).setIdempotencyKey("key")).getBaton();
+    Database moving = moves.start(database, OTHER_SHARD);
+    world.runFor(Duration.ofSeconds(3));
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+    moves.awaitArrival(moving);
+
+    var repeat =
+        rig.send(rig.open(moves.conclude(moving), "BEGIN", INSERT).setIdempotencyKey("key"));
+    assertThat(world.awaitFailure(repeat).code()).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
   void anIdleStreamGoesOnWhereItLeftOff() {
     Query.Builder first = rig.open(database, "PRAGMA foreign_keys = OFF", fill(2), fill(3));
     first.addRequests(

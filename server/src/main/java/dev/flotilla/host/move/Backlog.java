@@ -7,6 +7,7 @@ import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Receipt;
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -59,6 +60,10 @@ final class Backlog {
       Stream.of(receipt.getKey(), receipt.getStream())
           .filter(key -> !key.isEmpty())
           .forEach(key -> keys.put(key, version));
+      for (WriteKey earlier : receipt.getEarlierList()) {
+        keys.put(earlier.getKey(), version);
+        stagedBytes += LayerCopy.costOf(earlier);
+      }
       stagedBytes += LayerCopy.costOf(receipt);
     }
     if (pages.size() + keys.size() > MAX_ITEMS) {

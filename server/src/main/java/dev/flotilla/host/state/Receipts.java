@@ -15,8 +15,10 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Receipt;
+import dev.flotilla.wire.shard.WriteKey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -141,8 +143,20 @@ public final class Receipts {
       keep(commit.layer(), receipt, batch);
       return;
     }
+    List<Receipt> keyed = new ArrayList<>(1);
     if (!receipt.getKey().isEmpty()) {
-      keepCounted(account, commit.layer(), receipt, batch);
+      keyed.add(withinBound(account, receipt.toBuilder().clearEarlier().build(), batch));
+    }
+    for (WriteKey earlier : receipt.getEarlierList()) {
+      keyed.add(
+          Receipt.newBuilder()
+              .setKey(earlier.getKey())
+              .setContext(earlier.getContext())
+              .setCommittedUnderKey(!receipt.getKey().isEmpty())
+              .build());
+    }
+    if (!keyed.isEmpty()) {
+      keepCounted(account, commit.layer(), keyed, batch);
     }
     if (!receipt.getStream().isEmpty()) {
       keepTurn(account, commit.layer(), receipt, batch);
@@ -150,7 +164,8 @@ public final class Receipts {
   }
 
   void keep(LateAnswer late, Batch batch) {
-    keepCounted(late.getAccount(), late.getSequence(), late.getReceipt(), batch);
+    Receipt receipt = withinBound(late.getAccount(), late.getReceipt(), batch);
+    keepCounted(late.getAccount(), late.getSequence(), List.of(receipt), batch);
   }
 
   private void keepTurn(long account, long sequence, Receipt receipt, Batch batch) {
@@ -169,20 +184,27 @@ public final class Receipts {
   }
 
   /** Past its account's bound it is kept without the answer, and still stops a repeat. */
-  private void keepCounted(long account, long sequence, Receipt receipt, Batch batch) {
+  private Receipt withinBound(long account, Receipt receipt, Batch batch) {
     if (receipt.getAnswer().size() > SMALL_BYTES) {
       byte[] key = day(today()).tag('a').int64(account).bytes();
       long bytes = count(key) + receipt.getAnswer().size();
       if (bytes <= LARGE_BYTES_A_DAY) {
         batch.put(STATE, key, Longs.toByteArray(bytes));
       } else {
-        receipt = receipt.toBuilder().clearAnswer().build();
+        return receipt.toBuilder().clearAnswer().build();
       }
     }
-    // The idempotency key is stored twice: in the record's key, and in its value.
-    long bytes = bytesToday(account) + receipt.getKey().length() + receipt.getSerializedSize();
+    return receipt;
+  }
+
+  private void keepCounted(long account, long sequence, List<Receipt> receipts, Batch batch) {
+    long bytes = bytesToday(account);
+    for (Receipt receipt : receipts) {
+      // The idempotency key is stored twice: in the record's key, and in its value.
+      bytes += receipt.getKey().length() + receipt.getSerializedSize();
+      keep(sequence, receipt, batch);
+    }
     batch.put(STATE, allBytes(account), Longs.toByteArray(bytes));
-    keep(sequence, receipt, batch);
   }
 
   /** The bytes of the receipts that the account's commits here have left today. */

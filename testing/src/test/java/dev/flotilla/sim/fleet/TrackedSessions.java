@@ -5,7 +5,9 @@ import dev.flotilla.session.Backing;
 import dev.flotilla.session.Session;
 import dev.flotilla.session.Sessions;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -51,6 +53,11 @@ final class TrackedSessions implements AutoCloseable {
       @Override
       public boolean isTied() {
         return session.isTied();
+      }
+
+      @Override
+      public List<WriteKey> writeKeys() {
+        return session.writeKeys();
       }
 
       @Override
