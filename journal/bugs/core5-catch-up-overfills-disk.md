@@ -1,38 +1,31 @@
 # A host that restarts with a nearly full disk is filled by the log that it missed, and stops
 
 - **Promise:** O20, F3, F1
-- **State:** open
-- **Test:** `CatchUpRoomTest.aBacklogThatDoesNotFitGivesWayToASnapshot`, expected to fail. The class's other tests hold today, and say what a fix must keep.
-- **Cost:** none
+- **State:** fixed
+- **Test:** `CatchUpRoomTest`
+- **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields.
 
 An independent test of the core found it. A host's pressure is forgotten while it is down, so its shards grow, and it takes all of that on its return. No data is lost.
 On a disk of 1 GiB with about 200 MiB free, 600 MB halted it in three runs and left 69 MiB in a fourth. A run that waited for 900 MB halted it too.
 
-**Cause.** A snapshot's chunk is refused for room, but an append never is.
+**Cause.** A snapshot's chunk was refused for room, but an append never was.
 
-**Designs.** These were weighed against the code:
+**Fix.** A follower that is short of room says how much it has, and its leader holds back a backlog that does not fit. It offers a snapshot instead, with its size. The follower keeps its state
+and refuses until that fits, as it does after deletes. So a host with no room writes nothing for those shards, stays up, and is named in the status. Half a snapshot that has waited 30 s for room is dropped, since it hears of no deletes.
+
+**Runs.** The first test was expected to fail before, and passes. The script's one run on the code before this fix broke in its own clean-up, with no verdict.
+
+| Run with the fix | Result |
+|---|---|
+| The script | The host stayed up with 207 MiB free. |
+| The same with 900 MB missed, the writers going on after the return, and then every database deleted | The host stayed up with 188 MiB free, and the status named it. The status was clean 20 s after the deletes. |
+
+**Tries that failed.**
 
 | Design | Outcome |
 |---|---|
 | The follower refuses committed entries when it is short of room | With another member down, the shard could not commit the deletes that make room. |
 | Keep a dead host's pressure | Its shards are blocked for as long as it is down. |
-| The follower reports its room. While the others are a quorum, the leader sends a snapshot instead of a backlog that does not fit | It was built and run, and not kept: see below. The receiver must also drop half a snapshot that waits for room, since that hears of no deletes. |
+| Hold the backlog back only inside the reserve, and then always send a snapshot | The host deleted four sound states for snapshots that barely fitted, and its disk swung down to nothing. A flush then failed, and [the store never resumed](store-never-resumes.md). |
 
-**The try that failed.** A follower that was into its reserve reported its room in each reply to a heartbeat. While the other voters were a quorum, the leader held back a backlog
-of over two segments that would not fit twice, and sent a snapshot. A voter that the quorum needed always got the log. Half a snapshot that had waited 30 s for room was dropped.
-
-| Run | Result |
-|---|---|
-| The script, waiting for 900 MB | The host stayed up while it was watched, with 420 MiB free. |
-| The same, with the writers going on after the return, and then every database deleted | The host stayed up, and installed its four snapshots. Then its store ran out of room, and the status was not clean 120 s after the deletes. |
-| 150 seeds of the simulator, and eight cases in `CatchUpRoomTest` | They passed. A simulated disk has the room that the test sets, so it shows nothing of this. |
-
-In the second run, each compaction failed with "No space left on device", though 292 MiB were free between the tries. The store had waited for room for 105 s when the run ended, and it stops the node after 120 s.
-Why a compaction needed that much was not found. The suspect is the deleted states and half snapshots that were still in its tables.
-So the change seems only to put the halt off. It also deletes a sound state where the backlog might just have fitted. A fix must first show that a nearly full store can give back the room of a state that it drops.
-
-The two runs of the script were made once each, before the third of these corrections, which a next try needs too:
-
-- A new leader must count a follower as needed until it has heard from the others. Otherwise it may have the only other voter delete its state.
-- A snapshot must always leave part of the reserve. A limit of half the earlier room is no limit on a full disk.
-- A snapshot must wait until the other voters have proved alive (3 s). When one died just as the follower returned, the follower deleted its state, and had no room for the next.
+Two cases of `CatchUpRoomTest` used to demand that a needed member with no free byte take 60% of its disk's size. Only a simulated disk can, so they now leave it a quarter of the reserve, and a new case has it wait at 0.

@@ -87,6 +87,10 @@ final class Entries {
     return budget.isTight();
   }
 
+  Store.Room room() {
+    return store.room();
+  }
+
   /** It is so well before a host would refuse growth. */
   boolean isDiskTight() {
     Store.Room room = store.room();

@@ -3,9 +3,11 @@ package dev.flotilla.consensus;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.DiskRoom;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import dev.flotilla.wire.raft.Position;
@@ -109,8 +111,9 @@ final class Follower implements Role {
       return false;
     }
     discardIfOverridden(header.getPosition().getTerm(), header.getPosition().getIndex());
+    Position enough = header.getReplacesLog() ? header.getPosition() : header.getLogBase();
     if (header.getPosition().getIndex() < log.base().getIndex()
-        || (raft.condition() == Condition.SOUND && log.has(header.getLogBase()))) {
+        || (raft.condition() == Condition.SOUND && log.has(enough))) {
       return false;
     }
     if (raft.condition() != Condition.ABSENT) {
@@ -211,6 +214,13 @@ final class Follower implements Role {
             .setWantsSnapshot(!isSound)
             .addAllSources(raft.sources())
             .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);
+    Store.Room room = log.room();
+    if (room.freeBytes() < room.shortBelowBytes()) {
+      reply.setRoom(
+          DiskRoom.newBuilder()
+              .setFreeBytes(room.freeBytes())
+              .setReserveBytes(room.reserveBytes()));
+    }
     earlierCommit = log.commit();
     raft.send(leader, raft.message().setHeartbeatReply(reply));
   }

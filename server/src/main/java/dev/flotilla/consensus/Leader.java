@@ -194,6 +194,7 @@ final class Leader implements Role {
       raft.become(new Follower(raft, ""));
       return;
     }
+    noteWhoIsNeeded();
     sendHeartbeats();
     backedUpTicks = isBackedUp() ? backedUpTicks + 1 : 0;
     if (backedUpTicks > Timing.SILENCE_TICKS) {
@@ -215,6 +216,13 @@ final class Leader implements Role {
           .ifPresent(this::takeStep);
     }
     handover.tick();
+  }
+
+  private void noteWhoIsNeeded() {
+    boolean othersSuffice =
+        reachedByQuorum(raft.isDiskHung() ? 0 : 1, progress -> progress.isBehind() ? 0 : 1) == 1;
+    followers.forEach((node, progress) ->
+        progress.setNeeded(!othersSuffice && Memberships.isVoter(log.membership(), node)));
   }
 
   private void takeStep(Membership next) {
@@ -274,7 +282,10 @@ final class Leader implements Role {
       return Optional.of("is short of a copy, with no answer from " + String.join(" or ", absent));
     }
     List<String> behind =
-        followers.values().stream().filter(this::isLacking).map(Progress::follower).toList();
+        followers.values().stream()
+            .filter(this::isLacking)
+            .map(it -> it.follower() + (it.waitsForRoom() ? ", whose disk lacks the room," : ""))
+            .toList();
     return behind.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -233,6 +233,10 @@ final class Log {
     return entries.isBackedUp();
   }
 
+  Store.Room room() {
+    return entries.room();
+  }
+
   boolean isDiskTight() {
     return entries.isDiskTight();
   }

@@ -2,10 +2,13 @@ package dev.flotilla.consensus;
 
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.DiskRoom;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's dealings with one follower. Entries are sent without waiting, up to a window. A
@@ -24,6 +27,12 @@ final class Progress {
 
   /** How long a follower counts as unfit for lacking entries that the backup has yet to take. */
   private static final int BACKUP_TICKS = 100;
+
+  /** A follower that keeps up may lack this much, and always gets it: it may hold deletes. */
+  private static final int USUAL_LAG_SEGMENTS = 2;
+
+  /** The wait for room on a follower's disk, before each try of a snapshot. */
+  private static final int ROOM_TICKS = 30;
 
   private record Flight(long lastIndex, int bytes) {}
 
@@ -61,6 +70,17 @@ final class Progress {
   private int behindTicks = Timing.SILENCE_TICKS;
 
   private long earlierCommit;
+
+  /** Null unless its disk is short of room. */
+  private @Nullable DiskRoom room;
+
+  /** Whether nothing can be committed without it. Until the leader has counted, that may be. */
+  private boolean isNeeded = true;
+
+  private int heldBackTicks;
+
+  /** Since it last had no room for a snapshot. */
+  private int refusedTicks = 2 * ROOM_TICKS;
 
   Progress(Raft raft, String follower) {
     this.raft = raft;
@@ -134,6 +154,51 @@ final class Progress {
     return !isSilent() && (wantsSnapshot || isBehindLog());
   }
 
+  /** A snapshot may fit where the log does not, since it has the later deletes in it. */
+  boolean isDueSnapshot() {
+    return (needsSnapshot() || isLongHeldBack()) && refusedTicks > ROOM_TICKS;
+  }
+
+  boolean isLongHeldBack() {
+    return heldBackTicks > ROOM_TICKS;
+  }
+
+  void onNoRoomForSnapshot() {
+    refusedTicks = 0;
+  }
+
+  boolean waitsForRoom() {
+    return isHeldBack() || refusedTicks < 2 * ROOM_TICKS;
+  }
+
+  void setNeeded(boolean now) {
+    isNeeded = now;
+  }
+
+  /**
+   * Whether it gets no entries, because they would fill its disk. The limits on growth do not see
+   * to that, since they leave out a host that is down or has no vote. An entry takes room twice, in
+   * the log and in the state.
+   */
+  private boolean isHeldBack() {
+    if (room == null && !wantsSnapshot) {
+      return false;
+    }
+    int missed = log.segmentsAfter(next - 1) - log.segmentsAfter(log.commit());
+    boolean lags = missed > USUAL_LAG_SEGMENTS;
+    if (wantsSnapshot && !isNeeded && raft.condition() == Condition.SOUND) {
+      // It cannot apply them, so they would pile up in the room that the snapshot needs.
+      return lags || room != null;
+    }
+    if (room == null || !lags) {
+      return false;
+    }
+    long bytes = 2L * missed * raft.node.tuning().segmentBytes();
+    return isNeeded
+        ? bytes > room.getFreeBytes() && room.getFreeBytes() < room.getReserveBytes() / 4
+        : bytes > room.getFreeBytes() - room.getReserveBytes() / 2;
+  }
+
   /** The index after which the log should be kept for this follower, if it is worth keeping. */
   long keepAfter() {
     long needed = Math.max(match, log.base().getIndex());
@@ -151,6 +216,8 @@ final class Progress {
       fitTicks = 0;
     }
     unfitTicks++;
+    heldBackTicks = !isSilent() && isHeldBack() ? heldBackTicks + 1 : 0;
+    refusedTicks = Math.min(refusedTicks + 1, 2 * ROOM_TICKS);
   }
 
   /** Sends one message of entries, if there are any and the window has room. */
@@ -175,7 +242,8 @@ final class Progress {
   boolean canSendMore() {
     return next <= log.lastIndex()
         && !isBehindLog()
-        && flightBytes < raft.node.tuning().windowBytes();
+        && flightBytes < raft.node.tuning().windowBytes()
+        && !isHeldBack();
   }
 
   void onAppendReply(AppendReply reply) {
@@ -214,6 +282,7 @@ final class Progress {
     wantsSnapshot = reply.getWantsSnapshot();
     isKnownSound = !wantsSnapshot;
     sources = reply.getSourcesList();
+    room = reply.hasRoom() ? reply.getRoom() : null;
     boolean keepsUp = match > 0 && match >= earlierCommit;
     boolean isFit = reply.getFit() && keepsUp;
     unfitTicks = isFit ? 0 : unfitTicks;
@@ -234,6 +303,7 @@ final class Progress {
     match = 0;
     behindTicks = Timing.SILENCE_TICKS;
     fitTicks = 0;
+    heldBackTicks = 0;
     wantsSnapshot = false;
     isKnownSound = false;
     restartAfter(log.lastIndex());

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
-import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import dev.flotilla.wire.raft.SnapshotReply;
@@ -28,22 +27,27 @@ final class SnapshotReceiver {
   private static final CompletableFuture<SnapshotReply> REFUSAL =
       completedFuture(SnapshotReply.getDefaultInstance());
 
+  private static final CompletableFuture<SnapshotReply> NO_ROOM =
+      completedFuture(SnapshotReply.newBuilder().setNoRoom(true).build());
+
   private final NodeContext context;
+  private final SnapshotRoom room;
   private final Map<Integer, Transfer> transfers = new HashMap<>();
 
   SnapshotReceiver(NodeContext context) {
     this.context = context;
+    this.room = new SnapshotRoom(context);
   }
 
   CompletableFuture<SnapshotReply> receive(Member member, SnapshotChunk chunk) {
-    // A header may go on to delete an old state, which makes room.
-    if (!hasRoom() && (!chunk.hasHeader() || member.raft.condition() == Condition.ABSENT)) {
-      return REFUSAL;
+    if (chunk.hasHeader() ? !mayBegin(member, chunk.getHeader()) : !room.takesChunks()) {
+      return NO_ROOM;
     }
     if (chunk.hasHeader()
         && member.raft.role() instanceof Follower follower
         && follower.acceptSnapshot(chunk.getHeader())) {
       member.beyondRepair.clear();
+      room.onBegun(member.shard());
       transfers.put(member.shard(), new Transfer(member, follower, chunk));
     }
     member.settle();
@@ -51,10 +55,28 @@ final class SnapshotReceiver {
     return transfer != null && transfer.expects(chunk) ? transfer.receive(chunk) : REFUSAL;
   }
 
-  /** A refill may need part of the reserve, since the peers' copies reach up to theirs. */
-  private boolean hasRoom() {
-    Store.Room room = context.store().room();
-    return room.freeBytes() >= room.reserveBytes() / 2 && !context.store().isCrowdedByCorruptCopy();
+  /** Half a snapshot hears of no deletes, so it may not keep the room that it waits for. */
+  private boolean mayBegin(Member member, SnapshotChunk.Header header) {
+    int shard = member.shard();
+    boolean hasState = member.raft.condition() != Condition.ABSENT;
+    long promisedBytes =
+        transfers.values().stream()
+            .filter(other -> other.member != member && other.member.raft.role() == other.role)
+            .mapToLong(other -> Math.max(0, room.growth(other.shard(), other.header)))
+            .sum();
+    if (room.admits(shard, header, hasState, promisedBytes)) {
+      return true;
+    }
+    if (!hasState
+        && header.getTerm() == member.raft.term()
+        && member.raft.role() instanceof Follower
+        && room.givesUp(shard)) {
+      LOG.warn("The disk has no room for a snapshot of shard {}, and keeps no part of it", shard);
+      transfers.remove(shard);
+      member.raft.setCondition(Condition.ABSENT);
+      member.settle();
+    }
+    return false;
   }
 
   /** It lasts only as long as the role that accepted it, which ends with the leader's term. */

@@ -53,10 +53,10 @@ final class SnapshotSender {
     // A leader that is not established serves too: its quorum may depend on the follower.
     if (member.raft.role() instanceof Leader leader && isBestSource(member, leader)) {
       for (Progress progress : leader.followers()) {
-        if (progress.needsSnapshot()
+        if (progress.isDueSnapshot()
             && busy.size() < MAX_TRANSFERS
             && busy.add(new Destination(member.shard(), progress.follower()))) {
-          new Transfer(member, leader, progress.follower()).start();
+          new Transfer(member, leader, progress).start();
         }
       }
     }
@@ -76,6 +76,7 @@ final class SnapshotSender {
   private final class Transfer {
     private final Member member;
     private final Leader leader;
+    private final Progress progress;
     private final String follower;
     private final StateReader reader;
     private final boolean isLastResort;
@@ -90,10 +91,11 @@ final class SnapshotSender {
 
     private CompletableFuture<Piece> reading = new CompletableFuture<>();
 
-    Transfer(Member member, Leader leader, String follower) {
+    Transfer(Member member, Leader leader, Progress progress) {
       this.member = member;
       this.leader = leader;
-      this.follower = follower;
+      this.progress = progress;
+      this.follower = progress.follower();
       this.reader = member.reader();
       this.isLastResort = member.raft.condition() == Condition.DAMAGED || member.isOnlyVoter();
     }
@@ -106,6 +108,8 @@ final class SnapshotSender {
               .setPosition(log.positionAt(log.applied()))
               .setMembership(log.membershipAt(log.applied()))
               .setLogBase(log.base())
+              .setReplacesLog(progress.isLongHeldBack())
+              .setBytes(SnapshotRoom.stateBytes(context.store(), member.shard()))
               .addAllSources(member.raft.lineage().nodes());
       send(
           SnapshotChunk.newBuilder().setHeader(header),
@@ -207,6 +211,9 @@ final class SnapshotSender {
             unanswered--;
             if (!chunk.hasHeader() && reply.getWantsMore()) {
               leader.onChunkTaken(follower);
+            }
+            if (reply.getNoRoom()) {
+              progress.onNoRoomForSnapshot();
             }
             if (reply.getWantsMore() && isCurrent()) {
               onWantsMore.accept(reply);

@@ -92,7 +92,7 @@ final class DiskWatch {
   /** What the disk can take before it is short of room. */
   long spareBytes() {
     Store.Room room = context.store().room();
-    return Math.max(0, room.freeBytes() - shortBelow(room.reserveBytes()));
+    return Math.max(0, room.freeBytes() - room.shortBelowBytes());
   }
 
   /** The highest among some hosts. For any thread. */
@@ -139,8 +139,8 @@ final class DiskWatch {
     capacityBytes = room.capacityBytes();
     long reserve = room.reserveBytes();
     // It takes a little more room to ease than it took to press, so that it does not flap.
-    Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, reserve));
-    Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), reserve));
+    Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, room));
+    Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), room));
     if (now == own) {
       return false;
     }
@@ -150,15 +150,11 @@ final class DiskWatch {
     return true;
   }
 
-  private static Pressure pressureAt(long freeBytes, long reserveBytes) {
-    if (freeBytes < reserveBytes) {
-      return freeBytes < reserveBytes / 2 ? Pressure.CRITICAL : Pressure.IN_RESERVE;
+  private static Pressure pressureAt(long freeBytes, Store.Room room) {
+    if (freeBytes < room.reserveBytes()) {
+      return freeBytes < room.reserveBytes() / 2 ? Pressure.CRITICAL : Pressure.IN_RESERVE;
     }
-    return freeBytes < shortBelow(reserveBytes) ? Pressure.SHORT : Pressure.NONE;
-  }
-
-  private static long shortBelow(long reserveBytes) {
-    return reserveBytes + reserveBytes / 2;
+    return freeBytes < room.shortBelowBytes() ? Pressure.SHORT : Pressure.NONE;
   }
 
   private void announce() {

@@ -33,6 +33,13 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(20);
 
   /**
+   * After a failed flush RocksDB resumes only once it is idle, and it takes a second to refuse each
+   * further one. A compaction starts with a flush, so eager sweeps would keep it from ever
+   * resuming.
+   */
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(15);
+
+  /**
    * Where a store is, and whose.
    *
    * @param owner names the node and its fleet; a store that has another owner is refused
@@ -99,6 +106,9 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   private final DiskReserve reserve;
   private final AtomicBoolean reclaiming = new AtomicBoolean();
   private final AtomicReference<@Nullable Boolean> notedOnlyCopy = new AtomicReference<>();
+
+  /** For the compactor's thread. */
+  private long nextSweepNanos = System.nanoTime();
 
   /**
    * Opens or makes a store, or throws a {@link StoreFailure}.
@@ -231,9 +241,14 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   @Override
+  public boolean hasCorruptCopy() {
+    return resources.corrupt.exist();
+  }
+
+  @Override
   public boolean isCrowdedByCorruptCopy() {
     Room room = room();
-    return room.freeBytes() < 2 * room.reserveBytes() && resources.corrupt.exist();
+    return room.freeBytes() < 2 * room.reserveBytes() && hasCorruptCopy();
   }
 
   @Override
@@ -269,9 +284,12 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   private void sweep(boolean isUrgent) {
     try {
       reserve.adjust();
-      resources.compactor.sweep(isUrgent);
-      resources.compactor.save();
+      if (System.nanoTime() - nextSweepNanos >= 0) {
+        resources.compactor.sweep(isUrgent);
+        resources.compactor.save();
+      }
     } catch (IOException | RocksDBException e) {
+      nextSweepNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
       LOG.warn("Cannot free the space of deleted records yet: {}", e.getMessage());
     }
   }

@@ -24,6 +24,11 @@ public interface Store extends View {
     public long reserveBytes() {
       return Math.min(capacityBytes / 5, MAX_RESERVE_BYTES);
     }
+
+    /** With less than this free, the disk is short of room. */
+    public long shortBelowBytes() {
+      return reserveBytes() + reserveBytes() / 2;
+    }
   }
 
   /** Makes the batch visible at once, and durable at the next sync. Call it on the loop. */
@@ -51,9 +56,16 @@ public interface Store extends View {
    */
   default void noteOnlyCopy(boolean isOnlyCopy) {}
 
-  /** About what these keys take on disk, without the last seconds' writes, or 0. It may block. */
+  /**
+   * About what these keys take on disk, without the last seconds' writes, or 0. It reads the disk.
+   */
   default long tableBytes(Space space, byte[] prefix) {
     return 0;
+  }
+
+  /** Whether a corrupt store that was set aside takes some of the disk. */
+  default boolean hasCorruptCopy() {
+    return false;
   }
 
   /** Whether room is getting short, and a corrupt store that was set aside takes some. */

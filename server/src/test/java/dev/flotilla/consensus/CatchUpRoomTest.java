@@ -1,9 +1,10 @@
 package dev.flotilla.consensus;
 
+import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,6 @@ final class CatchUpRoomTest {
           1, new Tuning(600, 2_000, 5_000, 800, 3_000, 640, 640, 1_000, Duration.ofDays(1)));
 
   @Test
-  @ExpectedToFail("the entries that it took")
   void aBacklogThatDoesNotFitGivesWayToASnapshot() {
     miss(60, /* freeBytes= */ 8_000);
     long before = applied();
@@ -25,9 +25,61 @@ final class CatchUpRoomTest {
     rig.runSeconds(5);
     assertThat(applied() - before).as("the entries that it took").isLessThan(10);
 
+    assertThat(rig.state("c", SHARD)).isEmpty();
+    setRoom(20_000); // The old state's is free now.
     rig.loseNoMessages();
     rig.awaitAgreement("a", "b", "c");
     assertThat(snapshots()).isEqualTo(1);
+  }
+
+  @Test
+  void itKeepsItsStateUntilTheSnapshotFits() {
+    setStateBytes("a", 70_000);
+    setStateBytes("c", 10_000);
+    miss(60, /* freeBytes= */ 25_000);
+    long before = applied();
+    rig.runSeconds(60);
+    rig.write(1);
+    assertThat(applied() - before).isLessThan(10);
+    assertThat(rig.state("c", SHARD)).isNotEmpty();
+    assertThat(rig.status("a").getStuckList().toString()).contains("c, whose disk lacks the room");
+
+    setStateBytes("a", 20_000);
+    rig.awaitAgreement("a", "b", "c");
+    assertThat(snapshots()).isEqualTo(1);
+  }
+
+  @Test
+  void itTakesTheLogOnceThereIsRoom() {
+    setStateBytes("a", 70_000);
+    miss(60, /* freeBytes= */ 25_000);
+    rig.runSeconds(10);
+
+    setRoom(90_000);
+    rig.awaitAgreement("a", "b", "c");
+  }
+
+  @Test
+  void halfASnapshotDoesNotKeepTheRoomThatItWaitsFor() {
+    miss(200, /* freeBytes= */ 19_000);
+    rig.world
+        .network()
+        .dropIf(message -> message.body() instanceof SnapshotChunk chunk && chunk.getLast());
+    rig.runSeconds(5);
+    setRoom(0);
+    rig.loseNoMessages();
+    rig.runSeconds(20);
+    assertThat(rig.state("c", SHARD)).isNotEmpty();
+
+    rig.runSeconds(35);
+    assertThat(rig.state("c", SHARD)).isEmpty();
+
+    setStateBytes("a", 70_000);
+    setRoom(50_000);
+    rig.runSeconds(10);
+    assertThat(rig.state("c", SHARD)).as("what it took of one that cannot fit").isEmpty();
+    setStateBytes("a", 30_000);
+    rig.awaitAgreement("a", "b", "c");
   }
 
   @Test
@@ -39,7 +91,7 @@ final class CatchUpRoomTest {
 
   @Test
   void aMemberThatTheQuorumNeedsTakesItAll() {
-    miss(60, /* freeBytes= */ 0);
+    miss(60, /* freeBytes= */ 5_000);
     rig.machine("b").crash();
     rig.write(1);
     rig.awaitAgreement("a", "c");
@@ -47,8 +99,32 @@ final class CatchUpRoomTest {
   }
 
   @Test
-  void andElectsALeaderWhileItWaitsForItsSnapshot() {
+  void butNotWithTheLastOfItsDisk() {
+    setStateBytes("a", 70_000);
     miss(60, /* freeBytes= */ 0);
+    long before = applied();
+    rig.machine("b").crash();
+    rig.runSeconds(10);
+    assertThat(applied() - before).isLessThan(10);
+
+    setRoom(5_000);
+    rig.write(1);
+    rig.awaitAgreement("a", "c");
+  }
+
+  @Test
+  void aNewLeaderThatNeedsItLeavesItItsState() {
+    miss(60, /* freeBytes= */ 5_000);
+    rig.machine("a").crash();
+
+    assertThat(rig.awaitLeaderOtherThan("a")).isEqualTo("b");
+    rig.awaitAgreement("b", "c");
+    assertThat(snapshots()).isZero();
+  }
+
+  @Test
+  void andElectsALeaderWhileItWaitsForItsSnapshot() {
+    miss(60, /* freeBytes= */ 5_000);
     loseChunks();
     rig.runSeconds(5);
     rig.machine("a").crash();
@@ -58,7 +134,7 @@ final class CatchUpRoomTest {
   }
 
   private void miss(int kilobytes, long freeBytes) {
-    rig.machine("c").disk().setRoom(freeBytes, CAPACITY);
+    setRoom(freeBytes);
     rig.runSeconds(1);
     rig.loseMessagesOf("c");
     ByteString padding = ByteString.copyFrom(new byte[1_000]);
@@ -68,6 +144,14 @@ final class CatchUpRoomTest {
     rig.write(1);
     rig.runSeconds(2);
     rig.loseNoMessages();
+  }
+
+  private void setRoom(long freeBytes) {
+    rig.machine("c").disk().setRoom(freeBytes, CAPACITY);
+  }
+
+  private void setStateBytes(String node, long bytes) {
+    ((MemoryStore) rig.world.context(node).store()).setTableBytes(bytes);
   }
 
   private void loseChunks() {

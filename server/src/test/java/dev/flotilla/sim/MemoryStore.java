@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.LoggedStore;
+import dev.flotilla.storage.Space;
 import dev.flotilla.storage.SyncPoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -80,6 +81,7 @@ public final class MemoryStore extends LoggedStore {
   private final Disk disk;
   private final Parts parts;
   private Owner owner;
+  private long tableBytes;
 
   /** A store outside any world. Its syncs complete at once. */
   public MemoryStore() {
@@ -152,6 +154,16 @@ public final class MemoryStore extends LoggedStore {
   @Override
   public Room room() {
     return disk.room();
+  }
+
+  /** What it reports for any keys from now on, until the process ends. The default is 0. */
+  public void setTableBytes(long bytes) {
+    tableBytes = bytes;
+  }
+
+  @Override
+  public long tableBytes(Space space, byte[] prefix) {
+    return tableBytes;
   }
 
   @Override

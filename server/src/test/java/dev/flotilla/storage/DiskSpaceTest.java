@@ -9,7 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,41 @@ class DiskSpaceTest {
   }
 
   @Test
+  void aStoreThatKeepsReclaimingResumesAfterItsDiskWasFull() throws Exception {
+    open();
+    Batch puts = new Batch();
+    Random random = new Random(1);
+    for (int i = 0; i < RECORDS; i++) {
+      byte[] value = new byte[1024];
+      random.nextBytes(value);
+      puts.put(Space.STATE, key(1, i), value);
+    }
+    write(puts);
+    open();
+    rig.store().quiesce();
+    open();
+    List<Path> nextTables = new ArrayList<>();
+    for (int number = 1; number < 200; number++) {
+      Path table = dataDir.resolve(String.format(Locale.ROOT, "store-v2/%06d.sst", number));
+      if (Files.notExists(table)) {
+        nextTables.add(Files.createSymbolicLink(table, Path.of("/dev/full")));
+      }
+    }
+    write(new Batch().deleteRange(Space.STATE, key(1, 0), key(1, RECORDS)));
+
+    // RocksDB deletes the table that it could not write.
+    reclaimUntil(() -> !nextTables.stream().allMatch(Files::isSymbolicLink));
+    for (Path table : nextTables) {
+      if (Files.isSymbolicLink(table)) {
+        Files.deleteIfExists(table);
+      }
+    }
+
+    reclaimUntil(() -> bytesIn(".sst") < MIB);
+    assertThat(rig.halts).isEmpty();
+  }
+
+  @Test
   void aReleasedReserveIsTakenAgainWhenThereIsRoom() throws IOException {
     DiskReserve reserve = new DiskReserve(dataDir);
     reserve.adjust();
@@ -80,6 +119,15 @@ class DiskSpaceTest {
     assertThat(bytesIn("reserve")).isZero();
     reserve.adjust();
     assertThat(bytesIn("reserve")).isPositive();
+  }
+
+  private void reclaimUntil(BooleanSupplier isDone) throws InterruptedException {
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(1));
+    while (!isDone.getAsBoolean()) {
+      assertThat(Instant.now()).isBefore(deadline);
+      rig.store().reclaim();
+      Thread.sleep(200);
+    }
   }
 
   private void open() throws IOException {
