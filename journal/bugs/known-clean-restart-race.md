@@ -1,12 +1,31 @@
 # A clean restart can fail a request, and ends WebSockets
 
 - **Promise:** O14, X6; known bug 5.14
-- **State:** open
-- **Test:** `e2e/known/known-clean-restart-race.mjs`, expected to fail
-- **Cost:** none
+- **State:** partly fixed
+- **Test:** `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail
+- **Cost:** a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s
 
-Known from the design, and seen once. Nothing was changed. A process that exits must close its connections, and neither HTTP/1.1 nor Hrana lets a server tell an idle client to send no more.
-So a request can cross the close. The edge already announces the close in every answer, and waits 5 s for clients to use or drop their connections. A longer wait only moves the moment.
+Known from the design, and seen once.
 
-Closing each WebSocket while it has nothing unanswered was weighed and dropped: a client that sends one query after another is quiet just as its next one is on the way, so that would
-make the race the usual case. Only a proxy in front, or handing the sockets to the next process, keeps connections through a restart.
+**Cause.** A stopping edge did not count WebSockets. It exited under their requests, so a busy client always lost one, and could not tell if it had been applied.
+
+**Fix.** A stop waits for them as for HTTP. When a socket's client has closed its streams and waits for a result, its answers are held for 250 ms, so that its callers come to rest.
+If nothing runs by then, they leave in one write with a `hello_error` and the close, and the client opens a new socket for its next query. After 5 s the same goes for sockets that are idle or keep streams open.
+No request that is unanswered at such a close was run, and the close says so.
+
+Six `@libsql/client`s with 20 callers in all, each sending one insert after another through a balancer that takes a refused connection to another edge, in one run each:
+
+| At the stop | Failed queries |
+|---|---|
+| As before | 20, of which 17 had been applied |
+| The last answers in one write with a close frame | 20. The library gives its caller the answer before it sees the close. |
+| The same, with a `hello_error` between them | 0 |
+
+**What is left, and why no fix is possible.**
+
+- The script that is expected to fail has no second edge, and queries until the process is gone. Its last query has nobody to answer it.
+- A request can cross the close of a connection that was idle, over HTTP or WebSocket. A process that exits must close it at some moment, and the client learns of that one trip later.
+  Neither HTTP/1.1 nor Hrana lets a server tell an idle client to send no more, so a request sent within that trip is lost whichever moment is chosen. It has not been run.
+- A stream that a WebSocket keeps open belongs to that socket in Hrana, and ends with it.
+
+Only a proxy in front, or handing the sockets to the next process, keeps connections through a restart.

@@ -52,6 +52,8 @@ public final class Wire {
   /** One character for each byte. */
   private final StringBuilder inbox = new StringBuilder();
 
+  private final StringBuilder unflushed = new StringBuilder();
+
   private boolean reading = true;
 
   Wire(World world, HttpServer server) {
@@ -64,9 +66,16 @@ public final class Wire {
               public void write(
                   ChannelHandlerContext context, Object message, ChannelPromise promise) {
                 ByteBuf bytes = (ByteBuf) message;
-                inbox.append(bytes.toString(ISO_8859_1));
+                unflushed.append(bytes.toString(ISO_8859_1));
                 bytes.release();
                 unread.add(promise);
+              }
+
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                inbox.append(unflushed);
+                unflushed.setLength(0);
+                context.flush();
               }
             });
     channel

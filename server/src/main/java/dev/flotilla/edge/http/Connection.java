@@ -122,11 +122,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     return admitted;
   }
 
-  boolean isBusy() {
+  @Override
+  public boolean isBusy() {
     return state != State.IDLE;
   }
 
-  boolean speaksHttp() {
+  private boolean speaksHttp() {
     return occupant == this;
   }
 

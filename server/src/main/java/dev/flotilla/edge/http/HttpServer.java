@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -85,14 +86,22 @@ public final class HttpServer {
   public CompletableFuture<Void> finish() {
     stopping = true;
     return Futures.delay(loop(), ARRIVALS)
-        .thenCompose(_ -> untilNone(Connection::speaksHttp, NOTICE))
-        .thenCompose(_ -> untilNone(Connection::isBusy, LAST_REQUEST))
+        .thenCompose(_ -> untilNone(_ -> true, NOTICE, /* isLastCall= */ false))
+        .thenCompose(_ -> untilNone(Occupant::isBusy, LAST_REQUEST, /* isLastCall= */ true))
         .thenRun(() -> {});
   }
 
-  private CompletableFuture<Boolean> untilNone(Predicate<Connection> kind, Duration patience) {
+  private CompletableFuture<Boolean> untilNone(
+      Predicate<Occupant> kind, Duration patience, boolean isLastCall) {
     return Futures.poll(
-        loop(), STOP_POLL, patience, () -> connections.all().stream().noneMatch(kind));
+        loop(),
+        STOP_POLL,
+        patience,
+        () -> {
+          List<Occupant> occupants = connections.all().stream().map(Connection::occupant).toList();
+          occupants.forEach(it -> it.onStopping(isLastCall));
+          return occupants.stream().noneMatch(kind);
+        });
   }
 
   boolean isStopping() {

@@ -2,13 +2,25 @@ package dev.flotilla.edge.http;
 
 import dev.flotilla.runtime.Failure;
 
-/** A client's connection, as it looks to a server that is short of connections or of memory. */
+/**
+ * A client's connection, as it looks to a server that is short of connections or memory, or stops.
+ */
 public interface Occupant {
   /** How long the server has been waiting for the client, or 0 if it is the other way round. */
   long stalledNanos(long nowNanos);
 
   /** Whether bytes of the {@link Budget} are held until the client gets on with it. */
   boolean holdsMemory();
+
+  /** Whether the server's exit would now cost the client an answer. */
+  boolean isBusy();
+
+  /**
+   * The server is stopping, and says so again and again.
+   *
+   * @param isLastCall what the client keeps open is no longer worth waiting for
+   */
+  default void onStopping(boolean isLastCall) {}
 
   /** Closes the connection, and gives the reason if the client could be expecting one. */
   void dismiss(Failure reason);

@@ -130,6 +130,11 @@ final class Conversation {
     return storedSql.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
   }
 
+  /** Whether the client has streams that it has not asked to close. */
+  boolean hasStreams() {
+    return !streams.isEmpty();
+  }
+
   /** Whether a stream has the write lock, and nothing to do until the client says more. */
   boolean awaitsLockHolder() {
     return streams.values().stream().anyMatch(stream -> stream.holdsLock() && stream.isIdle());
@@ -340,7 +345,7 @@ final class Conversation {
     }
   }
 
-  private static SqlError error(Failure failure) {
+  static SqlError error(Failure failure) {
     return SqlError.newBuilder()
         .setMessage(failure.getMessage())
         .setCode(failure.code().forClients().name())

@@ -65,6 +65,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private final Encoding encoding;
   private final Conversation conversation;
   private final Inflow inflow;
+  private final Farewell farewell;
 
   /** Each completes once all messages so far have been handed on. Neither fails. */
   private CompletableFuture<?> inbound = completedFuture(null);
@@ -72,6 +73,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private CompletableFuture<?> outbound = completedFuture(null);
 
   private long unwrittenBytes;
+
+  /** The messages whose replies are not yet known. */
+  private int running;
 
   /** When a message last came or went with nothing still waiting for the client to take it. */
   private long activeNanos;
@@ -94,6 +98,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.encoding = encoding;
     this.conversation = conversation;
     this.inflow = new Inflow(context, budget, channel, conversation, this::dismiss);
+    this.farewell =
+        new Farewell(
+            context.loop(),
+            conversation,
+            () -> running == 0 && !inflow.isMidMessage(),
+            this::sayGoodbye,
+            channel::flush);
     this.activeNanos = context.loop().nanoTime();
     this.openedNanos = activeNanos;
     this.watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
@@ -184,8 +195,29 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     channel.close();
   }
 
-  private void onMessage(WebSocketFrame frame, boolean isText) {
+  @Override
+  public boolean isBusy() {
+    return !closing || unwrittenBytes > 0;
+  }
 
+  @Override
+  public void onStopping(boolean isLastCall) {
+    farewell.onStopping(isLastCall);
+  }
+
+  /**
+   * A client library may see a close frame only after its caller has had the last answer, and has
+   * sent the next query. It acts at once on a hello's error, which is Hrana's only one for a whole
+   * connection.
+   */
+  private void sayGoodbye() {
+    Failure reason =
+        Code.UNAVAILABLE.because("this edge is stopping; no request that is unanswered was run");
+    var _ = send(new ServerMessage.HelloError(Conversation.error(reason)));
+    close(WebSocketCloseStatus.SERVICE_RESTART, reason.getMessage());
+  }
+
+  private void onMessage(WebSocketFrame frame, boolean isText) {
     if (isText != encoding.isText()) {
       close(
           WebSocketCloseStatus.INVALID_MESSAGE_TYPE,
@@ -195,6 +227,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     Buffer bytes = Buffer.wrap(ByteBufUtil.getBytes(frame.content()));
     int size = bytes.size();
     inflow.countUnanswered(1, size);
+    running++;
     if (unwrittenBytes == 0) {
       activeNanos = context.loop().nanoTime();
     }
@@ -205,7 +238,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     inbound = received.thenRun(() -> {}).exceptionally(this::onFailure);
     received
         .thenCompose(reply -> reply)
-        .thenCompose(this::send)
+        .whenComplete((_, _) -> running--)
+        .thenCompose(this::reply)
         .exceptionally(this::onFailure)
         .thenRun(() -> inflow.countUnanswered(-1, -size));
   }
@@ -215,6 +249,17 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       throw Code.UNAVAILABLE.because("the socket is closing");
     }
     return conversation.receive(message);
+  }
+
+  private CompletableFuture<Void> reply(ServerMessage message) {
+    if (message instanceof ServerMessage.Ran) {
+      farewell.beforeResult();
+    }
+    CompletableFuture<Void> taken = send(message);
+    if (message instanceof ServerMessage.HelloError rejection) {
+      close(WebSocketCloseStatus.POLICY_VIOLATION, rejection.error().getMessage());
+    }
+    return taken;
   }
 
   /** Completes once the client has taken the message, or never will. */
@@ -239,9 +284,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
               taken.completeExceptionally(thrown);
               return null;
             });
-    if (message instanceof ServerMessage.HelloError rejection) {
-      close(WebSocketCloseStatus.POLICY_VIOLATION, rejection.error().getMessage());
-    }
     return taken;
   }
 
@@ -269,8 +311,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     budget.holdAnswer(account, size);
     conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
     return () ->
-        channel
-            .writeAndFlush(frame)
+        (farewell.holdsFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
             .addListener(_ -> {
               unwrittenBytes -= size;
               budget.releaseAnswer(account, size);

@@ -7,6 +7,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.edge.Access;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Queries;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
@@ -16,6 +18,7 @@ import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +53,8 @@ final class SocketStream {
   private String baton = "";
   private boolean busy;
   private long answeredBytes;
+  private long answeredNanos;
+  private boolean hasReminder;
   private @Nullable Failure lost;
 
   /** Set once it takes no more requests, though those that wait still run. */
@@ -121,6 +126,34 @@ final class SocketStream {
       waiting.remove().result().complete(new EncodedResult(new byte[0], 0, 0));
     } else if (maySend.test(this)) {
       send(nextPipeline());
+    } else if (!baton.isEmpty() && !holdsLock()) {
+      keepAlive();
+    }
+  }
+
+  /**
+   * Its client has spoken, and must not lose it as idle while it is held back. An empty pipeline
+   * adds nothing to the answers. One with the write lock is left to expire, since others wait.
+   */
+  private void keepAlive() {
+    NodeContext context = clientLoop.context();
+    Limits limits = context.limits();
+    Duration left =
+        Duration.ofMillis(Math.min(limits.idleTransactionMillis(), limits.idleStreamMillis()))
+            .dividedBy(2)
+            .minusNanos(context.loop().nanoTime() - answeredNanos);
+    if (!left.isPositive()) {
+      send(List.of());
+    } else if (!hasReminder) {
+      hasReminder = true;
+      context
+          .loop()
+          .schedule(
+              left,
+              () -> {
+                hasReminder = false;
+                dispatch();
+              });
     }
   }
 
@@ -150,6 +183,7 @@ final class SocketStream {
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
           answeredBytes += result.answer().size();
+          answeredNanos = clientLoop.context().loop().nanoTime();
           return results;
         })
         .whenComplete((results, thrown) -> {

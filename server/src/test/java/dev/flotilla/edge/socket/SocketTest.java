@@ -36,6 +36,7 @@ class SocketTest {
   private static final int BINARY = 0x82;
   private static final int CLOSE = 0x88;
   private static final String OPEN = "{'type':'open_stream','stream_id':1}";
+  private static final String CLOSE_STREAM = "{'type':'close_stream','stream_id':1}";
 
   private final EdgeRig rig = new EdgeRig();
   private final Database app = rig.peers.create("app", 1000);
@@ -289,6 +290,83 @@ class SocketTest {
 
     wire.setReading(true);
     receive(501);
+  }
+
+  @Test
+  void aStreamThatIsHeldBackIsNeverIdleForLong() {
+    greet();
+    send(OPEN, execute("BEGIN"), on(2, OPEN));
+    receive(3);
+    wire.setReading(false);
+    send(on(2, execute("x".repeat(2_000_000))));
+    wire.runFor(Duration.ofSeconds(1));
+    send(execute("COMMIT"));
+
+    for (int i = 0; i < 4; i++) {
+      queries.clear();
+      wire.runFor(Duration.ofSeconds(6));
+      assertThat(queries).hasSizeBetween(1, 2).allMatch(it -> !it.getBaton().isEmpty());
+      assertThat(statements()).isEmpty();
+    }
+    wire.setReading(true);
+    assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
+    assertThat(statements()).containsExactly("COMMIT");
+  }
+
+  @Test
+  void aCleanStopWaitsForARequestUnderWay() {
+    greet();
+    rig.peers.queryTime = Duration.ofSeconds(7);
+    send(OPEN, execute("a"));
+    receive();
+    var stopped = rig.stop();
+
+    wire.runFor(Duration.ofSeconds(6));
+    assertThat(stopped).isNotDone();
+    wire.runFor(Duration.ofSeconds(2));
+    assertThat(receive().get("type").asText()).isEqualTo("response_ok");
+    assertGoodbye();
+    assertThat(stopped).isCompleted();
+  }
+
+  @Test
+  void itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor() {
+    greet();
+    var _ = rig.stop();
+    wire.runFor(Duration.ofSeconds(2));
+
+    send(OPEN, execute("a"), CLOSE_STREAM);
+    assertThat(receive(3)).noneMatch(reply -> reply.has("error"));
+    send(OPEN, execute("too late"));
+
+    assertGoodbye();
+    assertThat(statements()).containsExactly("a");
+  }
+
+  @Test
+  void butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne() {
+    greet();
+    var _ = rig.stop();
+    wire.runFor(Duration.ofMillis(1_100));
+    send(OPEN, execute("BEGIN"));
+    receive(2);
+    wire.runFor(Duration.ofSeconds(1));
+
+    send(execute("COMMIT"), CLOSE_STREAM);
+    wire.runFor(Duration.ofMillis(100));
+    rig.peers.queryTime = Duration.ofSeconds(5);
+    send(on(2, OPEN), on(2, execute("slow")), on(2, CLOSE_STREAM));
+    long start = rig.world.nanos();
+
+    assertThat(receive(3)).noneMatch(reply -> reply.has("error"));
+    assertThat(Duration.ofNanos(rig.world.nanos() - start)).isLessThan(Duration.ofSeconds(1));
+    assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
+    assertGoodbye();
+  }
+
+  private void assertGoodbye() {
+    assertThat(receive().at("/error/code").asText()).isEqualTo("UNAVAILABLE");
+    assertThat(takeFrame(CLOSE).toStringUtf8()).contains("stopping");
   }
 
   @Test

@@ -1,0 +1,79 @@
+package dev.flotilla.edge.socket;
+
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Finds the moment to close a WebSocket at a clean stop. Hrana cannot ask a client to send no more,
+ * but one that waits for its answers mostly does not. So those are held back for a moment, and if
+ * it has then nothing running and nothing open, they leave together with the close.
+ */
+final class Farewell {
+  /** Longer than a round trip, so that what the client sent before it began to wait has arrived. */
+  private static final Duration HOLD = Duration.ofMillis(250);
+
+  private final Loop loop;
+  private final Conversation conversation;
+  private final BooleanSupplier isQuiet;
+  private final Runnable close;
+  private final Runnable flush;
+
+  private boolean isDue;
+  private boolean isLastCall;
+  private boolean holds;
+
+  /** {@code isQuiet} says that no message is arriving, and that each has its reply. */
+  Farewell(
+      Loop loop,
+      Conversation conversation,
+      BooleanSupplier isQuiet,
+      Runnable close,
+      Runnable flush) {
+    this.loop = loop;
+    this.conversation = conversation;
+    this.isQuiet = isQuiet;
+    this.close = close;
+    this.flush = flush;
+  }
+
+  /** At the last call, a client that is idle or keeps streams open has to go too. */
+  void onStopping(boolean lastCall) {
+    isDue = true;
+    isLastCall = lastCall;
+    if (lastCall) {
+      hold();
+    }
+  }
+
+  /** Call it before a result that the client is sure to wait for is written. */
+  void beforeResult() {
+    if (isDue && mayEndStreams()) {
+      hold();
+    }
+  }
+
+  /** Whether frames are to be written without a flush. */
+  boolean holdsFrames() {
+    return holds;
+  }
+
+  private boolean mayEndStreams() {
+    return isLastCall || !conversation.hasStreams();
+  }
+
+  private void hold() {
+    if (!holds) {
+      holds = true;
+      loop.schedule(HOLD, this::release);
+    }
+  }
+
+  private void release() {
+    if (isQuiet.getAsBoolean() && mayEndStreams()) {
+      close.run();
+    }
+    holds = false;
+    flush.run();
+  }
+}
