@@ -12,3 +12,5 @@ An independent test of clients found it, with `@tursodatabase/serverless` and bo
 **Fix.** After an unknown outcome, the lost baton names the keyed request by a hash. That request alone goes to the host again, under its old baton, as it would over plain HTTP.
 
 **Set aside.** Passing every keyed request on could commit a transaction after one of its statements had been refused.
+
+The same change marks the baton of a keyed repeat whose stream has `foreign_keys` off, so that a later refusal keeps the setting. `DeduplicatorTest.aRepeatsBatonTellsItsEdgeOfTheSettingToKeep` fails without that mark.

@@ -11,3 +11,5 @@ An independent test of [the stalled hand-over](record3-handover-stalls-shard.md)
 
 **Fix.** Each attempt starts afresh, and a database that has stopped waits for the others only for as long as they have waited for it. Letting it go at once would keep two busy databases from ever being quiet together.
 The script's slowest write went from 13.2 s to 1.8 s, in one run each.
+
+The first test came to pass without the fix: its bystander was slow only before databases are held. It now has a second, which is held and then stops, and it fails if that one is not let go.

@@ -204,8 +204,8 @@ final class Delivery extends QueryCall implements Call {
   public void succeed(Buffer answer) {
     if (takeBack()) {
       search.onAnswered();
-      if (!sender.isAwaited() && idempotencyKey.isEmpty() && leavesWriteLock(answer)) {
-        // Nobody will get the baton, not even from a repeat. Settling ends the stream that it left.
+      if (!sender.isAwaited() && leavesWriteLock(answer)) {
+        // Settling ends the stream that it left, unless a repeat has been given the baton too.
         var _ = callSettle();
       }
       sender.onDelivered(answer);

@@ -155,13 +155,7 @@ final class QueryGates implements QueryCall.Handler {
    */
   private void follow(
       QueryCall repeat, CompletableFuture<ByteString> first, DatabaseObject object) {
-    boolean isTwin =
-        !repeat.baton.isEmpty()
-            && object
-                .replyTo(it ->
-                    it.baton.equals(repeat.baton)
-                        && it.idempotencyKey.equals(repeat.idempotencyKey))
-                .isPresent();
+    boolean isTwin = object.joinTwin(repeat);
     long sinceNanos = loop.nanoTime();
     Futures.on(
         loop,

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ final class StreamHandoff {
   /** How long a database is held while its long requests end. It doubles with each attempt. */
   private static final Duration FIRST_EXTENSION = Duration.ofSeconds(2);
 
+  /** Long simple requests are waited for during this many times a request's running time. */
+  private static final int HEEDED_REQUESTS = 6;
+
   /** Between attempts, for what was held back. */
   private static final Duration REST = Duration.ofSeconds(3);
 
@@ -56,6 +60,9 @@ final class StreamHandoff {
 
   /** How long it then waits for the requests that it sends back. */
   private static final Duration SEND_BACK = Duration.ofMillis(200);
+
+  /** With this long left, it cuts short the requests that have committed, so that they answer. */
+  private static final Duration LAST_ANSWERS = Duration.ofMillis(250);
 
   /** A hand-over that has not happened by then has been given up. */
   static final Duration HAND_OVER = Duration.ofSeconds(1);
@@ -79,6 +86,12 @@ final class StreamHandoff {
 
   /** Whether the transactions behind the shard's gate have had their time, and get no more. */
   private boolean isShardOverdue;
+
+  /**
+   * After this a long simple request is cut off, or such requests could put the leader's going off
+   * for ever.
+   */
+  private long heedsSimpleUntilNanos;
 
   private Supplier<Duration> timeLeft = () -> Duration.ZERO;
   private Loop.@Nullable Timer reopening;
@@ -127,6 +140,8 @@ final class StreamHandoff {
       reopening.cancel();
     }
     this.timeLeft = timeLeft;
+    heedsSimpleUntilNanos =
+        context.loop().nanoTime() + longestRequest().multipliedBy(HEEDED_REQUESTS).toNanos();
     stop();
     return awaitLongSimpleRequests()
         .thenCompose(_ -> drain(/* endsTransactions= */ false))
@@ -179,37 +194,62 @@ final class StreamHandoff {
         .thenRun(() -> isShardOverdue = true)
         .thenCompose(_ -> poll(SEND_BACK, () -> onAll(DatabaseObject::sendBackLongOnes)))
         .thenCompose(_ -> sendStreams(successor))
-        .thenCompose(_ -> poll(timeLeft.get(), this::mayCutOff))
+        .thenCompose(_ ->
+            poll(
+                timeLeft.get().minus(LAST_ANSWERS),
+                () -> mayCutOffAfter(DatabaseObject::endTransactions)))
+        .thenCompose(
+            _ -> poll(timeLeft.get(), () -> mayCutOffAfter(DatabaseObject::cutShortHalfDone)))
         .thenRun(() -> {});
   }
 
-  /** Only once, and holding nothing back: a held one would lose the time that this is to save. */
-  private CompletableFuture<Boolean> awaitLongSimpleRequests() {
-    Duration longest = Duration.ofMillis(context.limits().requestMillis());
-    return waitFor(
-        longest,
-        () ->
-            timeLeft.get().compareTo(longest) < 0
-                || awake.values().stream().noneMatch(DatabaseObject::hasLongSimpleRequest));
+  private boolean mayCutOffAfter(Consumer<DatabaseObject> step) {
+    List.copyOf(awake.values()).stream().filter(DatabaseObject::hasHalfDoneRequest).forEach(step);
+    return mayCutOff();
+  }
+
+  /** Holds nothing back: a held one would lose the time that this is to save. */
+  private CompletableFuture<Void> awaitLongSimpleRequests() {
+    return waitFor(longestRequest(), () -> !isSimpleRequestInWay())
+        .thenAccept(foundGap -> {
+          if (!foundGap) {
+            heedsSimpleUntilNanos = context.loop().nanoTime();
+          }
+        });
+  }
+
+  private boolean isSimpleRequestInWay() {
+    return heedsSimpleUntilNanos - context.loop().nanoTime() > 0
+        && timeLeft.get().compareTo(longestRequest()) >= 0
+        && awake.values().stream().anyMatch(DatabaseObject::hasLongSimpleRequest);
+  }
+
+  private Duration longestRequest() {
+    return Duration.ofMillis(context.limits().requestMillis());
   }
 
   /** Holds nothing back, for as long as a request may run. */
   private CompletableFuture<Boolean> awaitLongRequests() {
     stop();
-    Duration longest = Duration.ofMillis(context.limits().requestMillis());
     return waitFor(
-            longest,
+            longestRequest(),
             () -> awake.values().stream().noneMatch(DatabaseObject::hasLongHalfDoneRequest))
-        .thenCompose(over -> over ? drain(/* endsTransactions= */ false) : completedFuture(false));
+        .thenCompose(over ->
+            over
+                ? awaitLongSimpleRequests().thenCompose(_ -> drain(/* endsTransactions= */ false))
+                : completedFuture(false));
   }
 
   /** For long requests that follow each other with no gap. Only their own databases wait. */
   private CompletableFuture<Boolean> holdSlowDatabases(Duration extension) {
     stop();
     return waitFor(REST, () -> false)
+        .thenCompose(_ -> awaitLongSimpleRequests())
         .thenCompose(_ -> waitFor(extension, this::haveSlowOnesStopped))
-        .thenCompose(
-            stopped -> stopped ? drain(/* endsTransactions= */ true) : completedFuture(false))
+        .thenCompose(stopped ->
+            stopped && !isSimpleRequestInWay()
+                ? drain(/* endsTransactions= */ true)
+                : completedFuture(false))
         .thenCompose(ready -> unlessOver(ready, () -> holdSlowDatabases(longer(extension))));
   }
 
@@ -217,7 +257,7 @@ final class StreamHandoff {
    * No request is in the way for longer than its time, and those that are held have little more.
    */
   private Duration longer(Duration extension) {
-    Duration longest = max(FIRST_EXTENSION, Duration.ofMillis(context.limits().requestMillis()));
+    Duration longest = max(FIRST_EXTENSION, longestRequest());
     return min(extension.multipliedBy(2), longest);
   }
 

@@ -179,6 +179,22 @@ public final class DatabaseObject {
   }
 
   /**
+   * Whether a request with the same baton and key is under way. The repeat may then get the baton
+   * that it leaves, so its stream outlives the loss of its own answer.
+   */
+  public boolean joinTwin(QueryCall repeat) {
+    Optional<Request> twin =
+        requests.stream()
+            .filter(it ->
+                !repeat.baton.isEmpty()
+                    && it.call.baton.equals(repeat.baton)
+                    && it.call.idempotencyKey.equals(repeat.idempotencyKey))
+            .findFirst();
+    twin.ifPresent(it -> it.hasTwin = true);
+    return twin.isPresent();
+  }
+
+  /**
    * An attempt's answer was lost, and with it the only baton of the stream that it left. That
    * stream may have the write lock, which it would keep until the idle limit.
    */
@@ -235,7 +251,9 @@ public final class DatabaseObject {
   /** One that has run for long may have published nothing, but would not have time to run again. */
   private static boolean isHalfDone(Request request) {
     if (request.state == State.HELD) {
-      return request.lastCommit > request.firstCommit;
+      // Only its last turn's last commit has its answer.
+      return request.lastCommit > request.firstCommit
+          || (request.firstCommit != Request.NO_COMMIT && !request.committedInLastTurn);
     }
     return request.firstCommit != Request.NO_COMMIT
         || (request.workedNanos >= LONG_NANOS && !isSimple(request.call));
@@ -267,6 +285,23 @@ public final class DatabaseObject {
       }
     }
     return areStreamsBack();
+  }
+
+  /** Rolls back the idle transactions, for the sake of the requests that wait behind them. */
+  public void endTransactions() {
+    if (idleStreams != null) {
+      idleStreams.endTransactions();
+    }
+  }
+
+  /** Has the requests that have committed answer now, or nobody could tell what they have done. */
+  public void cutShortHalfDone() {
+    for (Request request : List.copyOf(requests)) {
+      if (request.firstCommit != Request.NO_COMMIT
+          && (request.state == State.PARKED || request.state == State.ON_WORKER)) {
+        engine.cutShort(request, "interrupted: the database's leader is being stopped");
+      }
+    }
   }
 
   private boolean areStreamsBack() {
@@ -519,8 +554,10 @@ public final class DatabaseObject {
   private void answer(Request request) {
     if (request.stream != null) {
       WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, request.stream.baton);
-      request.stream.leftByEdge = request.call.edge;
-      request.stream.leftByAttempt = request.call.attempt;
+      if (!request.hasTwin) {
+        request.stream.leftByEdge = request.call.edge;
+        request.stream.leftByAttempt = request.call.attempt;
+      }
       streams().suspend(request.stream);
     }
     database.activity.onAnswer(request.rowsRead);

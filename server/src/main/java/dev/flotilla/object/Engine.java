@@ -144,6 +144,14 @@ final class Engine {
     }
   }
 
+  /** Has a request that has begun answer with what it has done. The rest of its statements fail. */
+  void cutShort(Request request, String reason) {
+    request.connection.session.interrupt(reason);
+    if (parked.remove(request)) {
+      runOnWorker(request);
+    }
+  }
+
   /** Call it when the log's backlog may have shrunk. */
   void grantIfFree() {
     if (parked.size() > 0 && lock.isFree() && lock.tryTake(this, pages.head())) {

@@ -164,6 +164,10 @@ final class IdleStreams {
     }
   }
 
+  void endTransactions() {
+    streams.values().stream().filter(it -> it.inTransaction).toList().forEach(this::expire);
+  }
+
   void adopt(IdleStream packed) {
     Stream stream = new Stream(account, packed.getState());
     stream.baton = packed.getBaton();

@@ -66,6 +66,9 @@ final class Request {
 
   boolean started;
 
+  /** Whether a repeat waits for its answer too. */
+  boolean hasTwin;
+
   /** Whether it has been given the lock, and has committed nothing under it. */
   boolean granted;
 

@@ -99,7 +99,12 @@ public interface Session extends AutoCloseable {
   void reset();
 
   /** Makes the pipeline's running statement, and its later ones, fail soon. For any thread. */
-  void interrupt();
+  default void interrupt() {
+    interrupt("interrupted");
+  }
+
+  /** The same, with the message of their errors. */
+  void interrupt(String reason);
 
   /**
    * Interrupts even a statement that looks at no clock, as far as that can be done. The session is

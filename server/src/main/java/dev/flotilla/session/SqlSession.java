@@ -212,8 +212,8 @@ final class SqlSession implements Session {
   }
 
   @Override
-  public void interrupt() {
-    terms.interrupt();
+  public void interrupt(String reason) {
+    terms.interrupt(reason);
   }
 
   @Override

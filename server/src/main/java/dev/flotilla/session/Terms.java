@@ -30,7 +30,7 @@ final class Terms {
   private long deadlineNanos;
   private long checkedNanos;
   private int pagesRead;
-  private volatile boolean interrupted;
+  private volatile @Nullable String interruption;
   private long rowsRead;
 
   Terms(Sessions.Shared shared, Backing backing) {
@@ -46,8 +46,8 @@ final class Terms {
     deadlineNanos = deadline;
     pagesRead = 0;
     rowsRead = 0;
-    if (interrupted) {
-      interrupted = false;
+    if (interruption != null) {
+      interruption = null;
     }
     answer.start(out);
     committedPages.open();
@@ -123,8 +123,8 @@ final class Terms {
   }
 
   /** For any thread. */
-  void interrupt() {
-    interrupted = true;
+  void interrupt(String reason) {
+    interruption = reason;
   }
 
   long requestNanos() {
@@ -187,8 +187,9 @@ final class Terms {
   }
 
   private void checkInterrupt() {
-    if (interrupted) {
-      throw SQLITE_INTERRUPT.because("interrupted");
+    String reason = interruption;
+    if (reason != null) {
+      throw SQLITE_INTERRUPT.because(reason);
     }
   }
 

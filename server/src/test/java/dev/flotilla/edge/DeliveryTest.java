@@ -69,6 +69,14 @@ class DeliveryTest {
   }
 
   @Test
+  void soIsOneWithAnIdempotencyKey() {
+    peers.batonMark = BatonMarks.WRITING;
+
+    hangUpBeforeTheAnswer("Idempotency-Key: key");
+    assertThat(settled).containsExactly(peers.queries.getLast().getAttempt());
+  }
+
+  @Test
   void aStreamWithoutTheLockIsLeftToExpire() {
     hangUpBeforeTheAnswer();
     assertThat(settled).isEmpty();
@@ -91,9 +99,9 @@ class DeliveryTest {
     assertThat(answers).containsExactly(Attempts.newBuilder().addAllVouchedFor(settled).build());
   }
 
-  private void hangUpBeforeTheAnswer() {
+  private void hangUpBeforeTheAnswer(String... headers) {
     int before = peers.queries.size();
-    Wire wire = send();
+    Wire wire = send(headers);
     while (peers.queries.size() == before) {
       wire.runFor(Duration.ofMillis(1));
     }
@@ -111,10 +119,11 @@ class DeliveryTest {
     return send().receive().status();
   }
 
-  private Wire send() {
+  private Wire send(String... headers) {
     String body = "{'requests':[{'type':'execute','stmt':{'sql':'BEGIN IMMEDIATE'}}]}";
     Wire wire = rig.connect();
-    wire.send(Wire.request("POST", "/db/acme/app/v3/pipeline", token, body.replace('\'', '"')));
+    wire.send(
+        Wire.request("POST", "/db/acme/app/v3/pipeline", token, body.replace('\'', '"'), headers));
     return wire;
   }
 }

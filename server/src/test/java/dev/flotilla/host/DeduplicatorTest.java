@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicatorTest extends OneDatabase {
   @Test
@@ -336,6 +338,45 @@ class DeduplicatorTest extends OneDatabase {
     rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT).setBaton(lax));
 
     assertSpent(database, rig.run(keyed("PRAGMA foreign_keys = OFF", INSERT)).getBaton());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatsBatonTellsItsEdgeOfTheSettingToKeep(boolean firstHadItToo) {
+    String lax = rig.run(asking(rig.open(database, "PRAGMA foreign_keys = OFF"))).getBaton();
+    rig.run(asking(firstHadItToo ? keyed("PRAGMA foreign_keys = OFF", INSERT) : keyed(INSERT)));
+
+    Query.Builder repeat =
+        firstHadItToo ? keyed("PRAGMA foreign_keys = OFF", INSERT) : keyed(INSERT).setBaton(lax);
+    String baton = rig.run(asking(repeat)).getBaton();
+
+    assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
+    for (String next : List.of(baton, BatonMarks.afterRollback(baton))) {
+      assertThat(foreignKeys(next)).isZero();
+    }
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  private static Query.Builder asking(Query.Builder query) {
+    query.addRequestsBuilder().getGetAutocommitBuilder();
+    return query;
+  }
+
+  @Test
+  void aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    String open = rig.run(rig.open(database, "BEGIN")).getBaton();
+    Query.Builder first = keyed(INSERT).setBaton(open);
+    var _ = rig.send(first);
+    world.runFor(Duration.ofMillis(50));
+    var twin = rig.send(keyed(INSERT).setBaton(open));
+    world.runFor(Duration.ofMillis(50));
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    String baton = world.await(twin).getBaton();
+
+    assertThat(settle(first).hasApplied()).isFalse();
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+    assertThat(rig.number(database, COUNT)).isOne();
   }
 
   @Test

@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams, while their shard's leader moves from {@code a} to {@code b}. */
 class StreamHandoffTest extends OneDatabase {
@@ -204,33 +207,98 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop() {
+    String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE", INSERT)).getBaton();
+    var _ = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    var chained = rig.send(rig.open(database, "COMMIT", "BEGIN IMMEDIATE").setBaton(baton));
+    world.runFor(Duration.ofMillis(100));
+
+    world.await(rig.handOver("a"));
+
+    assertThat(world.await(chained).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
+  void thoseThatHaveNoTimeToFinishStillTellOfTheirCommits() {
+    String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    List<CompletableFuture<Answer>> chained = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      chained.add(
+          rig.send(rig.open(database, "BEGIN IMMEDIATE", INSERT))
+              .thenCompose(it ->
+                  rig.send(
+                      rig.open(database, "COMMIT", "BEGIN IMMEDIATE", INSERT)
+                          .setBaton(it.getBaton()))));
+    }
+    world.runFor(Duration.ofMillis(500));
+    var _ = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+    world.runUntil(() -> rig.number(database, COUNT) == chained.size());
+
+    world.await(rig.handOver("a"));
+
+    List<Answer> answers = chained.stream().map(world::await).toList();
+    assertThat(answers).allMatch(it -> it.getResults(0).hasOk());
+    assertThat(answers)
+        .anyMatch(it ->
+            it.getResults(1).getError().getMessage().contains("stopped")
+                && it.getResults(2).hasError());
+    assertThat(rig.number(database, COUNT)).isEqualTo(chained.size());
+  }
+
+  @Test
   void aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers() {
-    Database neighbour = rig.create();
-    rig.run(neighbour, "CREATE TABLE t(v)");
+    Database early = rig.create();
+    Database late = rig.create();
+    rig.run(early, "CREATE TABLE t(v)");
+    rig.run(late, "CREATE TABLE t(v)");
     world.runFor(Duration.ofSeconds(10));
-    String holder = rig.run(rig.open(neighbour, "BEGIN IMMEDIATE")).getBaton();
-    CompletableFuture<Answer> brief = sendScriptThatWaitsAfterLongWork(neighbour);
+    String holder = rig.run(rig.open(early, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> brief = sendScriptThatWaitsAfterLongWork(early);
     String stubborn = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     var _ = sendScriptThatWaitsAfterLongWork();
     moveLeader();
     world.runFor(Duration.ofSeconds(3));
-    rig.run(rig.query(neighbour, "COMMIT").setBaton(holder));
+    rig.run(rig.query(early, "COMMIT").setBaton(holder));
     world.await(brief);
 
-    // Long requests overlap, until the hand-over has held their database for some time.
-    for (int second = 3; second < 43; second++) {
-      if (second <= 33) {
-        stubborn = rig.run(rig.open(database, COUNT).setBaton(stubborn)).getBaton();
-      }
+    // Long requests overlap, until the hand-over holds their databases.
+    for (int second = 3; second <= 33; second++) {
+      stubborn = rig.run(rig.open(database, COUNT).setBaton(stubborn)).getBaton();
       if (second == 20) {
         var _ = sendScriptThatWaitsAfterLongWork();
       }
-      var batch = rig.send(rig.query(neighbour, "BEGIN", INSERT, "COMMIT"));
-      world.runFor(Duration.ofSeconds(1));
-      assertThat(batch).as("at second %s", second).isCompleted();
+      if (second == 30) {
+        holder = rig.run(rig.open(late, "BEGIN IMMEDIATE")).getBaton();
+        brief = sendScriptThatWaitsAfterLongWork(late);
+      }
+      assertServedWithinASecond(early);
+    }
+    CompletableFuture<Answer> held;
+    do {
+      held = rig.send(rig.open(late, COUNT));
+      world.runFor(Duration.ofMillis(100));
+    } while (held.isDone() && rig.leads("a"));
+    rig.run(rig.query(late, "COMMIT").setBaton(holder));
+    world.await(brief);
+
+    assertServedWithinASecond(early, late);
+    assertThat(held).isCompleted();
+    for (int second = 0; second < 7; second++) {
+      assertServedWithinASecond(early, late);
     }
     assertThat(rig.leads("a")).isTrue();
     world.runUntil(() -> rig.leads("b"));
+  }
+
+  private void assertServedWithinASecond(Database... databases) {
+    List<CompletableFuture<Answer>> batches =
+        Stream.of(databases).map(it -> rig.send(rig.query(it, "BEGIN", INSERT, "COMMIT"))).toList();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(batches).allSatisfy(it -> assertThat(it).isCompleted());
   }
 
   @Test
@@ -262,6 +330,36 @@ class StreamHandoffTest extends OneDatabase {
 
     moveLeader();
     world.runFor(Duration.ofSeconds(5));
+    rig.run(rig.query(database, "COMMIT").setBaton(holder));
+
+    assertThat(world.await(statement).getResultsList()).allMatch(StreamResult::hasOk);
+    world.runUntil(() -> rig.leads("b"));
+  }
+
+  /** The first goes by a gap between the scripts, and the second by holding their database. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40})
+  void soIsOneThatBeginsWhileScriptsAreWaitedFor(int beginsAt) {
+    Database scripted = rig.create();
+    rig.run(scripted, "CREATE TABLE t(v)");
+    world.runFor(Duration.ofSeconds(10));
+    String stubborn = rig.run(rig.open(scripted, "BEGIN IMMEDIATE")).getBaton();
+    var _ = sendScriptThatWaitsAfterLongWork(scripted);
+    moveLeader();
+    for (int second = 0; second < beginsAt; second++) {
+      if (second <= beginsAt - 8) {
+        stubborn = rig.run(rig.open(scripted, COUNT).setBaton(stubborn)).getBaton();
+      }
+      if (second == 20) {
+        var _ = sendScriptThatWaitsAfterLongWork(scripted);
+      }
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    CompletableFuture<Answer> statement = sendStatementThatWaitsAfterLongWork();
+    assertThat(rig.leads("a")).isTrue();
+    world.runFor(Duration.ofSeconds(9));
     rig.run(rig.query(database, "COMMIT").setBaton(holder));
 
     assertThat(world.await(statement).getResultsList()).allMatch(StreamResult::hasOk);

@@ -82,8 +82,8 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
-      public void interrupt() {
-        session.interrupt();
+      public void interrupt(String reason) {
+        session.interrupt(reason);
       }
 
       @Override
