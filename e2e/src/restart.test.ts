@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
+import { createClient } from "@libsql/client";
 import { Cluster } from "./support/cluster.js";
 import { eventually, times } from "./support/wait.js";
 import { LOG_TABLE } from "./support/writers.js";
@@ -50,4 +51,33 @@ it("a planned restart of each node in turn fails no query", async (test) => {
   test.diagnostic(`${written.reduce((sum, each) => sum + each)} writes, each read back`);
   assert.deepEqual(failures, []);
   assert.ok(written.every((count) => count > cluster.nodes.length));
+});
+
+it("a WebSocket's queries are answered until its edge refuses the next socket", async () => {
+  const database = await (await cluster.newAccount()).create("sockets", LOG_TABLE);
+  const [node] = cluster.withRole("edge");
+  assert.ok(node);
+  const url = database.url(cluster.edgeAt(node)).replace("http", "ws");
+  let written = 0;
+
+  const callers = [1, 1, 4].flatMap((count) => {
+    const client = createClient({ url, authToken: database.token });
+    return Array.from({ length: count }, () =>
+      assert.rejects(async () => {
+        for (;;) {
+          await client.execute("INSERT INTO log DEFAULT VALUES");
+          written++;
+        }
+      }, wasRefused),
+    );
+  });
+  await eventually(() => {
+    assert.ok(written > 100);
+    return Promise.resolve();
+  });
+  process.kill(node.pid, "SIGTERM");
+  await Promise.all(callers);
+
+  const otherEdge = cluster.edgeAt(node) + 1;
+  assert.deepEqual(await database.column("SELECT count(*) FROM log", otherEdge), [written]);
 });
