@@ -22,7 +22,7 @@ those voters store before they answer. They ignore a member that speaks from an 
 
 With the check taken out, 8 of the 40 new random runs fail. With it, 1,200 passed. The script failed on 923f892 and holds now.
 
-[A member that was away](core4-old-mark-unknown-life.md) stored no life at first. It now gets them with its promotion.
+[A member that was away](core4-old-mark-unknown-life.md) stored no life at first. It now gets them with its promotion. [A lone voter](lone-host-trusts-left-mark.md) has no peer that stores one.
 
 **Left: a virtual machine's snapshot that includes its memory.** No fix is possible. The restored process has exactly the state of one that was paused at that moment,
 and its lagging peer has heard nothing from it since in either case. If the third member is down, the paused one must vote (F11), so the restored one votes too.

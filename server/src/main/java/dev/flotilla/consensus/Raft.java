@@ -91,10 +91,12 @@ final class Raft {
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
     if (hardState.isBlank()) {
       role = new NonMember(this);
-    } else if (record.getIncarnation() == node.incarnation()) {
-      role = new Follower(this, "");
-    } else {
+    } else if (record.getIncarnation() != node.incarnation()) {
       role = new Recovering(this);
+    } else if (log.membership().getVotersList().equals(List.of(node.name()))) {
+      role = Recovering.underMark(this);
+    } else {
+      role = new Follower(this, "");
     }
   }
 

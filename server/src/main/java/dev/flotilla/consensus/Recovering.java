@@ -27,6 +27,9 @@ import java.util.stream.Stream;
  * <p>A lone voter has no other voters, but its disk may date from before the shard grew. So it asks
  * every host of the fleet. Its fleet file may be as old, so it has the centre name them. The centre
  * may share its disk, so it also gives the hosts that it does not know the time to call.
+ *
+ * <p>It does so even if its machine's mark vouches for the disk, since the shard may have grown
+ * while the node ran on another machine. But silence is then no reason to wait any longer.
  */
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;
@@ -49,6 +52,7 @@ final class Recovering implements Role {
   private long highestTerm;
   private int ticks;
   private boolean overriding;
+  private boolean underMark;
 
   Recovering(Raft raft) {
     this.raft = raft;
@@ -56,6 +60,13 @@ final class Recovering implements Role {
     this.committed = raft.log.committedMembership();
     this.highestTerm = raft.term();
     beginLifeAfter(raft.life());
+  }
+
+  /** For a lone voter, which has no peer that must tell it of a later life before it leads. */
+  static Recovering underMark(Raft raft) {
+    Recovering recovering = new Recovering(raft);
+    recovering.underMark = true;
+    return recovering;
   }
 
   /** The operator accepts the loss of whatever only the unreachable members hold. */
@@ -185,10 +196,18 @@ final class Recovering implements Role {
   }
 
   private void finishIfAllAnswered() {
-    boolean isListening = awaitsSequencer() || (isAlone() && ticks < Timing.LONE_TICKS);
-    if (!overriding && !isListening && committed.hasPosition() && awaited().isEmpty()) {
+    boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
+    boolean hasAll = !awaitsSequencer() && committed.hasPosition() && awaited().isEmpty();
+    if (!overriding && !isListening && (hasAll || mayTrustMark())) {
       finish(highestTerm, bestReach());
     }
+  }
+
+  private boolean mayTrustMark() {
+    return underMark
+        && ticks >= Timing.LONE_TICKS
+        && informants.isEmpty()
+        && memberships().noneMatch(each -> Memberships.isNewer(each, raft.log.membership()));
   }
 
   /** Settles for the best log that comes with a state. */

@@ -89,6 +89,26 @@ final class KnownBugsTest {
   }
 
   @Test
+  @ExpectedToFail(LOST)
+  void aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost() {
+    Rig grown = new Rig(1, Rig.SMALL, "a", "b", "c");
+    grown.found(SHARD, "a");
+    grown.write(3);
+    grown.machine("a").crash();
+    Runnable moveBack = grown.machine("a").disk().moveElsewhere();
+    grown.machine("a").restart();
+    grown.moveTo(SHARD, List.of("a", "b", "c"));
+    grown.write(3);
+    grown.world.machines().forEach(Machine::crash);
+
+    moveBack.run();
+    grown.machine("a").restart();
+
+    grown.runSeconds(20);
+    assertThat(grown.leader()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("the sound copy")
   void aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot() {
     rig.machine("c").crash();

@@ -8,6 +8,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.placer.FleetNodes;
@@ -408,6 +409,50 @@ final class RestartRuleTest {
     all.subList(1, 3).forEach(host -> grown.machine(host).restart());
     grown.awaitAgreement(SHARD, all);
     assertThat(grown.tally(first).count()).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItOnAMachineThatItLeftWhichStillHasItsMark(boolean oldFleetFile) {
+    Rig grown = new Rig(1, Rig.SMALL, "a", "b", "c");
+    grown.found(SHARD, "a");
+    grown.write(3);
+    grown.machine("a").crash();
+    Runnable moveBack = grown.machine("a").disk().moveElsewhere();
+    grown.machine("a").restart();
+    grown.moveTo(SHARD, List.of("a", "b", "c"));
+    grown.write(5);
+    grown.loseMessagesOf("a");
+    grown.machine("a").crash();
+    moveBack.run();
+    if (oldFleetFile) {
+      grown.machine("a").setFleetFile(Topologies.of("a"));
+    }
+    grown.machine("a").restart();
+    grown.runSeconds(2);
+    assertThat(grown.replica("a").getRole()).isEqualTo("recovering");
+
+    for (String host : List.of("b", "c")) {
+      grown.world.context("a").roster().adopt(grown.world.topology().node(host).toRecord().build());
+    }
+    grown.loseNoMessages();
+    grown.awaitAgreement("a", "b", "c");
+    assertThat(grown.tally("a").count()).isEqualTo(8);
+  }
+
+  @Test
+  void aLoneVoterWhoseProcessRestartsNeedsNoAnswerFromTheCentreOrFromANewHost() {
+    String first = "site-1-a";
+    Rig lone = new Rig(1, Rig.SMALL, Topologies.fleet(3, 1, 1));
+    lone.found(SHARD, first);
+    lone.write(3);
+    lone.machine("site-3-a").crash();
+    lone.world.await(lone.changeMembers(SHARD, List.of(first, "site-3-a")));
+    lone.world.machines().forEach(Machine::crash);
+    lone.machine(first).restart();
+    lone.runSeconds(4);
+
+    assertThat(lone.world.await(lone.tally(first).read())).isEqualTo(3);
   }
 
   @Test
