@@ -1,9 +1,9 @@
 # A routing replica whose disk hangs keeps its vote while the catalog is quiet
 
 - **Promise:** F3, F9, B2
-- **State:** open
-- **Test:** `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet`
+- **Cost:** One flag in the answer to a heartbeat.
 
 An independent test of this round's fixes found it, on three nodes with every data role. One's disk hangs for 50 s, with queries but no create or delete.
 It loses its votes in the shards, but not its routing vote. The other two then lose power and return. Queries are served, but there is no sequencer,
@@ -16,5 +16,8 @@ The unit test passes if the node is dead instead.
 So `FeedStream.answering` stays true, and `VoterChanges.noteSilence` never starts the 15 s. The fence that a rebooted peer needs does wait for the disk (`Voter.inquire`).
 The fix of [the shards' votes](core5-hung-follower-keeps-vote.md) left the catalog's as they were.
 
-**To try.** No fix has been tried: it was found too late. Give `Voter` the `DiskProbe`, and while the disk hangs, let `append` wait for the sync, or fail.
-But when every disk stalls, the sequencer would then resign after 2 s, and replicas' answers would no longer be vouched for. A flag in the reply that only `VoterChanges` reads avoids that.
+**Fix.** The answer says whether the `DiskProbe` finds the disk hung, which takes 8 s. `VoterChanges` treats such a replica as silent, so it loses its vote 15 s later, and is not nominated or promoted meanwhile.
+The test and the script failed before the fix, and pass now.
+
+**Not chosen.** Letting `append` wait for the sync. When every disk stalls, the sequencer would resign after 2 s, and replicas' answers would no longer be vouched for.
+Nothing else reads the flag, and with too many replicas away the voters stay as they are.

@@ -66,7 +66,7 @@ public final class Roles {
     disk.start();
     roles.describeWith(disk::describe);
     if (context.self().has(Role.ROUTING)) {
-      roles.startRouting();
+      roles.startRouting(disk);
     }
     if (context.self().has(Role.CONTROL)) {
       roles.startControl();
@@ -112,8 +112,9 @@ public final class Roles {
     return Futures.all(handOvers.stream().map(Supplier::get).toList());
   }
 
-  private void startRouting() {
+  private void startRouting(DiskProbe disk) {
     RoutingReplica replica = new RoutingReplica(context);
+    replica.watchDisk(disk::isHung);
     replica.start();
     Gateway.serve(context.network());
     describers.add(replica::describe);

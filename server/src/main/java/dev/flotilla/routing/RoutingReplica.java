@@ -20,8 +20,12 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
@@ -43,6 +47,7 @@ public final class RoutingReplica {
   private final ShardRounds shardRounds;
 
   private final Inspector inspector;
+  private BooleanSupplier isDiskHung = () -> false;
   private long copiedThrough;
 
   public RoutingReplica(NodeContext context) {
@@ -58,6 +63,11 @@ public final class RoutingReplica {
     this.recovery = new Recovery(context, log, rounds, voter, reader);
     this.freshness = new Freshness(context, log, voter, rounds);
     this.inspector = new Inspector(context, log);
+  }
+
+  /** A heartbeat needs no disk, so its answer tells the sequencer if the disk hangs. */
+  public void watchDisk(BooleanSupplier isHung) {
+    isDiskHung = isHung;
   }
 
   public void start() {
@@ -105,11 +115,17 @@ public final class RoutingReplica {
     FeedSource source = new FeedSource(context, log, trimmer);
     Network network = context.network();
     network.serve(FeedCalls.INQUIRE, voter::inquire);
-    network.serve(FeedCalls.APPEND, freshness::append);
+    network.serve(FeedCalls.APPEND, this::append);
     network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
     network.serve(FeedCalls.READ, (_, read) -> source.readWithTail(read));
     CatalogRepairer repairer = new CatalogRepairer(context, Space.ROUTING, log);
     network.listen(FeedCalls.SCRUB, (_, sample) -> repairer.compare(sample));
+  }
+
+  private CompletableFuture<Appended> append(String from, Append append) {
+    return freshness
+        .append(from, append)
+        .thenApply(reply -> reply.toBuilder().setDiskHung(isDiskHung.getAsBoolean()).build());
   }
 
   private void serveEdgesAndHosts() {

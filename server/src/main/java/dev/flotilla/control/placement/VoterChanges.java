@@ -46,7 +46,7 @@ final class VoterChanges {
   private final Sequencer sequencer;
   private final Publisher publisher;
 
-  /** By replica, since when it has not answered or counted. */
+  /** By replica, since when it has not answered or counted, or its disk has hung. */
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
 
   VoterChanges(Epoch epoch, Sequencer sequencer) {
@@ -104,7 +104,7 @@ final class VoterChanges {
   private void review(long recent) {
     Entry latest = requireNonNull(epoch.log.map().fleet().voters());
     Voters now = latest.getVoters();
-    Predicate<String> ready = it -> publisher.isAnswering(it) && publisher.held(it) >= recent;
+    Predicate<String> ready = it -> publisher.isFit(it) && publisher.held(it) >= recent;
     noteSilence();
     Quorum next = next(now, ready);
     List<String> nominees =
@@ -133,7 +133,7 @@ final class VoterChanges {
         active.stream()
             .filter(node ->
                 isVoter(now, node.name())
-                    || (isNominee(now, node.name()) && publisher.isAnswering(node.name())))
+                    || (isNominee(now, node.name()) && publisher.isFit(node.name())))
             .toList();
     if (sites(wanted) < Math.min(ENOUGH, sites(active))) {
       return now.getCurrent();
@@ -177,7 +177,7 @@ final class VoterChanges {
 
   private void noteSilence() {
     for (Node replica : epoch.context.topology().with(Role.ROUTING)) {
-      if (publisher.isAnswering(replica.name())) {
+      if (publisher.isFit(replica.name())) {
         silentSinceNanos.remove(replica.name());
       } else {
         silentSinceNanos.putIfAbsent(replica.name(), epoch.nanoTime());

@@ -82,6 +82,7 @@ final class FeedStream {
   private boolean flowing = true;
 
   private boolean answering = true;
+  private boolean diskHung;
   private boolean copying;
 
   FeedStream(
@@ -153,6 +154,10 @@ final class FeedStream {
 
   boolean isAnswering() {
     return answering;
+  }
+
+  boolean isDiskHung() {
+    return diskHung;
   }
 
   void advance(long stored, long round) {
@@ -249,6 +254,7 @@ final class FeedStream {
       replyNanos = epoch.nanoTime();
     }
     answering = status.getCounts();
+    diskHung = appended.getDiskHung();
     copying = !status.getWhole();
     if (appended.getAccepted()) {
       flowing = true;

@@ -80,9 +80,17 @@ public final class Publisher {
   }
 
   /** Whether a replica answers, and counts. */
-  public boolean isAnswering(String replica) {
+  private boolean isAnswering(String replica) {
     FeedStream stream = streams.get(replica);
     return stream != null && stream.isAnswering();
+  }
+
+  /**
+   * Whether it could also store an entry. One whose disk hangs only keeps a sequencer in office.
+   */
+  public boolean isFit(String replica) {
+    FeedStream stream = streams.get(replica);
+    return stream != null && stream.isAnswering() && !stream.isDiskHung();
   }
 
   /** The last entry that is on a replica's disk, as it said while it counted. */

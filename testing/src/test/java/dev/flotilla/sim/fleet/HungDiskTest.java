@@ -7,7 +7,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.manage.FleetStatus;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -51,7 +50,6 @@ class HungDiskTest {
   }
 
   @Test
-  @ExpectedToFail("needs answers from more of the other routing replicas")
   void theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet() {
     try (Fleet fleet = new Globe(1, 3, 1).boot(1)) {
       World world = fleet.world();
