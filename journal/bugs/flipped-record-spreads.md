@@ -2,8 +2,9 @@
 
 - **Promise:** B8, F14
 - **State:** partly fixed
-- **Test:** `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail
+- **Test:** `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail
 - **Cost:** A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed.
+  A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine).
 
 Known bug 1.8, which was [reasoned](../raft-log-and-snapshots.md#installing-a-snapshot) and has not been seen on a real machine. The test flips one bit of a leader's record, and empties a follower.
 The follower copied the leader, and the next scrub replaced the third copy by two votes to one. Reading found a second way: a move of two members removed both sound copies, with no scrub at all.
@@ -18,7 +19,14 @@ The follower copied the leader, and the next scrub replaced the third copy by tw
 **Safety.** Neither rule touches terms, votes or commits. The first sends a subset of the orders to rebuild that were sent before. The second delays a step, as a slow leader could. The sources are stored
 in the batch that makes a snapshot count, and a verdict clears them only on the copy that was hashed. A copy that is taken during a scrub names its sender, so clearing the sender does not make the two unrelated.
 
-**Left.** With one flipped copy and one sound one, nothing says which is which: flip the other instead, and the two states swap. So the shard cannot heal alone, and the leader may be the wrong one.
+**Second fix: find the flip where a record spends its time.** A trial flipped a bit in the native memory of a real RocksDB. From a memtable and from the block cache alike, a scan gave the wrong value with no error, and a snapshot is such a scan.
+The shards' state and log now use RocksDB's checksums for each record in both places. The four cases of `MemoryFlipTest` failed before that.
+Such a flip now counts as a corrupt store: the node stops, and is refilled whole from its peers, even if the record was a page, which used to cost one shard's copy. An only copy stops, and can be started again from its files.
+
+**Left: a flip before the record reaches RocksDB,** in a shard's own memory or in the overlay, which holds a record for 5 s at most.
+In the test that is expected to fail, the record was written after the lagging member stopped, the log has been cut, and the third disk is empty. So the right value is nowhere, and the shard is in the state of one that was told to write the flipped value.
+
+With one flipped copy and one sound one, nothing says which is which: flip the other instead, and the two states swap. So the shard cannot heal alone, and the leader may be the wrong one.
 For the same reason the flip still reaches every copy if both others need a snapshot before a scrub, as when one is empty and one is behind the log. A copy at another entry cannot be compared, and keeping it would leave the shard short for good.
 
 | Other ways, on paper | Why not |

@@ -68,11 +68,11 @@ final class RocksOptions implements AutoCloseable {
 
   ColumnFamilyOptions family(Space space) {
     return switch (space) {
-      case LOG -> common(inOrderAfter(1 + Integer.BYTES), Math.min(4 * tableBytes, 64 * MIB));
+      case LOG -> ofShards(inOrderAfter(1 + Integer.BYTES));
       case ROUTING, CONTROL -> catalog();
       case STORE, AUDIT, QUARANTINE -> common(4 * MIB);
       case STATE ->
-          withMemtableBloom(common(Math.min(4 * tableBytes, 64 * MIB)))
+          withMemtableBloom(ofShards(new Properties()))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)
               // Each read after a new range tombstone sorts all of those in the memtable again.
               .setMemtableMaxRangeDeletions(1_000);
@@ -80,11 +80,25 @@ final class RocksOptions implements AutoCloseable {
   }
 
   /**
+   * A file's checksums do not cover a record in a memtable or in the cache. A bit that flipped
+   * there would be copied to other replicas, so each record has a checksum of its own while it is
+   * there.
+   */
+  private ColumnFamilyOptions ofShards(Properties withoutSetters) {
+    withoutSetters.setProperty("memtable_protection_bytes_per_key", "4");
+    withoutSetters.setProperty("block_protection_bytes_per_key", "4");
+    return common(
+        ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters),
+        Math.min(4 * tableBytes, 64 * MIB));
+  }
+
+  /**
    * A catalog is written far more than it is read, and every flush spans all of its keys. So runs
    * of like size are merged, and not each into a level ten times as large.
    */
   private ColumnFamilyOptions catalog() {
-    return withMemtableBloom(common(inOrderAfter(1), 16 * MIB))
+    return withMemtableBloom(
+            common(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(inOrderAfter(1)), 16 * MIB))
         // Each create looks for its name in every run, so filters and indexes stay in memory,
         // whole.
         .setTableFormatConfig(
@@ -99,11 +113,11 @@ final class RocksOptions implements AutoCloseable {
   }
 
   /** Keys that start alike come in order, so each is inserted where the last one went. */
-  private static ColumnFamilyOptions inOrderAfter(int prefixBytes) {
+  private static Properties inOrderAfter(int prefixBytes) {
     Properties withoutSetters = new Properties();
     withoutSetters.setProperty(
         "memtable_insert_with_hint_prefix_extractor", "fixed:" + prefixBytes);
-    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters);
+    return withoutSetters;
   }
 
   private ColumnFamilyOptions common(long memtableBytes) {

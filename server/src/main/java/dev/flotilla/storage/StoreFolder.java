@@ -140,7 +140,9 @@ final class StoreFolder {
     }
     String message = "the store in %s is corrupt (%s)".formatted(existing(), cause.getMessage());
     if (onlyCopy) {
-      message += ", and no other node can replace its data; restore the folder from a backup";
+      message +=
+          ", and no other node can replace its data; if a restart does not help, restore the folder"
+              + " from a backup";
       return new StoreFailure(message, cause, false);
     }
     try {
