@@ -2,7 +2,7 @@
 
 - **Promise:** O27, O30, F21
 - **State:** fixed
-- **Test:** `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsPassesOverARefilledMember`
+- **Test:** `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsSoonAfterARefillLeavesNoGap`
 - **Cost:** In a fleet with a backup, a newcomer gets its vote up to 4 s later, and 10 s later if the store is down.
 
 An independent test of the operator's tools found it. After a host was replaced, each busy shard's backup lacked 0.8 to 3.3 s of history, and was uploaded whole again.
@@ -15,4 +15,4 @@ An independent test of the operator's tools found it. After a host was replaced,
 
 **Not chosen.** Holding back the hand-over alone. A newcomer with a vote can also win an election, when the leader crashes.
 
-**Left, by reading.** A voter that is refilled from an empty disk keeps its vote. If the leader crashes in the 4 s after that, it may be elected, and the history then has such a gap.
+A voter that is refilled keeps its vote, and needed [another fix](refilled-leader-leaves-gap.md).

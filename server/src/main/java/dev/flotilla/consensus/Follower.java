@@ -14,9 +14,13 @@ import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the leader's log. A learner is a follower that the membership gives no vote. */
 final class Follower implements Role {
+  /** A whole snapshot that waits for the log to reach it. It is void if the state was deleted. */
+  private record Stored(SnapshotChunk.Header header, int stateDiscards) {}
+
   private final Raft raft;
   private final Log log;
   private String leader;
@@ -28,6 +32,8 @@ final class Follower implements Role {
 
   /** How often this role has deleted the state, which ends any snapshot that was arriving. */
   private int discards;
+
+  private @Nullable Stored stored;
 
   Follower(Raft raft, String leader) {
     this.raft = raft;
@@ -113,13 +119,35 @@ final class Follower implements Role {
     discardIfOverridden(header.getPosition().getTerm(), header.getPosition().getIndex());
     Position enough = header.getReplacesLog() ? header.getPosition() : header.getLogBase();
     if (header.getPosition().getIndex() < log.base().getIndex()
-        || (raft.condition() == Condition.SOUND && log.has(enough))) {
+        || (hasWholeState() && log.has(enough))) {
       return false;
     }
+    stored = null;
     if (raft.condition() != Condition.ABSENT) {
       raft.setCondition(Condition.ABSENT);
     }
     return true;
+  }
+
+  void onSnapshotStored(SnapshotChunk.Header header) {
+    stored = new Stored(header, raft.discards());
+    useSnapshotIfReached();
+  }
+
+  private boolean hasWholeState() {
+    return raft.condition() == Condition.SOUND
+        || (stored != null && stored.stateDiscards == raft.discards());
+  }
+
+  private void useSnapshotIfReached() {
+    if (stored != null
+        && stored.stateDiscards == raft.discards()
+        && log.has(stored.header.getPosition())) {
+      log.skipTo(stored.header.getPosition().getIndex());
+      raft.setCondition(Condition.SOUND);
+      raft.setSources(stored.header.getSourcesList());
+      stored = null;
+    }
   }
 
   boolean isFirstSuccessor() {
@@ -144,6 +172,7 @@ final class Follower implements Role {
     if (tryAppend(append)) {
       long matched = append.getPrevious().getIndex() + append.getEntriesCount();
       log.commitTo(Math.min(append.getCommit(), matched));
+      useSnapshotIfReached();
       raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched(matched)));
     } else {
       reply.setRetryFrom(log.lastPossibleMatch(append.getPrevious()));
@@ -211,7 +240,7 @@ final class Follower implements Role {
             .setRound(heartbeat.getRound())
             .setLastIndex(log.lastIndex())
             .setBaseIndex(log.base().getIndex())
-            .setWantsSnapshot(!isSound)
+            .setWantsSnapshot(!hasWholeState())
             .addAllSources(raft.sources())
             .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);
     Store.Room room = log.room();

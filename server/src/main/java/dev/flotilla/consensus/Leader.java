@@ -320,7 +320,7 @@ final class Leader implements Role {
   }
 
   /** The followers keep as much, so the next leader's backup goes on where this one's ends. */
-  private long keptForBackup() {
+  long keptForBackup() {
     long needed = Math.max(released, log.base().getIndex());
     return raft.keepsLogUntilReleased && log.segmentsAfter(needed) <= raft.absentSegments()
         ? needed

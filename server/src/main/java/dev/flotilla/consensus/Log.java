@@ -198,12 +198,17 @@ final class Log {
     checkState(position.getIndex() >= base.getIndex(), "the snapshot is older than the log");
     if (has(position)) {
       moveBase(position.getIndex());
-      wasReplaced = true;
-      applied = position.getIndex();
-      commitTo(applied);
+      skipTo(position.getIndex());
     } else {
       reset(position, membership);
     }
+  }
+
+  /** Continues from a snapshot at an entry that it has, and keeps the entries before that. */
+  void skipTo(long index) {
+    wasReplaced = true;
+    applied = index;
+    commitTo(applied);
   }
 
   /** Deletes every entry, and starts again after {@code position}. */

@@ -171,6 +171,11 @@ final class Progress {
     return isHeldBack() || refusedTicks < 2 * ROOM_TICKS;
   }
 
+  /** Whether it would be sent the entries after {@code index}, whatever the room on its disk. */
+  boolean takesLogAfter(long index) {
+    return room == null || log.segmentsAfter(index) <= USUAL_LAG_SEGMENTS;
+  }
+
   void setNeeded(boolean now) {
     isNeeded = now;
   }

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes snapshots straight into place. The batch that deletes the old state marks it absent, and
- * the batch with the last chunk marks it sound, so a crash between them leaves nothing that counts.
+ * it is marked sound once the last chunk has come and the log reaches the snapshot's entry. So a
+ * crash between them leaves nothing that counts.
  *
  * <p>It does leave keys. The next transfer, from whichever leader, sends a hash of each chunk for
  * as far as they reach, and the chunk itself only if it differs.
@@ -141,7 +142,7 @@ final class SnapshotReceiver {
         batch.put(Space.STATE, chunk.getKeys(i).toByteArray(), chunk.getValues(i).toByteArray());
       }
       if (chunk.getLast()) {
-        finish(batch);
+        finish(chunk, batch);
         reply.setWantsMore(false);
       }
       if (batch.isEmpty()) {
@@ -152,14 +153,18 @@ final class SnapshotReceiver {
       return context.store().sync().thenApply(_ -> reply.build());
     }
 
-    private void finish(Batch batch) {
+    private void finish(SnapshotChunk last, Batch batch) {
       Raft raft = member.raft;
       transfers.remove(shard());
-      raft.log.restore(header.getPosition(), header.getMembership());
-      raft.setCondition(Condition.SOUND);
-      raft.setSources(header.getSourcesList());
+      if (!last.hasBackupEnd()) {
+        raft.log.restore(header.getPosition(), header.getMembership());
+      } else if (last.getBackupEnd().getBase().getIndex() >= raft.log.base().getIndex()) {
+        raft.log.restore(last.getBackupEnd().getBase(), last.getBackupEnd().getMembership());
+      }
+      role.onSnapshotStored(header);
       raft.writeTo(batch);
-      LOG.info("Installed a snapshot of shard {} at entry {}", shard(), raft.log.applied());
+      LOG.info(
+          "Installed a snapshot of shard {} at entry {}", shard(), header.getPosition().getIndex());
       context.metrics().counter("flotilla.raft.snapshots.installed").increment();
     }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import dev.flotilla.wire.raft.SnapshotReply;
 import java.time.Duration;
@@ -79,6 +80,8 @@ final class SnapshotSender {
     private final Progress progress;
     private final String follower;
     private final StateReader reader;
+    private final long index;
+    private final boolean isForVoter;
     private final boolean isLastResort;
     private final long id = context.random().nextLong();
     private long messages;
@@ -97,6 +100,8 @@ final class SnapshotSender {
       this.progress = progress;
       this.follower = progress.follower();
       this.reader = member.reader();
+      this.index = member.raft.log.applied();
+      this.isForVoter = Memberships.isVoter(member.raft.log.membershipAt(index), follower);
       this.isLastResort = member.raft.condition() == Condition.DAMAGED || member.isOnlyVoter();
     }
 
@@ -190,10 +195,26 @@ final class SnapshotSender {
       send(describe(piece).mergeFrom(piece.keys), _ -> {});
     }
 
-    private static SnapshotChunk.Builder describe(Piece piece) {
-      return SnapshotChunk.newBuilder()
-          .addAllBeyondRepair(piece.step.damaged())
-          .setLast(piece.step.isLast());
+    private SnapshotChunk.Builder describe(Piece piece) {
+      SnapshotChunk.Builder chunk =
+          SnapshotChunk.newBuilder()
+              .addAllBeyondRepair(piece.step.damaged())
+              .setLast(piece.step.isLast());
+      // A voter may be elected at once, and the backup must then go on from its log. A learner
+      // waits for its vote instead.
+      long end = leader.keptForBackup();
+      if (chunk.getLast()
+          && isForVoter
+          && isCurrent()
+          && end < index
+          && progress.takesLogAfter(end)) {
+        Log log = member.raft.log;
+        chunk.setBackupEnd(
+            LogStart.newBuilder()
+                .setBase(log.positionAt(end))
+                .setMembership(log.membershipAt(end)));
+      }
+      return chunk;
     }
 
     private void send(SnapshotChunk.Builder chunk, Consumer<SnapshotReply> onWantsMore) {

@@ -59,14 +59,59 @@ class LeaderLogTest {
   }
 
   @Test
-  void leaderThatStopsPassesOverARefilledMember() {
+  void leaderThatStopsSoonAfterARefillLeavesNoGap() {
     Position uploaded = fallBehindWithBackup();
     rig.world.await(rig.changeMembers(SHARD, List.of("b", "a", "c")));
     rig.restartEmpty("b");
+    rig.driver("b").keepLogsUntilReleased();
     rig.runSeconds(2);
     rig.world.await(rig.driver("a").handOver());
 
     assertThat(log(rig.awaitLeaderOtherThan("a")).continues(uploaded)).isTrue();
+  }
+
+  /** It alone has the last write, so no other member can be elected. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks(boolean restarts) {
+    Position uploaded = fallBehindWithBackup();
+    rig.restartEmpty("b");
+    rig.awaitAgreement("a", "b", "c");
+    rig.loseMessagesOf("c");
+    rig.write(1);
+    rig.machine("a").crash();
+    if (restarts) {
+      rig.machine("b").restart();
+    }
+    rig.driver("b").keepLogsUntilReleased();
+    rig.loseNoMessages();
+
+    assertThat(rig.awaitLeader()).isEqualTo("b");
+    assertThat(log("b").continues(uploaded)).isTrue();
+    assertThat(log("b").read(uploaded.getIndex(), Integer.MAX_VALUE))
+        .filteredOn(entry -> !Restoration.commandOf(entry).isEmpty())
+        .hasSize(21);
+    assertThat(rig.tally("b").count()).isEqualTo(24);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries(String restarted) {
+    fallBehindWithBackup();
+    rig.world
+        .network()
+        .dropIf(message ->
+            message.to().equals("b")
+                && Rig.carries(message, each -> each.getAppend().getEntriesCount() > 0));
+    rig.restartEmpty("b");
+    rig.runSeconds(2);
+    assertThat(rig.tally("b", SHARD)).isEmpty();
+    assertThat(rig.counter("b", "snapshots.installed")).isEqualTo(1);
+
+    rig.machine(restarted).restart();
+    rig.loseNoMessages();
+    rig.write(1);
+    rig.awaitAgreement("a", "b", "c");
   }
 
   @Test

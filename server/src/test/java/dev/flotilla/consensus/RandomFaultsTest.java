@@ -49,6 +49,14 @@ final class RandomFaultsTest {
     play(run);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void staysSafeAndHealsWhileABackupLags(long seed) {
+    Run run = new Run(seed, /* movesNodes= */ false);
+    run.hasBackup = true;
+    play(run);
+  }
+
   private static void play(Run run) {
     try {
       run.play();
@@ -76,6 +84,8 @@ final class RandomFaultsTest {
 
     /** Each move happens while some node is down for long enough to lose its vote. */
     private boolean hasAbsences;
+
+    private boolean hasBackup;
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -129,6 +139,9 @@ final class RandomFaultsTest {
 
     private void load() {
       for (String node : nodes) {
+        if (hasBackup) {
+          rig.driver(node).keepLogsUntilReleased();
+        }
         SHARDS.forEach(shard -> rig.tally(node, shard).ifPresent(this::load));
       }
     }
@@ -136,6 +149,9 @@ final class RandomFaultsTest {
     private void load(Tally tally) {
       if (tally.isLeading()) {
         tally.read();
+        if (hasBackup && random.nextInt(40) == 0 && tally.member.leader() != null) {
+          tally.member.leader().release(tally.member.raft.log.applied());
+        }
         for (int i = random.nextInt(3); i > 0; i--) {
           tally.write(rig.command());
         }
