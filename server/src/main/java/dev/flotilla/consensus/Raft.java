@@ -91,12 +91,11 @@ final class Raft {
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
     if (hardState.isBlank()) {
       role = new NonMember(this);
-    } else if (record.getIncarnation() != node.incarnation()) {
-      role = new Recovering(this);
-    } else if (log.membership().getVotersList().equals(List.of(node.name()))) {
-      role = Recovering.underMark(this);
+    } else if (record.getIncarnation() == node.incarnation()) {
+      boolean isLone = log.membership().getVotersList().equals(List.of(node.name()));
+      role = isLone ? Recovering.underMark(this) : new Follower(this, "");
     } else {
-      role = new Follower(this, "");
+      role = new Recovering(this);
     }
   }
 
