@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
 import dev.flotilla.client.Reply;
+import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,6 +134,7 @@ public final class Main {
       case Reply.FailedException e -> report(command, explain(e.reply()));
       case IOException _,
           Failure _,
+          DamagedPageException _,
           IllegalArgumentException _,
           IllegalStateException _,
           TypeConversionException _ ->

@@ -150,11 +150,15 @@ record Archive(BlobStore store, String root, String title) {
     if (!newest.segments().isEmpty()) {
       return Optional.empty();
     }
+    return before(newest.snapshot()).filter(earlier -> newest.snapshot().equals(earlier.beyond()));
+  }
+
+  /** The chain from the snapshot before this one. */
+  Optional<Chain> before(Point snapshot) {
     return snapshots().stream()
-        .takeWhile(it -> !it.equals(newest.snapshot()))
+        .takeWhile(it -> !it.equals(snapshot))
         .reduce((_, later) -> later)
-        .map(this::chainFrom)
-        .filter(earlier -> newest.snapshot().equals(earlier.beyond()));
+        .map(this::chainFrom);
   }
 
   /** Marks come first, since each is written after the segments that lead to it. */

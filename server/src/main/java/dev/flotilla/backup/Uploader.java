@@ -102,6 +102,9 @@ final class Uploader {
 
   private long claimedNanos;
 
+  /** Whether the archive's last entries have been found to be the log's. Once a term is enough. */
+  private boolean isCompared;
+
   private volatile long completeAsOfMillis;
   private volatile String problem = "";
 
@@ -218,9 +221,7 @@ final class Uploader {
     boolean isForeign =
         !catalog.forks().isEmpty()
             || archive.forks().stream().anyMatch(fork -> fork.era() >= self.era());
-    if (!isForeign
-        && chain != null
-        && fromSource(() -> source.contradicts(chain.end().position()))) {
+    if (!isForeign && chain != null && contradicts(chain)) {
       confirmLeadership();
       archive.noteFork(self);
       isForeign = true;
@@ -231,6 +232,27 @@ final class Uploader {
           "the backup has a later history than the fleet, so it is left alone; restore the fleet,"
               + " or choose a new place for it");
     }
+    isCompared = true;
+  }
+
+  private boolean contradicts(Chain chain) {
+    Position end = chain.end().position();
+    if (fromSource(() -> source.contradicts(end))) {
+      return true;
+    }
+    if (isCompared || !continues(chain)) {
+      return false;
+    }
+    while (fromSource(source::last).getIndex() < end.getIndex()) {
+      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
+    }
+    return new Overlap(archive, after -> fromSource(() -> readIfKept(after))).differs(chain);
+  }
+
+  private Optional<Source.Stretch> readIfKept(Position after) {
+    return source.continues(after) && after.getIndex() < source.last().getIndex()
+        ? Optional.of(source.read(after))
+        : Optional.empty();
   }
 
   private boolean continues(Chain chain) {
@@ -327,10 +349,8 @@ final class Uploader {
   }
 
   private Source.Stretch readOn() {
-    if (!source.continues(gatheredThrough)) {
-      throw Code.UNAVAILABLE.because("the log has gone on without it");
-    }
-    return source.read(gatheredThrough);
+    return readIfKept(gatheredThrough)
+        .orElseThrow(() -> Code.UNAVAILABLE.because("the log has gone on without it"));
   }
 
   private void tendSnapshot() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
@@ -203,6 +204,27 @@ class UploaderTest {
     assertRestoresAll();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void fleetThatWasSetBackIsKnownThoughItHasPassedTheBackupInTheSameTerm(int laterTerms) {
+    write(10);
+    run(6);
+    for (int i = 0; i < laterTerms; i++) {
+      source.term++;
+      source.append();
+      uploader = newLeader();
+      run(6);
+    }
+    Point end = archive.latest().end();
+    source.rewritten = Range.closed(6L, 10L);
+    source.append();
+    uploader = newLeader();
+    run(6);
+
+    assertThat(uploader.problem()).contains("a later history");
+    assertThat(archive.latest().end()).isEqualTo(end);
+  }
+
   @Test
   void keepsTheRetentionAndAtMostQuarterMore() {
     for (int minute = 0; minute < 24 * 60; minute++) {
@@ -386,6 +408,9 @@ class UploaderTest {
     long base;
     long released;
 
+    /** These entries have other contents than they had. */
+    Range<Long> rewritten = Range.lessThan(0L);
+
     /** It finds that out only when it asks. */
     boolean isDeposed;
 
@@ -396,7 +421,9 @@ class UploaderTest {
     }
 
     List<ByteString> contents() {
-      return entries.stream().map(Position::toByteString).toList();
+      return entries.stream()
+          .map(it -> rewritten.contains(it.getIndex()) ? ByteString.EMPTY : it.toByteString())
+          .toList();
     }
 
     @Override

@@ -48,6 +48,8 @@ public final class AuditLog {
 
   private static final int ORIGIN = 101;
 
+  static final int COPIED = 102;
+
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
 
   private final NodeContext context;
@@ -61,7 +63,7 @@ public final class AuditLog {
 
   public AuditLog(NodeContext context) {
     this.context = context;
-    this.copies = new CopySender(context);
+    this.copies = new CopySender(context, ringsOf(context.name()));
     try (View.Scan origins =
         context.store().scanPrefix(Space.AUDIT, new Key().int32(ORIGIN).bytes())) {
       while (origins.next()) {
@@ -75,6 +77,7 @@ public final class AuditLog {
     }
     context.network().serve(NodeCalls.AUDIT, (_, query) -> read(query));
     context.network().serve(NodeCalls.AUDIT_COPY, this::keep);
+    context.loop().execute(copies::send);
   }
 
   public void add(AuditEntry.Builder entry) {
@@ -84,7 +87,6 @@ public final class AuditLog {
     lastMicros = Math.max(lastMicros + 1, context.loop().wallMillis() * 1_000);
     AuditEntry made = entry.setTimeMicros(lastMicros).setEdge(context.name()).build();
     requireNonNull(ringsOf(context.name()).get(made.getCaller())).add(made, unwritten);
-    copies.add(made);
   }
 
   private CompletableFuture<Empty> keep(String origin, AuditPage page) {

@@ -8,6 +8,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.audit.AuditEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +59,23 @@ final class Ring {
       }
     }
     return List.copyOf(found);
+  }
+
+  /** Entries in their order, and the number of the last. */
+  record Run(List<AuditEntry> entries, long through) {}
+
+  /** The first of those after a number that are in the store. */
+  Run after(long number, int limit) {
+    long from = Math.max(number, last - capacity);
+    List<AuditEntry> found = new ArrayList<>();
+    if (from < last) {
+      try (View.Scan scan = store.scan(Space.AUDIT, key(from + limit), key(from))) {
+        while (scan.next()) {
+          found.add(Records.parse(AuditEntry.parser(), scan.value()));
+        }
+      }
+    }
+    return new Run(found.reversed(), from + found.size());
   }
 
   private byte[] key(long number) {

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTest {
   private static final List<String> EDGES = List.of("a", "b");
@@ -66,6 +68,28 @@ class AuditTest {
 
     world.machine("a").crash();
     assertThat(list(world, "c")).containsExactly("/first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatHadToWaitForItsCopyGetsIt(boolean restarts) {
+    World world = fleetWithACallAtA("b", "c");
+    world.machine("a").restart();
+    AuditLog log = new AuditLog(world.context("a"));
+    for (int i = 0; i <= AuditLog.OTHER_ENTRIES; i++) {
+      log.add(AuditEntry.newBuilder().setCaller(Caller.DENIED));
+    }
+    log.add(AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setPath("/second"));
+    world.runFor(Duration.ofSeconds(1));
+    if (restarts) {
+      world.machine("a").restart();
+      var _ = new AuditLog(world.context("a"));
+    }
+    world.machine("c").restart();
+    world.runFor(Duration.ofSeconds(15));
+    world.machine("a").crash();
+
+    assertThat(list(world, "c")).startsWith("/second");
   }
 
   @Test
