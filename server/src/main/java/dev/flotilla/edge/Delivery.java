@@ -192,10 +192,10 @@ final class Delivery extends QueryCall implements Call {
     deliveries.add(attempt, this);
     Buffer request = new Buffer();
     writeRequest(request);
-    detour.setEdge(edge).setRequest(request.toByteString());
+    detour.setEdge(edge).setAccount(account()).setRequest(request.toByteString());
     Futures.on(
         loop,
-        Detours.call(deliveries.context.network(), follower, detour, leftNanos),
+        Detours.call(deliveries.context, follower, detour, leftNanos),
         answer -> succeed(Buffer.wrap(answer.toByteArray())),
         this::fail);
   }

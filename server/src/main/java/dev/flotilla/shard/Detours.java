@@ -2,15 +2,17 @@ package dev.flotilla.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
-import dev.flotilla.transport.Network;
+import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.shard.Detour;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,38 +33,42 @@ public final class Detours {
 
   /** The caller's side. It gives the encoded answer. */
   public static CompletableFuture<ByteString> call(
-      Network network, String follower, Detour.Builder detour, long leftNanos) {
-    return network
-        .call(
-            follower,
-            ShardCalls.DETOUR,
-            detour.setTimeoutNanos(leftNanos).build(),
-            Duration.ofNanos(leftNanos))
-        .thenApply(BytesValue::getValue);
+      NodeContext context, String follower, Detour.Builder builder, long leftNanos) {
+    Detour detour = builder.setTimeoutNanos(leftNanos).build();
+    return send(context, follower, ShardCalls.DETOUR, detour, detour.toByteString())
+        .thenApply(answer -> Records.parse(BytesValue.parser(), answer).getValue());
   }
 
   /** The follower's side. */
-  static CompletableFuture<BytesValue> passOn(Network network, Detour detour, long nowNanos) {
+  static void passOn(NodeContext context, Detour detour, Replies replies, long tag) {
     Method<?, ?> method =
-        METHODS.stream()
-            .filter(it -> it.number() == detour.getMethod())
-            .findFirst()
-            .orElseThrow(() -> Code.UNREACHABLE.because("that call cannot take a detour"));
-    Onward call =
-        new Onward(
-            method,
-            nowNanos + detour.getTimeoutNanos(),
-            detour.getRequest(),
-            new CompletableFuture<>());
-    network.call(detour.getLeader(), call);
-    return call.result;
+        METHODS.stream().filter(it -> it.number() == detour.getMethod()).findFirst().orElse(null);
+    if (method == null) {
+      replies.fail(tag, Code.UNREACHABLE.because("that call cannot take a detour"));
+      return;
+    }
+    Futures.on(
+        context.loop(),
+        send(context, detour.getLeader(), method, detour, detour.getRequest()),
+        answer -> replies.answer(tag, detour.getAccount(), Buffer.of(BytesValue.of(answer))),
+        failure -> replies.fail(tag, failure));
   }
 
-  private record Onward(
+  private static CompletableFuture<ByteString> send(
+      NodeContext context, String node, Method<?, ?> method, Detour detour, ByteString request) {
+    long deadlineNanos = context.loop().nanoTime() + detour.getTimeoutNanos();
+    Leg leg =
+        new Leg(method, detour.getAccount(), deadlineNanos, request, new CompletableFuture<>());
+    context.network().call(node, leg);
+    return leg.result;
+  }
+
+  private record Leg(
       Method<?, ?> method,
+      long account,
       long deadlineNanos,
       ByteString request,
-      CompletableFuture<BytesValue> result)
+      CompletableFuture<ByteString> result)
       implements Call {
     @Override
     public int requestBytes() {
@@ -76,7 +82,7 @@ public final class Detours {
 
     @Override
     public void onAnswer(Buffer answer) {
-      result.complete(BytesValue.of(answer.toByteString()));
+      result.complete(answer.toByteString());
     }
 
     @Override

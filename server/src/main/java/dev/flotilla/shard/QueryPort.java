@@ -2,7 +2,6 @@ package dev.flotilla.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.BytesValue;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
@@ -14,7 +13,6 @@ import dev.flotilla.runtime.Pool;
 import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,7 @@ public final class QueryPort {
   public void serve(QueryCall.Handler handler) {
     host = handler;
     context.network().serveFlat(ShardCalls.QUERY, this::onRemote);
-    context.network().serve(ShardCalls.DETOUR, this::onDetour);
+    context.network().serveFlat(ShardCalls.DETOUR, this::onDetour);
   }
 
   /** Lets threads other than the loop answer reads. */
@@ -66,11 +64,12 @@ public final class QueryPort {
     return host;
   }
 
-  private CompletableFuture<BytesValue> onDetour(String from, Detour detour) {
+  private void onDetour(String from, Buffer request, Replies replies, long tag) throws IOException {
+    Detour detour = Detour.parser().parseFrom(request.array(), 0, request.size());
     if (detour.hasEdge()) {
       inquiries.onDetour(detour.getEdge(), from);
     }
-    return Detours.passOn(context.network(), detour, context.loop().nanoTime());
+    Detours.passOn(context, detour, replies, tag);
   }
 
   private void onRemote(String from, Buffer request, Replies replies, long tag) throws IOException {

@@ -61,8 +61,7 @@ public final class ShardClient {
 
       @Override
       protected void sendByDetour(String follower, Detour.Builder detour, long leftNanos) {
-        Detours.call(
-                context.network(), follower, detour.setRequest(request.toByteString()), leftNanos)
+        Detours.call(context, follower, detour.setRequest(request.toByteString()), leftNanos)
             .thenApply(answer -> Records.parse(method.answer(), answer))
             .whenComplete(this::onEnded);
       }

@@ -17,10 +17,13 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.sim.PlainServices;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +95,24 @@ class DetourTest {
     detours = 0;
     assertThat(value(send("SELECT count(*) FROM t"))).isEqualTo("1");
     assertThat(detours).isZero();
+  }
+
+  @Test
+  void eachLegTakesTheAccountsShareOfItsLink() {
+    assertThat(value(send("SELECT 1"))).isEqualTo("1");
+    List<Method<?, ?>> charged = new ArrayList<>();
+    world
+        .network()
+        .observeCharges((method, account) -> {
+          if (account != Network.NOBODY) {
+            charged.add(method);
+          }
+        });
+
+    assertThat(value(send("SELECT 1"))).isEqualTo("1");
+
+    assertThat(charged)
+        .endsWith(ShardCalls.DETOUR, ShardCalls.QUERY, ShardCalls.QUERY, ShardCalls.DETOUR);
   }
 
   @Test

@@ -73,6 +73,7 @@ final class Endpoint implements Network {
   public void call(String node, dev.flotilla.transport.Call call) {
     Buffer request = new Buffer();
     call.writeRequest(request);
+    network.charge(call.method(), call.account());
     callParsed(
             node, call.method(), request, Duration.ofNanos(call.deadlineNanos() - loop.nanoTime()))
         .whenComplete((answer, thrown) ->
@@ -106,7 +107,8 @@ final class Endpoint implements Network {
     serve(
         method,
         (from, request) -> {
-          FutureReplies<A> replies = new FutureReplies<>(method, new CompletableFuture<>());
+          FutureReplies<A> replies =
+              new FutureReplies<>(network, method, new CompletableFuture<>());
           Buffer bytes = Buffer.of(request);
           try {
             handler.handle(from, bytes, replies, 0);
@@ -124,7 +126,7 @@ final class Endpoint implements Network {
   }
 
   private record FutureReplies<A extends MessageLite>(
-      Method<?, A> method, CompletableFuture<A> result) implements Replies {
+      SimNetwork network, Method<?, A> method, CompletableFuture<A> result) implements Replies {
     @Override
     public void answer(long tag, MessageLite answer) {
       answer(tag, NOBODY, Buffer.of(answer));
@@ -132,6 +134,7 @@ final class Endpoint implements Network {
 
     @Override
     public void answer(long tag, long account, Buffer answer) {
+      network.charge(method, account);
       A parsed = Records.parse(method.answer(), answer.toByteString());
       checkState(result.complete(parsed), "a call has ended twice");
     }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -41,6 +42,7 @@ public final class SimNetwork {
   private final Map<Direction, Link> links = new LinkedHashMap<>();
   private final Multiset<Direction> cuts = HashMultiset.create();
   private final List<Consumer<Message>> observers = new ArrayList<>();
+  private BiConsumer<Method<?, ?>, Long> onCharge = (_, _) -> {};
   private Predicate<Message> doomed = _ -> false;
   private ToLongBiFunction<Node, Node> latencyNanos =
       (from, to) -> LATENCY_NANOS[from.distanceTo(to)];
@@ -56,6 +58,15 @@ public final class SimNetwork {
   /** Shows {@code observer} each message as it leaves its node. */
   public void observe(Consumer<Message> observer) {
     observers.add(observer);
+  }
+
+  /** Sees whose share of a connection each flat request and answer would take. */
+  public void observeCharges(BiConsumer<Method<?, ?>, Long> observer) {
+    onCharge = observer;
+  }
+
+  void charge(Method<?, ?> method, long account) {
+    onCharge.accept(method, account);
   }
 
   /** Loses the messages that match, in place of any earlier rule. Each breaks its connection. */
