@@ -2,6 +2,7 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
@@ -44,6 +45,10 @@ final class Listings {
   private static final String BACKLOG =
       "too many calls of this organization are searching its databases";
 
+  private interface Scan {
+    CompletableFuture<List<Entry>> read(String afterName, int batch);
+  }
+
   private final Loop loop;
   private final ScanTurns turns;
   private final CatalogLog log;
@@ -80,18 +85,29 @@ final class Listings {
           if (!complete) {
             throw Rounds.tooFewSites();
           }
-          return query.getParentId().isEmpty()
-              ? list(query, _ -> true)
-              : inTurn(
-                  query.getAccount(), () -> branchFilter(query).thenCompose(it -> list(query, it)));
+          return list(query, query.getParentId().isEmpty() ? all(query) : branches(query));
         });
   }
 
-  private CompletableFuture<DatabasePage> list(ListDatabases query, Predicate<Database> filter) {
+  private Scan all(ListDatabases query) {
+    return (afterName, batch) -> map.databases(query.getAccount(), afterName, _ -> true, batch);
+  }
+
+  /** Only the scans take turns, or a list that waits for a shard would hold up other accounts. */
+  private Scan branches(ListDatabases query) {
+    long account = query.getAccount();
+    Supplier<CompletableFuture<Predicate<Database>>> filter =
+        Suppliers.memoize(() -> branchFilter(query));
+    return (afterName, batch) ->
+        inTurn(
+            account,
+            () -> filter.get().thenCompose(it -> map.databases(account, afterName, it, batch)));
+  }
+
+  private CompletableFuture<DatabasePage> list(ListDatabases query, Scan scan) {
     int limit =
         query.getLimit() <= 0 ? MAX_PAGE_DATABASES : Math.min(query.getLimit(), MAX_PAGE_DATABASES);
-    return gather(
-        query.getAccount(), query.getAfterName(), filter, limit + 1, new ArrayList<>(), limit);
+    return gather(scan, query.getAfterName(), limit + 1, new ArrayList<>(), limit);
   }
 
   /** A caller soon asks another replica or gives up, so a scan that has waited long is not run. */
@@ -151,15 +167,10 @@ final class Listings {
 
   /** Reads on, in ever larger batches, while names turn out to have no database. */
   private CompletableFuture<DatabasePage> gather(
-      long account,
-      String afterName,
-      Predicate<Database> filter,
-      int batch,
-      List<Database> found,
-      int limit) {
+      Scan scan, String afterName, int batch, List<Database> found, int limit) {
     long published = log.published().getSequence();
     long delivered = map.delivered();
-    return map.databases(account, afterName, filter, batch)
+    return scan.read(afterName, batch)
         .thenCompose(entries -> {
           var answers =
               entries.stream()
@@ -173,7 +184,7 @@ final class Listings {
                   return completedFuture(page(found, limit));
                 }
                 String last = Changes.database(entries.getLast()).getName();
-                return gather(account, last, filter, 2 * batch, found, limit);
+                return gather(scan, last, 2 * batch, found, limit);
               });
         });
   }

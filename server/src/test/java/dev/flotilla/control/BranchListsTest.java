@@ -6,6 +6,8 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import java.time.Duration;
@@ -41,6 +43,25 @@ class BranchListsTest {
         .filteredOn(CompletableFuture::isCompletedExceptionally)
         .hasSizeBetween(200, 250)
         .allMatch(list -> Failure.of(list.exceptionNow()).code() == Code.OVERLOADED);
+  }
+
+  @Test
+  void thoseThatWaitForAShardHoldUpNoOther() {
+    long other = rig.createAccount("other").getId();
+    List<Long> waiting = List.of(parent.getAccount(), rig.createAccount("third").getId());
+    rig.shards.areHung = true;
+    Route source = parent.getRoute();
+    Seed seed = Seed.newBuilder().setShard(source.getShard()).setParentId(source.getId()).build();
+    waiting.forEach(it -> rig.send(rig.creating("branch").setAccount(it).setSeed(seed)));
+    rig.runSeconds(1);
+
+    var stuck = waiting.stream().map(it -> ask(it, 1).getFirst()).toList();
+    rig.world.runFor(Duration.ofMillis(100));
+    var one = ask(other, 1).getFirst();
+    rig.world.runFor(Duration.ofMillis(300));
+
+    assertThat(stuck).noneMatch(CompletableFuture::isDone);
+    assertThat(one).as("the other's list").isCompleted();
   }
 
   private List<CompletableFuture<DatabasePage>> ask(long account, int times) {

@@ -41,8 +41,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The fleet's shards as perfect Raft groups: any member answers, from one state that never fails.
@@ -78,6 +80,9 @@ final class FakeShards {
 
   Stage answerToBar = Stage.BARRED;
 
+  /** They take no entry, and describe no database. */
+  boolean areHung;
+
   Predicate<String> refusesToFound = _ -> false;
   Predicate<ChangeMembers> neverSettles = _ -> false;
 
@@ -102,12 +107,12 @@ final class FakeShards {
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,
-        (_, follow) -> completedFuture(follow(led(follow.getShard()), follow.getEntriesList())));
+        (_, follow) -> unlessHung(() -> follow(led(follow.getShard()), follow.getEntriesList())));
     network.serve(
         MoveCalls.BAR,
         (_, bar) -> completedFuture(bar.getDeparture().toBuilder().setStage(answerToBar).build()));
     network.serve(ShardCalls.ENFORCE, (_, _) -> completedFuture(Empty.getDefaultInstance()));
-    network.serve(ShardCalls.DESCRIBE, (_, route) -> completedFuture(describe(route)));
+    network.serve(ShardCalls.DESCRIBE, (_, route) -> unlessHung(() -> describe(route)));
     network.serve(ShardCalls.LIST_OBJECTS, (_, list) -> completedFuture(list(list)));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, change) -> completedFuture(change(change)));
     RoutingClient routing = new RoutingClient(context);
@@ -257,5 +262,9 @@ final class FakeShards {
             reply
                 .getMissedList()
                 .forEach(entry -> follow(shards.get(entry.getShard()), List.of(entry))));
+  }
+
+  private <T> CompletableFuture<T> unlessHung(Supplier<T> answer) {
+    return areHung ? new CompletableFuture<>() : completedFuture(answer.get());
   }
 }
