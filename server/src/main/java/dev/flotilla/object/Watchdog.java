@@ -5,6 +5,7 @@ import dev.flotilla.object.Request.State;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Undoing;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import io.micrometer.core.instrument.Counter;
@@ -29,7 +30,8 @@ import java.util.TreeMap;
  *       token is dead is dropped in any case, with the commits that it has yet to log. So is one
  *       whose edge has not vouched for its token for long, since only the edge can tell.
  *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
- *       for hours. A request that outlasts its time is answered without its worker.
+ *       for hours. A request that outlasts its time is answered without its worker, unless that is
+ *       rolling back.
  * </ul>
  */
 final class Watchdog {
@@ -127,6 +129,9 @@ final class Watchdog {
       context.network().send(request.call.edgeNode, EdgeCalls.HEAVY, attempt);
     }
     workers.demoteIfSilent(worker);
+    if (Undoing.takeNote(worker)) {
+      it.overdueTicks = 0;
+    }
     if (nowNanos - request.deadlineNanos >= 0 && ++it.overdueTicks == GRACE_TICKS) {
       abandoned.increment();
       it.abandon.run();

@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import dev.flotilla.runtime.Undoing;
 import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
@@ -18,6 +19,7 @@ final class Journal implements VfsFile {
 
   @Override
   public int read(MemorySegment into, long offset) throws IOException {
+    Undoing.note();
     return file.read(into, offset);
   }
 
