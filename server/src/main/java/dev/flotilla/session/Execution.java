@@ -196,8 +196,14 @@ final class Execution {
         || connection.isAutocommit()) {
       return true;
     }
-    if (!tally.isWatchedForRollback() && !connection.rollbackDetector().join(lastChanges)) {
-      return false;
+    if (!tally.isWatchedForRollback()) {
+      Connection.History history = connection.history();
+      if (!connection.rollbackDetector().join(lastChanges)) {
+        // That has zeroed SQLite's count, which the next try must adopt again.
+        connection.setHistory(history);
+        adopted = false;
+        return false;
+      }
     }
     tally.setWatchedForRollback();
     connection.rollbackDetector().watchNext();

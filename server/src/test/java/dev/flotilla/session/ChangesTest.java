@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code changes()} in triggers, on a connection that the stream's last write did not run on. */
 class ChangesTest extends SessionFixture {
@@ -69,8 +70,9 @@ class ChangesTest extends SessionFixture {
     assertThat(database.commits).isEqualTo(temporary.isEmpty() ? List.of(6L) : List.of());
   }
 
-  @Test
-  void outlastsATransactionsWaitOnTheStreamsOwnConnection() {
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "CREATE TABLE new (x); COMMIT"})
+  void outlastsATransactionsWaitOnTheStreamsOwnConnection(String holdersEnd) {
     Client client = connect(SCHEMA + TRIGGER.formatted(""));
     client.run("UPDATE other SET x = x WHERE x <= 3", "BEGIN");
     Client holder = connect();
@@ -78,7 +80,7 @@ class ChangesTest extends SessionFixture {
     Run run = client.start(Requests.execute("INSERT INTO t VALUES (changes())"));
     assertThat(run.advance()).isFalse();
     assertThat(run.advance()).isFalse();
-    holder.run("ROLLBACK");
+    holder.run(holdersEnd.split("; "));
 
     assertThat(run.advance()).isTrue();
     assertThat(client.query("SELECT x FROM t")).isEqualTo("3");
