@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.leader.ShardLeader;
@@ -11,6 +12,7 @@ import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
 import dev.flotilla.object.Activity;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.wire.catalog.Database;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Billing {
   private static final int MAX_SCANS = 8;
+  private static final int REMEMBERED_DELETES = 1_024;
+  private static final Duration REMEMBERED_FOR = Duration.ofSeconds(30);
   private static final int HOURS_BETWEEN_SWEEPS = 24;
 
   /** Old hours are given up by this clock, so no jump may take more than a tenth of them. */
@@ -48,6 +52,10 @@ final class Billing {
   private final ReadTally reads;
   private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
   private final ScanTurns turns;
+
+  /** A count of their reads may still be on its way through the log. */
+  private final Cache<Long, Database> justDeleted;
+
   private boolean started;
   private boolean askingTime;
   private @Nullable StaySweep sweep;
@@ -66,6 +74,11 @@ final class Billing {
             MAX_SCANS,
             "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
     this.reads = new ReadTally(leader::propose);
+    this.justDeleted =
+        Caches.bounded(REMEMBERED_DELETES)
+            .expireAfterWrite(REMEMBERED_FOR)
+            .ticker(context.loop()::nanoTime)
+            .build();
   }
 
   /**
@@ -95,9 +108,17 @@ final class Billing {
   /** Reads are logged late, so a database's last ones follow its delete. */
   void onDeleted(ObjectRecord last) {
     gatherActivity();
-    long rows = reads.take(ObjectRecords.sequenceOf(last));
-    if (rows > 0 && !ObjectRecords.isFrozen(last)) {
-      var command = LastReads.newBuilder().setDatabase(last.getDatabase()).setRows(rows);
+    long sequence = ObjectRecords.sequenceOf(last);
+    if (!ObjectRecords.isFrozen(last)) {
+      justDeleted.put(sequence, last.getDatabase());
+    }
+    onLateReads(sequence, reads.take(sequence));
+  }
+
+  void onLateReads(long sequence, long rows) {
+    Database database = justDeleted.getIfPresent(sequence);
+    if (rows > 0 && database != null) {
+      var command = LastReads.newBuilder().setDatabase(database).setRows(rows);
       context.loop().execute(() -> leader.propose(DataCommand.newBuilder().setLastReads(command)));
     }
   }

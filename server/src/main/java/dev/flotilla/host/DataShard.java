@@ -290,6 +290,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
+  public void onLateReads(long sequence, long rows) {
+    if (leadership != null) {
+      leadership.billing.onLateReads(sequence, rows);
+    }
+  }
+
+  @Override
   public void onArrivalStarted(ObjectRecord expected) {
     if (leadership != null) {
       leadership.moves.incoming.onStarted(expected);

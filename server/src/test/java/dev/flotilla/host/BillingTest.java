@@ -65,6 +65,22 @@ class BillingTest extends OneDatabase {
   }
 
   @Test
+  void readsThatAreLoggedJustBehindADeleteStayItsOwn() {
+    rig.run(database, fill(10));
+    world.runFor(Duration.ofSeconds(3));
+    long before = sum(0, NEVER).getRowsRead();
+    HOSTS.forEach(host -> world.machine(host).disk().setSyncTime(Duration.ofMillis(400)));
+    for (int i = 0; i < 20; i++) {
+      Database doomed = rig.branch(rig.snapshot(database));
+      rig.run(doomed, "SELECT * FROM t");
+      rig.delete(doomed);
+    }
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(sum(0, NEVER).getRowsRead()).isEqualTo(before + 20 * 10);
+  }
+
+  @Test
   void aDatabaseThatHasMovedIsRankedByAllThatItHasDone() {
     int first = hour();
     Database rival = rig.create();

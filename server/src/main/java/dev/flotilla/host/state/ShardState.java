@@ -51,6 +51,9 @@ public final class ShardState {
 
     default void onDeleted(ObjectRecord last) {}
 
+    /** Rows that were read of a database have been logged after its record went. */
+    default void onLateReads(long sequence, long rows) {}
+
     default void onArrivalStarted(ObjectRecord expected) {}
 
     default void onArrivalEnded(long sequence) {}
@@ -373,8 +376,10 @@ public final class ShardState {
     }
     for (Map.Entry<Long, Long> rows : read.getDatabasesMap().entrySet()) {
       ObjectState object = records.state(rows.getKey());
-      // A freeze has taken along the rows that were not logged.
-      if (object != null && !object.isFrozen()) {
+      if (object == null) {
+        listener.onLateReads(rows.getKey(), rows.getValue());
+      } else if (!object.isFrozen()) {
+        // A freeze has taken along the rows that were not logged.
         stays.mark(object, batch);
         object.rowsRead += rows.getValue();
         records.markChanged(object);
