@@ -1,6 +1,9 @@
 // The checker judges deadlines, so this file runs while no other test competes for the processors.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { cp, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 import { run } from "./support/command.js";
@@ -103,6 +106,20 @@ describe("a running fleet", () => {
     const twoForOne = [a, { ...b, drain: true }, { ...c, drain: true }, d];
     assert.match(await refusal(...twoForOne), /3 must stay/);
     assert.match(await apply(a, b, c), /No node has changed/);
+  });
+
+  it("does not take a node for forgotten because a cut-off edge has not heard of it", async (t) => {
+    const nodes = [a, b].map(({ name }) => ({ name, state: "active" }));
+    const edge = createServer((_, answer) =>
+      answer.end(JSON.stringify({ sequencer: null, nodes })),
+    );
+    await once(edge.listen(0, "127.0.0.1"), "listening");
+    t.after(() => edge.close());
+    const url = `http://127.0.0.1:${String((edge.address() as AddressInfo).port)}`;
+
+    const topology = { nodes: [a, b, { ...c, drain: true }] };
+    const { stderr } = await fleet.configure("apply", topology, "--url", url, "--admin-token", "x");
+    assert.match(stderr, /has not heard of c/);
   });
 
   it("goes back to the earlier file after one that was refused halfway", async () => {

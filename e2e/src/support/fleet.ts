@@ -23,11 +23,11 @@ export class Fleet {
     return new Fleet(await mkdtemp(join(tmpdir(), "flotilla-fleet-")));
   }
 
-  async configure(verb: "init" | "apply", topology: object): Promise<Outcome> {
+  async configure(verb: "init" | "apply", topology: object, ...flags: string[]): Promise<Outcome> {
     // TLS is the default only off loopback, where a test must not listen.
     const file = join(this.root, "topology.json");
     await writeFile(file, JSON.stringify({ node_tls: true, edge_tls: true, ...topology }));
-    return run(["fleet", verb, file, "--dir", this.dir], { env: this.env });
+    return run(["fleet", verb, file, "--dir", this.dir, ...flags], { env: this.env });
   }
 
   nodeArguments(name: string, folder = join(this.dir, "nodes", name)): string[] {

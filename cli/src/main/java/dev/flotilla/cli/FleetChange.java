@@ -34,7 +34,8 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
   /** Each step can be repeated. Gives the answers for the nodes that it changed. */
   List<JsonNode> apply() throws IOException, InterruptedException {
     UnfinishedApply unfinished = folder.unfinishedApply();
-    Map<String, State> running = running();
+    JsonNode status = admin.at("status").get();
+    Map<String, State> running = statesIn(status);
     Set<String> hadFolders = earlier.nodes().stream().map(NodeEntry::name).collect(toSet());
     Set<String> gone = new TreeSet<>(running.keySet());
     gone.addAll(hadFolders);
@@ -55,6 +56,12 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
                     || !hadFolders.contains(node.name()))
             .sorted(comparing(NodeEntry::drains))
             .toList();
+    for (NodeEntry node : fleet.nodes()) {
+      checkState(
+          status.hasNonNull("sequencer") || known.contains(node) || differing.contains(node),
+          "this edge reaches no sequencer, and has not heard of %s; try another with --url",
+          node.name());
+    }
     rehearse(running, gone, differing);
 
     differing.stream()
@@ -82,9 +89,9 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
     return changed;
   }
 
-  private Map<String, State> running() {
+  private static Map<String, State> statesIn(JsonNode status) {
     Map<String, State> running = new TreeMap<>();
-    for (JsonNode node : admin.at("status").get().path("nodes")) {
+    for (JsonNode node : status.path("nodes")) {
       running.put(
           node.path("name").asText(),
           State.valueOf(Ascii.toUpperCase(node.path("state").asText())));
@@ -101,7 +108,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
     Api node = admin.at("nodes", name);
     var _ = node.put(sent.put("revision", fleet.revision()).put("drain", true));
     Stopwatch waited = Stopwatch.createStarted();
-    while (!State.DRAINED.equals(running().get(name))) {
+    while (!State.DRAINED.equals(statesIn(admin.at("status").get()).get(name))) {
       checkState(
           waited.elapsed().compareTo(DRAIN_PATIENCE) < 0,
           "%s is still draining; apply this file again once the status says that it is drained",
