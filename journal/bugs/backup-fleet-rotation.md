@@ -21,7 +21,7 @@ The script failed on 923f892 and holds with the fix. The unit tests use calls th
 A restore revived tokens that were revoked or rotated after the backup's end, which was up to 4 s before in a healthy fleet.
 
 **Fix.** The sequencer answers a rotation or a revocation once the catalog's backup has it, and has it uploaded at once. The change takes effect meanwhile, as before.
-It waits until the call is 1.4 s old at most, and not at all for a store that is known to fail.
+It waits until the call is 1.4 s old at most, or [until a new try fails](ops7-revocation-after-blip.md).
 
 **What is left.** The fleet is lost while its store is absent, or slower than that. Nothing that survives then knows of the revocation, so a restore cannot tell that run from one without it.
 Only two ways remain, and each breaks a promise that matters more. Voiding every token at a restore breaks O33. Answering 504 while the store is down would fail every revocation for the

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +89,7 @@ final class Uploader {
   private long gatheredBytes;
   private long uploadedNanos;
 
-  private @Nullable Base base;
+  private volatile @Nullable Base base;
   private long logBytes;
   private @Nullable CompletableFuture<Void> snapshot;
   private long reviewedNanos;
@@ -112,6 +114,9 @@ final class Uploader {
   private volatile long awaitedIndex;
 
   private volatile long storedIndex;
+  private final Semaphore hurried = new Semaphore(0);
+  private final AtomicLong steps = new AtomicLong();
+  private volatile long lastFailedStep;
 
   Uploader(
       Source source, Backup backup, Loop loop, Executor snapshotThreads, Executor expiryThread) {
@@ -138,9 +143,21 @@ final class Uploader {
     return problem;
   }
 
-  /** Has the next step upload the entries up to an index, without gathering more. */
-  void hurry(long index) {
+  /**
+   * Has a step upload the entries up to an index now, without gathering more. What it gives comes
+   * true once they can be restored, or a step that began after this call has failed.
+   */
+  BooleanSupplier hurry(long index) {
     awaitedIndex = index;
+    long earlierSteps = steps.get();
+    hurried.release();
+    return () -> (hasStored(index) && base != null) || lastFailedStep > earlierSteps;
+  }
+
+  /** Sleeps between steps, unless it is hurried. */
+  void pause(Duration length) {
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(hurried, length);
+    var _ = hurried.drainPermits();
   }
 
   boolean hasStored(long index) {
@@ -149,6 +166,7 @@ final class Uploader {
 
   /** Does what is due. False if that failed, so that the next step should wait a little. */
   boolean step() {
+    long step = steps.incrementAndGet();
     try {
       awaitClock();
       if (uploaded == null
@@ -168,6 +186,7 @@ final class Uploader {
       }
       problem = failure.getMessage();
       uploaded = null;
+      lastFailedStep = step;
       return false;
     }
   }

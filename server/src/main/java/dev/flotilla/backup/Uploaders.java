@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -96,14 +97,8 @@ public final class Uploaders {
     followLeadership();
     for (Map.Entry<Source, Running> it : running.entrySet()) {
       if (it.getKey() instanceof CatalogSource catalog) {
-        Uploader uploader = it.getValue().uploader();
-        long index = catalog.last().getIndex();
-        uploader.hurry(index);
-        return Futures.poll(
-            context.loop(),
-            POLL,
-            patience,
-            () -> uploader.hasStored(index) || !uploader.problem().isEmpty());
+        BooleanSupplier isDone = it.getValue().uploader().hurry(catalog.last().getIndex());
+        return Futures.poll(context.loop(), POLL, patience, isDone);
       }
     }
     return CompletableFuture.completedFuture(null);
@@ -156,7 +151,7 @@ public final class Uploaders {
 
   private void run(Source source, Uploader uploader) {
     while (running.containsKey(source)) {
-      Uninterruptibles.sleepUninterruptibly(uploader.step() ? PAUSE : PAUSE_AFTER_FAILURE);
+      uploader.pause(uploader.step() ? PAUSE : PAUSE_AFTER_FAILURE);
     }
   }
 }

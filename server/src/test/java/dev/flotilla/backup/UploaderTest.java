@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
@@ -83,11 +84,42 @@ class UploaderTest {
     write(1);
     assertThat(uploader.hasStored(2)).isFalse();
 
-    uploader.hurry(2);
+    var _ = uploader.hurry(2);
     assertThat(uploader.step()).isTrue();
 
     assertThat(uploader.hasStored(2)).isTrue();
     assertRestoresAll();
+  }
+
+  @Test
+  void aWaitForAnEntryEndsAtANewFailureButNotAtAnEarlierOne() {
+    run(1);
+    store.isDown = true;
+    write(1);
+    run(6);
+    var first = uploader.hurry(1);
+    assertThat(first.getAsBoolean()).isFalse();
+    assertThat(uploader.step()).isFalse();
+    assertThat(first.getAsBoolean()).isTrue();
+
+    store.isDown = false;
+    var second = uploader.hurry(1);
+    assertThat(second.getAsBoolean()).isFalse();
+    assertTimeoutPreemptively(Duration.ofSeconds(30), () -> uploader.pause(Duration.ofHours(1)));
+    assertThat(uploader.step()).isTrue();
+    assertThat(second.getAsBoolean()).isTrue();
+    assertRestoresAll();
+  }
+
+  @Test
+  void aWaitForAnEntryOutlastsTheFirstSnapshot() {
+    source.append();
+    var isDone = uploader.hurry(1);
+
+    assertThat(uploader.step()).isTrue();
+    assertThat(isDone.getAsBoolean()).isFalse();
+    run(1);
+    assertThat(isDone.getAsBoolean()).isTrue();
   }
 
   @Test
