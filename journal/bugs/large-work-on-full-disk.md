@@ -1,13 +1,30 @@
 # A nearly full disk refuses a large delete, and a read with a large sort
 
 - **Promise:** O20, F20
-- **State:** open
-- **Test:** `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail
-- **Cost:** none
+- **State:** partly fixed
+- **Test:** `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` is expected to fail.
+- **Cost:** Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second.
 
-A reading of the manual found that two pages disagreed (X2), and the tests show it. With a replica's disk in its reserve, a `DELETE` whose commit is over 16 MiB gets 503. With the leader's under half of it,
-a sort that needs over 16 MiB of temporary files gets `SQLITE_FULL`. An edge with under 1 GiB free refuses a dump too. Nothing is changed in any of these.
+A reading of the manual found that two pages disagreed (X2), and tests showed it. With a replica's disk in its reserve, a `DELETE` whose commit was over 16 MiB got 503. With the leader's under half of it,
+a sort that needed over 16 MiB of temporary files got `SQLITE_FULL`. Nothing was changed in either case.
 
-**Cause.** Each needs room before it frees any, and the reserve is what keeps the node running.
+**Cause.** Three bounds inside the reserve were fixed sizes, whatever was free: 16 MiB of a commit, 16 MiB of temporary files, and 64 MiB of a transaction's files on its leader.
 
-**No fix was tried.** No reserve fits every statement, so some size must be refused. But these are refused while the disk still has room for them, and a bound that followed the free room would serve more.
+**Fix.** Each may now take as much as it leaves free. That holds for a statement's temporary files, for the files of a transaction that only deletes and drops, and for a commit that is no growth.
+Hosts report their free bytes, so that the leader can judge a commit by the fullest replica before each part.
+
+**Runs.** Both cases were expected to fail before. A script gave one host of three a disk of 2.5 GiB, whose reserve is 512 MiB, and deleted three quarters of the rows of tables of 90 MB. It ran once on the old code, and twice on the new.
+
+| Work | Free | Before | After |
+|---|---|---|---|
+| A delete, on the leader's disk | 400 MiB | 503 | Done |
+| A delete, on a follower's | 200 MiB | 503 | Done |
+| A sort of 60 MB | 200 MiB | `SQLITE_FULL` | Done. In the first run the script left only 72 MiB, by mistake, and it was refused. |
+| A sort of 400 MB | 200 MiB | `SQLITE_FULL` | `SQLITE_FULL` |
+| Four deletes at once | 100 MiB | 503 for all | All done. In one run a compaction then ran out of room. The node stayed up. |
+
+**What cannot be had.** Work that needs more than is free. A delete is atomic, and its history can be restored, so every replica must store the new pages while it still has the old ones. A sort must keep its rows somewhere.
+Neither is bounded by any reserve: a transaction may change 10 GiB. Between half of the free room and all of it, the work is refused by choice, since the log and compaction need the rest or the node stops.
+Smaller deletes, and the delete of a whole database, still work. An edge with under 1 GiB free still refuses a dump, as P25 says.
+
+**Rejected.** Giving every transaction the larger part of the leader's disk: one account's open `INSERT` could then hold the host in its reserve, and have every other account's growth refused.

@@ -12,6 +12,7 @@ import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -40,7 +41,7 @@ final class DiskWatch {
     }
   }
 
-  private record Report(Pressure pressure, long atNanos) {}
+  private record Report(Pressure pressure, long freeBytes, long atNanos) {}
 
   private final NodeContext context;
   private final Supplier<List<Share>> shards;
@@ -60,7 +61,7 @@ final class DiskWatch {
   }
 
   void start() {
-    context.network().listen(FleetCalls.DISK, (from, report) -> note(from, report.getPressure()));
+    context.network().listen(FleetCalls.DISK, this::note);
     context.metrics().gauge("flotilla.disk.pressure", this, it -> it.own.getNumber());
     context.metrics().gauge("flotilla.history.bytes", this, it -> it.historyBytes);
     look();
@@ -72,8 +73,9 @@ final class DiskWatch {
     List<Share> held = shards.get();
     shardCount = held.size();
     historyBytes = held.stream().mapToLong(Share::historyBytes).sum();
-    if (!look() && own != Pressure.NONE) {
-      announce();
+    look();
+    if (isShort()) {
+      context.store().reclaim();
     }
     pressed.values().removeIf(report -> now - report.atNanos() > REPORT_LIFE.toNanos());
   }
@@ -107,6 +109,16 @@ final class DiskWatch {
     return highest;
   }
 
+  /** The least among those of some hosts that are short of room. For any thread. */
+  long leastFreeBytes(List<String> hosts) {
+    return hosts.stream()
+        .map(pressed::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Report::freeBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /**
    * The history that a shard may keep. All shards share a quarter of the disk, or a sixteenth once
    * a replica is short of room. Each is sure of an equal part, and may use what the others leave.
@@ -132,8 +144,7 @@ final class DiskWatch {
     }
   }
 
-  /** True if the pressure has changed, which it then announces. */
-  private boolean look() {
+  private void look() {
     bytesSinceLook = 0;
     Store.Room room = context.store().room();
     capacityBytes = room.capacityBytes();
@@ -141,13 +152,13 @@ final class DiskWatch {
     // It takes a little more room to ease than it took to press, so that it does not flap.
     Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, room));
     Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), room));
-    if (now == own) {
-      return false;
+    if (now != own) {
+      LOG.warn("The disk has {} MiB free, and its pressure is {}", room.freeBytes() >> 20, now);
     }
-    LOG.warn("The disk has {} MiB free, and its pressure is {}", room.freeBytes() >> 20, now);
-    own = now;
-    announce();
-    return true;
+    if (now != own || isShort()) {
+      own = now;
+      announce(DiskReport.newBuilder().setPressure(own).setFreeBytes(room.freeBytes()).build());
+    }
   }
 
   private static Pressure pressureAt(long freeBytes, Store.Room room) {
@@ -157,24 +168,21 @@ final class DiskWatch {
     return freeBytes < room.shortBelowBytes() ? Pressure.SHORT : Pressure.NONE;
   }
 
-  private void announce() {
-    note(context.name(), own);
-    DiskReport report = DiskReport.newBuilder().setPressure(own).build();
+  private void announce(DiskReport report) {
+    note(context.name(), report);
     shards.get().stream()
         .flatMap(shard -> shard.members().stream())
         .filter(member -> !member.equals(context.name()))
         .distinct()
         .forEach(member -> context.network().send(member, FleetCalls.DISK, report));
-    if (isShort()) {
-      context.store().reclaim();
-    }
   }
 
-  private void note(String host, Pressure pressure) {
-    if (pressure == Pressure.NONE) {
+  private void note(String host, DiskReport report) {
+    if (report.getPressure() == Pressure.NONE) {
       pressed.remove(host);
     } else {
-      pressed.put(host, new Report(pressure, context.loop().nanoTime()));
+      pressed.put(
+          host, new Report(report.getPressure(), report.getFreeBytes(), context.loop().nanoTime()));
     }
   }
 }

@@ -296,6 +296,11 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public long leastFreeDiskBytes() {
+    return restrictions.leastFreeBytes();
+  }
+
+  @Override
   public CompletableFuture<Void> replicate(ByteString entry) {
     return CommitEntry.isOne(entry) ? unstaging.replicate(new CommitEntry(entry)) : log(entry);
   }

@@ -105,6 +105,10 @@ final class Restrictions {
     return disks.among(members).compareTo(Pressure.IN_RESERVE) >= 0;
   }
 
+  long leastFreeBytes() {
+    return disks.leastFreeBytes(members);
+  }
+
   void setHoldingHistory(Set<Long> accounts) {
     holdingHistory = Set.copyOf(accounts);
   }

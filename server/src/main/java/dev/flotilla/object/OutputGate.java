@@ -242,7 +242,7 @@ final class OutputGate {
     }
     if (command == null) {
       giveUp(part, Failure.of(requireNonNull(thrown)));
-    } else if (part.extent.offset() > UNCHECKED_BYTES && database.shard.isOutOfDisk()) {
+    } else if (!hasRoomFor(part)) {
       giveUp(
           part,
           Code.UNAVAILABLE.because(
@@ -252,6 +252,16 @@ final class OutputGate {
       unsent.addFirst(new Part(part.request, part.commit, command, /* isLast= */ false));
       send();
     }
+  }
+
+  /** A commit that is no growth, such as a delete, may take as much as it will leave free. */
+  private boolean hasRoomFor(OnDisk part) {
+    if (part.extent.offset() <= UNCHECKED_BYTES || !database.shard.isOutOfDisk()) {
+      return true;
+    }
+    long bytes = part.spill.parts.getLast().offset() + part.spill.parts.getLast().length();
+    long unsentBytes = bytes - part.extent.offset();
+    return !part.commit.grows() && bytes <= database.shard.leastFreeDiskBytes() - unsentBytes;
   }
 
   private void giveUp(OnDisk part, Failure cause) {

@@ -47,6 +47,9 @@ public interface ShardPort {
   /** Whether some replica's disk is into its reserve. */
   boolean isOutOfDisk();
 
+  /** What the fullest replica's disk has free. It is known only for one that is short of room. */
+  long leastFreeDiskBytes();
+
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);
 

@@ -288,6 +288,16 @@ final class Execution {
         || (traits.triggersMayUpdate() && (unseen || seen.updated() > 0));
   }
 
+  /** Whether this statement and those before it write with nothing but DELETE and DROP. */
+  boolean transactionOnlyDeletes() {
+    Kind kind = prepared().kind();
+    return tally.total().own().compareTo(Change.DELETES) <= 0
+        && (kind == Kind.DELETE
+            || kind == Kind.DROP
+            || kind.controlsTransaction()
+            || !prepared().writes());
+  }
+
   Effect transactionEffect() {
     return tally.total().plus(effect());
   }

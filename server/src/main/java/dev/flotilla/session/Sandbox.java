@@ -38,6 +38,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
 
+  /** Of the latest statement's transaction. It outlasts {@link #relax}, as a commit's files do. */
+  private boolean onlyDeletes;
+
   Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo) {
     this.shared = shared;
     this.backing = backing;
@@ -66,6 +69,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void enforce(@Nullable Execution execution) {
     enforced = true;
     running = execution;
+    if (execution != null) {
+      onlyDeletes = execution.transactionOnlyDeletes();
+    }
   }
 
   /** Says, before each statement outside a transaction, whether it begins one that only reads. */
@@ -112,7 +118,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private ScratchFile newScratchFile() {
     beforeLongWork();
     try {
-      return shared.scratch().create(backing);
+      return shared.scratch().create(backing, () -> onlyDeletes);
     } catch (IOException e) {
       throw Scratch.failureToWrite(e, backing);
     }

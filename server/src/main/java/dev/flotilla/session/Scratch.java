@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -54,8 +55,8 @@ public final class Scratch {
     return memoryShareBytes;
   }
 
-  ScratchFile create(Backing backing) throws IOException {
-    return new ScratchFile(this, disk.create(), backing);
+  ScratchFile create(Backing backing, BooleanSupplier onlyDeletes) throws IOException {
+    return new ScratchFile(this, disk.create(), backing, onlyDeletes);
   }
 
   /** What to throw for a file that could not be made or written. */
@@ -67,9 +68,11 @@ public final class Scratch {
         : new UncheckedIOException(cause);
   }
 
-  synchronized void draw(long account, long bytes, long spareBytes) {
+  synchronized void draw(long account, long bytes, Backing backing, boolean onlyDeletes) {
     long held = heldBytes.getOrDefault(account, 0L) + bytes;
-    if (held > MODEST_BYTES && held / 2 > spareBytes) {
+    if (held > MODEST_BYTES
+        && held / 2 > backing.spareDiskBytes()
+        && !(onlyDeletes && leavesAsMuch(held, backing))) {
       throw SQLITE_FULL.because(
           "the account's large transactions have taken their part of the free room on the host's"
               + " disk; change fewer rows at a time");
@@ -84,6 +87,9 @@ public final class Scratch {
    */
   void checkTemporary(Backing backing, long bytes, boolean lasting) {
     long held = heldTemporaryBytes(backing.account()) + bytes;
+    if (!lasting && leavesAsMuch(held, backing)) {
+      return;
+    }
     long spareBytes = backing.spareDiskBytes();
     long reserveBytes = backing.diskReserveBytes();
     if (spareBytes < -reserveBytes / 4 * 3) {
@@ -96,6 +102,11 @@ public final class Scratch {
               + " of it, which is at least "
               + SqlFailure.size(Sessions.MODEST_TEMPORARY_BYTES));
     }
+  }
+
+  /** Reads and deletes may take as much as they leave free, however full the disk is. */
+  private static boolean leavesAsMuch(long heldBytes, Backing backing) {
+    return heldBytes - backing.diskReserveBytes() <= backing.spareDiskBytes();
   }
 
   private synchronized long heldTemporaryBytes(long account) {

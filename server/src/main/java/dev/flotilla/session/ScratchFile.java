@@ -4,6 +4,7 @@ import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +17,17 @@ public final class ScratchFile implements VfsFile {
   private final Scratch scratch;
   private final VfsFile file;
   private final Backing backing;
+  private final BooleanSupplier onlyDeletes;
   private final long account;
   private long usedBytes;
   private long drawnBytes;
   private boolean closed;
 
-  ScratchFile(Scratch scratch, VfsFile file, Backing backing) {
+  ScratchFile(Scratch scratch, VfsFile file, Backing backing, BooleanSupplier onlyDeletes) {
     this.scratch = scratch;
     this.file = file;
     this.backing = backing;
+    this.onlyDeletes = onlyDeletes;
     this.account = backing.account();
   }
 
@@ -59,7 +62,7 @@ public final class ScratchFile implements VfsFile {
   synchronized void write(MemorySegment from, long offset, long newBytes) {
     if (usedBytes + newBytes > drawnBytes) {
       long more = Math.max(newBytes, DRAW_BYTES);
-      scratch.draw(account, more, backing.spareDiskBytes());
+      scratch.draw(account, more, backing, onlyDeletes.getAsBoolean());
       drawnBytes += more;
     }
     usedBytes += newBytes;

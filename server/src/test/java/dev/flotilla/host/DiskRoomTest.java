@@ -55,8 +55,26 @@ class DiskRoomTest extends OneDatabase {
 
     setRoom("a", 50 * MIB, 1_000 * MIB);
 
-    assertThat(refusal(sort.formatted(4_000))).contains("SQLITE_FULL", "disk is almost full");
-    assertThat(rig.number(database, sort.formatted(400))).isEqualTo(400);
+    assertThat(refusal(sort.formatted(6_000))).contains("SQLITE_FULL", "disk is almost full");
+    assertThat(rig.number(database, sort.formatted(4_000))).isEqualTo(4_000);
+  }
+
+  @Test
+  void aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt() {
+    String delete = "DELETE FROM t WHERE rowid % 4 != 0";
+    rig.run(
+        database,
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 115000)"
+            + " INSERT INTO t SELECT randomblob(780) FROM n");
+
+    setRoom("c", 20 * MIB, 1_000 * MIB);
+    assertThat(world.awaitFailure(rig.send(rig.query(database, delete))))
+        .hasMessageContaining("nearly full");
+    assertThat(rig.number(database, "SELECT count(*) FROM t")).isEqualTo(115_000);
+
+    setRoom("c", 50 * MIB, 1_000 * MIB);
+    rig.run(database, delete);
+    assertThat(rig.number(database, "SELECT count(*) FROM t")).isEqualTo(115_000 / 4);
   }
 
   @Test

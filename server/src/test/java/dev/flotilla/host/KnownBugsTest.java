@@ -62,27 +62,12 @@ class KnownBugsTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("disk is almost full")
-  void aLargeSortWorksOnANearlyFullDisk() {
-    fillDisk("a");
-
-    rig.run(
-        database,
-        NUMBERS.formatted(4_000)
-            + "SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)");
-  }
-
-  @Test
   @ExpectedToFail("nearly full")
-  void aLargeDeleteWorksOnANearlyFullDisk() {
+  void aDeleteThatIsLargerThanTheFreeRoomWorks() {
     rig.run(database, NUMBERS.formatted(115_000) + "INSERT INTO t SELECT randomblob(780) FROM n");
-    fillDisk("c");
+    world.machine("c").disk().setRoom(20 << 20, 1_000 << 20);
+    world.runFor(Duration.ofSeconds(2));
 
     rig.run(database, "DELETE FROM t WHERE rowid % 4 != 0");
-  }
-
-  private void fillDisk(String host) {
-    world.machine(host).disk().setRoom(50 << 20, 1_000 << 20);
-    world.runFor(Duration.ofSeconds(2));
   }
 }

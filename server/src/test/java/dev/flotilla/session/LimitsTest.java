@@ -351,10 +351,12 @@ class LimitsTest extends SessionFixture {
     database.account = 2;
     database.diskReserveBytes = 400L * MIB;
     database.spareDiskBytes = -250L * MIB;
-    assertThat(connect().error(sort)).startsWith("SQLITE_FULL");
+    connect().run(sort);
     connect(temporary);
     database.spareDiskBytes = -350L * MIB;
     assertThat(connect().error(sequence(temporary))).contains("too full");
+    database.spareDiskBytes = -380L * MIB;
+    assertThat(connect().error(sort)).startsWith("SQLITE_FULL");
   }
 
   @Test

@@ -103,6 +103,24 @@ class SpillTest extends SessionFixture {
   }
 
   @Test
+  void onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake() {
+    String delete = "DELETE FROM t WHERE rowid % 2 = 0";
+    Client client = connectToLarge(70);
+    database.diskReserveBytes = 400L * MIB;
+    database.spareDiskBytes = -340L * MIB;
+    assertThat(client.error(delete)).startsWith("SQLITE_FULL");
+
+    database.spareDiskBytes = -100L * MIB;
+    assertThat(client.error("UPDATE t SET n = 2")).startsWith("SQLITE_FULL");
+    Client mixed = connect("BEGIN; UPDATE t SET n = 2 WHERE rowid = 1");
+    assertThat(mixed.error(delete)).startsWith("SQLITE_FULL");
+    mixed.session.reset();
+
+    client.run("BEGIN", delete, "COMMIT");
+    assertThat(client.query(STATE)).isEqualTo("35000|35000|ok");
+  }
+
+  @Test
   void accountThatHasTakenTheDiskIsTheOneThatFails() {
     Client first = connect(TABLE + "BEGIN;" + fill(50));
     database = new MemoryDatabase();
