@@ -2,8 +2,8 @@
 
 - **Promise:** O19, D4
 - **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes`, expected to fail
-- **Cost:** one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexBacklogTest`, `IndexUpgradeTest.aStreamThatWaitedDoesNotDoItAgain`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail
+- **Cost:** one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then
 
 **Found by** an independent test of upgrades.
 
@@ -14,7 +14,7 @@ not, even once it was deleted.
 
 **Fix.** Partial indexes are always rebuilt. Release 0.2.0 had already stamped such databases with the new SQLite's version, so the stamp is now
 that version plus 500 (`WriterMark`), and a database with the plain one is looked at again. It has been in use, so it must not
-be locked out by a rebuild that is too large: that look gets half of the request's time, and a failure is logged and passed over. Such a database stays as 0.2.0 left it.
+be locked out by a rebuild that is too large: that look gets half of the request's time.
 
 | Another place for the mark | Why not |
 |---|---|
@@ -23,4 +23,14 @@ be locked out by a rebuild that is too large: that look gets half of the request
 
 The script failed on 923f892 and holds now.
 
-**Left.** A database that 0.2.0 has used opens as it is if its second check passes a limit, and its host logs that. Failing would lock its owner out of a database that worked. A check in steps, apart from any request, was not tried.
+**Second fix.** A look that passed a limit was given up for good. Now its commit lists the indexes in a view (`IndexBacklog`), and each later request rebuilds some, with a commit for each and no `integrity_check`.
+If the client left during the look, the next write used to set the mark; now the next request makes the list. And streams that had waited for the upgrade each did it again, with no bound but their whole time.
+The test of what was left failed before, and passes unchanged. On real nodes, through 0.1.0 and 0.2.0, with `request_millis` at 3 s and two writers, eight stale indexes of 150,000 rows were right about 6 s after the first request.
+
+| Weighed | Why not |
+|---|---|
+| Letting the look outlast its request | The watchdog, the edge and a handover all count on a request's deadline, and the write lock would be held with no bound. |
+| Keeping the progress in memory, and the old mark | A database that sleeps between requests would start again each time. |
+| Failing requests until the list is empty | Most such databases are sound, and have worked until now. |
+
+**Left.** Until its turn, an index on the list gives what 0.2.0 left in it. One that alone passes a limit stays so, and its host logs that: SQLite builds an index in one statement.

@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Quote;
 import java.util.List;
 
@@ -36,6 +37,21 @@ public final class ComputedIndexes {
 
   public boolean exist() {
     return !tables().isEmpty();
+  }
+
+  List<String> names() {
+    return sql.apply(LIST.formatted("s.name", "1"));
+  }
+
+  /**
+   * Rebuilds one, if it still exists, and spends no time on the rest of its table: a stale stored
+   * column is only protected.
+   */
+  void rebuildAlone(String index) {
+    for (String table : sql.apply(LIST.formatted("s.tbl_name", "s.name = " + Quote.text(index)))) {
+      WriteStops.protectIndex(sql, index);
+      rebuild(table, index);
+    }
   }
 
   /** False if something is left for the database's owner to mend. */
@@ -139,7 +155,7 @@ public final class ComputedIndexes {
     return !sql.apply(
                 "SELECT '' FROM temp.pragma_table_xinfo(" + name + ", 'main') WHERE hidden = 3")
             .isEmpty()
-        && !mayBeCopied(table)
+        && !new StoredValueCopies(sql, table).mayExist()
         && passes("quick_check", table)
         && sql.failingColumns(table).isEmpty()
         // It may need a function of the app's, so that nobody can update the table here.
@@ -153,10 +169,14 @@ public final class ComputedIndexes {
    * column that is in no index. False, with nothing changed, if a new value breaks a constraint.
    */
   private boolean storeAnew(String table) {
-    return sql.succeedsOrIsUndone(() -> {
-      sql.unchecked().accept(update("ABORT", table, columns(table).subList(0, 1)));
-      rebuildAfterUpdate(table);
-    });
+    String update = update("ABORT", table, columns(table).subList(0, 1));
+    boolean mayHaveCheck =
+        Ascii.toUpperCase(new GeneratedColumns(sql, table).definition()).contains("CHECK");
+    return sql.holdsOrIsUndone(() ->
+        sql.succeeds(() -> sql.unchecked().accept(update))
+            // The UPDATE tests no CHECK but those on the column that it sets.
+            && (!mayHaveCheck || passes("quick_check", table))
+            && sql.succeeds(() -> rebuildAfterUpdate(table)));
   }
 
   /** Sets every column, so that each row meets every constraint. False if some row does not. */
@@ -199,26 +219,6 @@ public final class ComputedIndexes {
     String settings =
         columns.stream().map(Quote::name).map("%1$s = %1$s"::formatted).collect(joining(", "));
     return "UPDATE OR %s main.%s SET %s".formatted(onConflict, Quote.name(table), settings);
-  }
-
-  /** Whether a foreign key, trigger or virtual table may rest on a stored column's old values. */
-  private boolean mayBeCopied(String table) {
-    return !sql.apply(
-            """
-            SELECT '' FROM temp.pragma_table_xinfo(%1$s, 'main') c, main.sqlite_schema s
-            WHERE c.hidden = 3 AND CASE
-              WHEN s.type = 'trigger' THEN
-                instr(lower(s.sql), lower(c.name)) AND s.name NOT GLOB 'flotilla: *'
-              WHEN s.type != 'table' THEN 0
-              WHEN s.rootpage = 0 THEN
-                instr(lower(s.sql), lower(c.name)) OR instr(lower(s.sql), lower(%1$s))
-              ELSE EXISTS (SELECT 1 FROM temp.pragma_foreign_key_list(s.name, 'main') f
-                WHERE (s.name = %1$s AND lower(f."from") = lower(c.name))
-                  OR (lower(f."table") = lower(%1$s) AND lower(f."to") = lower(c.name))) END
-            LIMIT 1
-            """
-                .formatted(Quote.text(table)))
-        .isEmpty();
   }
 
   private List<String> tables() {

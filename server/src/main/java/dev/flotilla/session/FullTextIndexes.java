@@ -77,11 +77,7 @@ public final class FullTextIndexes {
 
   /** Those that keep their own text. */
   public void rebuildStale() {
-    for (Table table : tables()) {
-      if (table.keepsContent() && hasLongReals(table, /* inText= */ false) && !isSound(table)) {
-        write(command(table, "", "'rebuild'"));
-      }
-    }
+    tables().stream().filter(Table::keepsContent).forEach(this::bringUpToDate);
   }
 
   public boolean someAreTheApps() {
@@ -90,10 +86,14 @@ public final class FullTextIndexes {
 
   /** The others. The app can rebuild them itself, so no database may be kept shut for this. */
   public void respellTheApps() {
-    for (Table table : tables()) {
-      if (!table.keepsContent()) {
-        var _ = sql.takingCorruptionForData().succeedsOrIsUndone(() -> respell(table));
-      }
+    tables().stream().filter(table -> !table.keepsContent()).forEach(this::bringUpToDate);
+  }
+
+  void bringUpToDate(Table table) {
+    if (!table.keepsContent()) {
+      var _ = sql.takingCorruptionForData().succeedsOrIsUndone(() -> respell(table));
+    } else if (hasLongReals(table, /* inText= */ false) && !isSound(table)) {
+      write(command(table, "", "'rebuild'"));
     }
   }
 

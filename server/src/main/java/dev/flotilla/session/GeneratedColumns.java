@@ -2,8 +2,14 @@ package dev.flotilla.session;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import dev.flotilla.sqlite.Quote;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 
 /** What a table's generated columns rest on, and definitions under which they do not fail. */
 public record GeneratedColumns(UpkeepSql sql, String table) {
@@ -71,6 +77,32 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
     return words.stream()
         .filter(word -> column.mayTakeForValue(word) || !compilesWithout(word, words, column))
         .toList();
+  }
+
+  /**
+   * The positions of the stored columns that an index may rest on, if only through other generated
+   * ones. It errs on the side of too many.
+   */
+  List<Integer> storedBehind(List<String> indexed, String createIndex) {
+    List<Integer> stored = positions("hidden = 3");
+    if (stored.isEmpty()) {
+      return stored;
+    }
+    String definition = definition();
+    List<String> names = names();
+    Map<String, Integer> unreached = new HashMap<>();
+    positions("hidden").forEach(at -> unreached.put(Ascii.toLowerCase(names.get(at)), at));
+    Queue<String> texts = new ArrayDeque<>(Lists.transform(indexed, Quote::name));
+    texts.add(createIndex);
+    while (!texts.isEmpty()) {
+      for (SqlTokens tokens = new SqlTokens(texts.remove()); !tokens.isAt(""); ) {
+        Integer at = unreached.remove(Ascii.toLowerCase(SqlTokens.unquote(tokens.next())));
+        if (at != null) {
+          texts.add(TableText.of(definition, at).expression());
+        }
+      }
+    }
+    return stored.stream().filter(at -> !unreached.containsValue(at)).toList();
   }
 
   /** Only SQLite can tell a column from a function, a type or a keyword of its name. */

@@ -20,6 +20,8 @@ final class IndexUpgrade {
      * older one. The database has been in use like this, so it must open even if this fails.
      */
     SECOND_LOOK,
+    /** That has failed, and its work has yet to be noted down as an {@link IndexBacklog}. */
+    BACKLOG,
     OLDER_SQLITE
   }
 
@@ -35,13 +37,7 @@ final class IndexUpgrade {
     this.runner = runner;
     this.terms = terms;
     this.sql = new OwnStatements(runner, terms);
-    UpkeepSql upkeep =
-        new UpkeepSql(
-            sql::column,
-            runner::runUnchecked,
-            runner::withShortReals,
-            error -> error instanceof SqlFailure failure && failure.isAboutData(),
-            error -> error instanceof SqlFailure failure && failure.isCorruption());
+    UpkeepSql upkeep = sql.upkeep();
     this.computed = new ComputedIndexes(upkeep, /* maySetAside= */ true);
     this.fullText = new FullTextIndexes(upkeep);
   }
@@ -57,7 +53,13 @@ final class IndexUpgrade {
         return true;
       }
       terms.beforeLongWork();
-      return runner.schema().upgradeNeed() == Need.SECOND_LOOK ? lookAgain() : upgrade();
+      return switch (runner.schema().upgradeNeed()) {
+        case SECOND_LOOK -> lookAgain();
+        case BACKLOG -> leaveForLater();
+        case OLDER_SQLITE -> upgrade();
+        // Another stream has done it meanwhile, unless the memo is of our own DROP INDEX.
+        case NONE -> !terms.isUpgradeDeferred() || upgrade();
+      };
     } catch (SqlFailure failure) {
       runner.rollBack();
       throw failure.during(
@@ -117,21 +119,28 @@ final class IndexUpgrade {
       }
       runner.rollBack();
       LOG.warn(
-          "The indexes of a database of account {} were left as they are: {}",
+          "The indexes of a database of account {} will be rebuilt one by one: {}",
           terms.account(),
           failure.toError().getCode());
-      return giveUp();
+      runner.schema().onSecondLookFailed();
+      return leaveForLater();
     }
   }
 
   /**
    * With no mark, as in a database that is full, it is tried again when the database next wakes.
    */
-  private boolean giveUp() {
+  private boolean leaveForLater() {
     try {
-      return commit(() -> {});
+      boolean isDone =
+          terms.inHalfTheTimeLeft(() -> commit(new IndexBacklog(runner, terms)::noteDownAll));
+      // So that the runner sees the new schema, and this request starts on the backlog.
+      sql.check("SELECT 1");
+      return isDone;
     } catch (SqlFailure _) {
       runner.rollBack();
+      // If the client has left, the next request does it.
+      terms.checkBeforeStatement();
       runner.schema().onNoIndexToUpgrade();
       return true;
     }

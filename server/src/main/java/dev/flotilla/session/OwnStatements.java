@@ -41,6 +41,15 @@ final class OwnStatements {
         .toList();
   }
 
+  UpkeepSql upkeep() {
+    return new UpkeepSql(
+        this::column,
+        runner::runUnchecked,
+        runner::withShortReals,
+        error -> error instanceof SqlFailure failure && failure.isAboutData(),
+        error -> error instanceof SqlFailure failure && failure.isCorruption());
+  }
+
   /** Fails if a statement does not compile. */
   void check(String sql) {
     runner.describe(requestFor(sql));

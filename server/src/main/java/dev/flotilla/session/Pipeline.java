@@ -43,6 +43,7 @@ final class Pipeline {
   private final Batch batch = new Batch();
   private int requestBytes;
   private boolean closedStream;
+  private boolean hasSeenToBacklog;
 
   // The current request: its type, where its result and the fields within that start, and its work.
   private int type;
@@ -66,6 +67,7 @@ final class Pipeline {
     requests.open(encoded);
     requestBytes = encoded.size();
     closedStream = false;
+    hasSeenToBacklog = false;
   }
 
   boolean advance() {
@@ -169,7 +171,14 @@ final class Pipeline {
   }
 
   private boolean isReady() {
-    return waiting || session.upgradeIndexes();
+    if (!waiting && !session.upgradeIndexes()) {
+      return false;
+    }
+    if (!hasSeenToBacklog && !waiting && session.runner().schema().hasBacklog()) {
+      new IndexBacklog(session.runner(), terms).work();
+    }
+    hasSeenToBacklog = true;
+    return true;
   }
 
   /** Runs the statement in one field of {@code parent}, and writes its result as another. */

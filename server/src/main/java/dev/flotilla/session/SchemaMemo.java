@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
   private volatile IndexUpgrade.Need upgradeNeed = IndexUpgrade.Need.NONE;
+  private volatile boolean hasBacklog;
 
   /** Whether any stream has used the schema yet. */
   public boolean isKnown() {
@@ -23,6 +24,7 @@ public final class SchemaMemo {
     if (known == null) {
       upgradeNeed = OlderSqliteException.check(backing, WriterMark.of(shared.library()));
       known = shared.connections().bucket(backing.account(), SchemaReader.read(backing));
+      hasBacklog = known.schema.hasBacklog();
       bucket = known;
     }
     return known;
@@ -35,6 +37,20 @@ public final class SchemaMemo {
 
   IndexUpgrade.Need upgradeNeed() {
     return upgradeNeed;
+  }
+
+  void onSecondLookFailed() {
+    upgradeNeed = IndexUpgrade.Need.BACKLOG;
+  }
+
+  /** Whether an {@link IndexBacklog} is to be worked on. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** Until the database next wakes, or its schema changes. */
+  void setBacklogAside() {
+    hasBacklog = false;
   }
 
   void onNoIndexToUpgrade() {

@@ -38,6 +38,7 @@ final class SchemaReader {
   private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayIgnoreCase;
+  private boolean hasBacklog;
 
   private SchemaReader(Backing backing) {
     this.backing = backing;
@@ -82,7 +83,8 @@ final class SchemaReader {
         unindexings.build(),
         ImmutableSet.copyOf(pagesRead)::contains,
         mayHavePartialIndex,
-        mayIgnoreCase);
+        mayIgnoreCase,
+        hasBacklog);
   }
 
   /** Of the modules that a connection has, FTS5 alone keeps settings that change its answers. */
@@ -105,6 +107,9 @@ final class SchemaReader {
     String text = Ascii.toUpperCase(charset.decode(row.slice(sql, row.limit() - sql)));
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayIgnoreCase |= text.contains("NOCASE");
+    hasBacklog |=
+        kind.equals("view")
+            && IndexBacklog.VIEW.contentEquals(charset.decode(row.slice(name, table - name)));
     if (kind.equals("trigger") && text.contains("'DELETE'")) {
       String trigger = Ascii.toLowerCase(charset.decode(row.slice(name, table - name)));
       unindexings.addAll(Unindexing.in(trigger, text));

@@ -6,6 +6,7 @@ import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.StoredTable;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -54,8 +55,12 @@ public record UpkeepSql(
   }
 
   boolean succeedsOrIsUndone(Runnable work) {
+    return holdsOrIsUndone(() -> succeeds(work));
+  }
+
+  boolean holdsOrIsUndone(BooleanSupplier work) {
     run("SAVEPOINT attempt");
-    boolean isDone = succeeds(work);
+    boolean isDone = work.getAsBoolean();
     if (!isDone) {
       run("ROLLBACK TO attempt");
     }

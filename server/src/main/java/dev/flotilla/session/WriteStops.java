@@ -31,6 +31,23 @@ record WriteStops(UpkeepSql sql, String table) {
     stop(onUpdate, "BEFORE UPDATE", "1", message);
   }
 
+  /** Does {@link #protectStoredColumns} if this index may rest on one that is stale. */
+  static void protectIndex(UpkeepSql sql, String index) {
+    String row = " FROM main.sqlite_schema WHERE type = 'index' AND name = " + Quote.text(index);
+    for (String table : sql.apply("SELECT tbl_name" + row)) {
+      // That of a constraint has no definition.
+      String definition = sql.apply("SELECT coalesce(sql, '')" + row).getFirst();
+      List<String> columns =
+          sql.apply(
+              "SELECT name FROM temp.pragma_index_info(%s, 'main') WHERE name NOTNULL"
+                  .formatted(Quote.text(index)));
+      WriteStops stops = new WriteStops(sql, table);
+      if (stops.hasStale(new GeneratedColumns(sql, table).storedBehind(columns, definition))) {
+        var _ = stops.protectStoredColumns();
+      }
+    }
+  }
+
   /**
    * If a stored column now computes differently, any UPDATE of its row changes it, but tells its
    * indexes, keys and triggers only if it sets an input. False if there is no such row.
@@ -74,8 +91,12 @@ record WriteStops(UpkeepSql sql, String table) {
   }
 
   boolean hasStaleColumn() {
+    return hasStale(new GeneratedColumns(sql, table).positions("hidden = 3"));
+  }
+
+  private boolean hasStale(List<Integer> positions) {
     GeneratedColumns generated = new GeneratedColumns(sql, table);
-    return generated.positions("hidden = 3").stream()
+    return positions.stream()
         .anyMatch(at ->
             isStale(
                 generated.names().get(at), TableText.of(generated.definition(), at).expression()));
@@ -83,8 +104,13 @@ record WriteStops(UpkeepSql sql, String table) {
 
   /** Not if it needs a function of the app's, since nobody can then update the table here. */
   private boolean isStale(String column, String expression) {
+    // A REAL column rounds a large integer, which a comparison does not.
     String query =
-        "SELECT '' FROM %s WHERE %s COLLATE BINARY IS NOT +%s LIMIT "
+        """
+        SELECT '' FROM %1$s WHERE %2$s COLLATE BINARY IS NOT +%3$s
+          AND NOT (typeof(%2$s) = 'real' AND abs(%2$s) >= 1 << 53 AND %2$s IS CAST(%3$s AS REAL))
+        LIMIT
+        """
             .formatted(StoredTable.of(sql.query(), table).source(), Quote.name(column), expression);
     List<String> rows = new ArrayList<>();
     return sql.succeeds(() -> sql.run(query + 0))

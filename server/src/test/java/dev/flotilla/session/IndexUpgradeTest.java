@@ -174,6 +174,30 @@ class IndexUpgradeTest extends SessionFixture {
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void noStoredColumnGetsAValueThatBreaksACheck(int writer) throws IOException {
+    load("sqlite-3.40-resting.db", writer);
+    Client client = connect();
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+    assertThat(client.query("SELECT count(*) FROM keyed WHERE due = round(price, 2)"))
+        .isEqualTo("1");
+    assertThat(client.error("UPDATE keyed SET note = 'a'")).contains("an older SQLite");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void aStoredColumnThatIsCopiedThroughAViewOrAStarKeepsItsValue(int writer) throws IOException {
+    load("sqlite-3.40-resting.db", writer);
+    Client client = connect();
+
+    assertThat(client.query("SELECT body FROM search('68')")).isEqualTo("tea 2.68");
+    client.run("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+    assertThat(client.query("SELECT rounded = b FROM source, mirror")).isEqualTo("1");
+    assertThat(client.query("SELECT cents FROM free")).isEqualTo("2.67");
+  }
+
   @Test
   void noTriggerOfTheAppsLetsAHarmfulUpdatePass() throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);
@@ -381,6 +405,22 @@ class IndexUpgradeTest extends SessionFixture {
     assertThat(run.advance()).isTrue();
     assertThat(Requests.text(run.results().getFirst().getOk().getExecute().getResult()))
         .isEqualTo("1");
+  }
+
+  @Test
+  void aStreamThatWaitedDoesNotDoItAgain() {
+    Backing other = database.newBacking();
+    other.beginRead();
+    other.beginWrite();
+    Run run = connect().start(Requests.execute(BY_EXPRESSION));
+    assertThat(run.advance()).isFalse();
+    other.endWrite();
+    other.endRead();
+
+    connect().run("SELECT 1");
+
+    assertThat(run.advance()).isTrue();
+    assertThat(database.commits).containsExactly(Backing.UPKEEP);
   }
 
   @Test

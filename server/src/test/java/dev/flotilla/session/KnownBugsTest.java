@@ -98,12 +98,11 @@ class KnownBugsTest extends SessionFixture {
 
   @Test
   @ExpectedToFail("rows found")
-  void anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes() throws IOException {
+  void anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes()
+      throws IOException {
     byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-more.db"));
     database.load(ByteBuffer.wrap(file).putInt(96, Sqlite.load().versionNumber()).array());
     nanosPerClockReading = REQUEST_NANOS / 150;
-    connect().run("SELECT count(*) FROM item");
-    nanosPerClockReading = 0;
 
     assertThat(
             connect().query("SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67"))

@@ -27,6 +27,7 @@ abstract class SessionFixture {
   Limits limits = Limits.DEFAULT;
   long nowNanos;
   long nanosPerClockReading;
+  Runnable onClockReading = () -> {};
 
   private final List<Client> clients = new ArrayList<>();
   Sessions sessions;
@@ -39,7 +40,10 @@ abstract class SessionFixture {
           new Sessions(
               Sqlite.load(),
               limits,
-              () -> nowNanos += nanosPerClockReading,
+              () -> {
+                onClockReading.run();
+                return nowNanos += nanosPerClockReading;
+              },
               tempDir,
               scratch,
               192 << 20,
