@@ -1,9 +1,9 @@
 # An UPDATE corrupted an index that was made later on an older SQLite's stored column
 
 - **Promise:** D4, D1, O19
-- **State:** partly fixed
-- **Test:** `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadComputesAStoredColumnAgainThatHasNoIndexYet`; for what is left, `session.KnownBugsTest.anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, expected to fail
-- **Cost:** the upgrade and the upload scan each table with a stored column, and an upload that has one is copied once more; not measured
+- **State:** fixed
+- **Test:** `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadComputesAStoredColumnAgainThatHasNoIndexYet`, `IndexUpgradeTest.anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected`, `noOtherIndexBringsATrigger`
+- **Cost:** the upgrade and the upload scan each table with a stored column, and an upload that has one is copied once more. `CREATE INDEX` scans its table once more for each stored column that it rests on. Not measured
 
 **Found by** an independent test of [that fix](streams-stored-column-upgrade.md).
 
@@ -16,6 +16,12 @@ So did an `AFTER UPDATE` trigger of the app's with `RAISE(IGNORE)`, in a table t
 Our trigger now runs before the update. There SQLite computes the new row from only the columns that some trigger names, so it names every input.
 Tried on real nodes with 14 shapes of table, with and without an index, by upgrade from 0.1.0 and by upload.
 
-**Left.** A table with no computed index keeps its old values if a foreign key, trigger or virtual table names the column, a new value breaks a constraint, or the step reaches a limit. A later index is then at risk.
-Computing those again [orphaned rows](sql2-stored-column-orphans.md). Our trigger would protect them, but would refuse the updates of apps that work and may never make the index, so it was not added.
-The right place is `CREATE INDEX` itself; that was not tried, for lack of time.
+**Second fix.** A table with no computed index keeps its old values if a foreign key, trigger or virtual table may read the column, a new value breaks a constraint, or the step reaches a limit. A later index was still corrupted, as a real upgrade from 0.1.0 showed.
+Now `CREATE INDEX` itself looks at the stored columns that its index rests on, through other generated columns too. If one is stale, it adds our trigger under the same savepoint (`CreateIndex`).
+The harmful `UPDATE` is then [refused, with its remedy](streams-stored-column-upgrade.md), as it is where the index came first. A schema with no `STORED` takes the old path.
+
+| Weighed | Why not |
+|---|---|
+| Computing the column again at `CREATE INDEX` | That [orphans rows](sql2-stored-column-orphans.md) then too. |
+| Refusing the `CREATE INDEX` | A false alarm would block a sound database for good. One was found: a `REAL` column rounds a large integer, which a comparison does not. |
+| The trigger on every such table at the upgrade | It would refuse the updates of apps that work, and may never make the index. |

@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * libSQL's {@code ALTER TABLE t ALTER COLUMN c TO c ...}, which replaces a column's definition.
- * This is the statement and its transaction; {@link ColumnChange} does the work.
+ * This is the statement; {@link ColumnChange} does the work.
  *
  * @param isInMain whether the table was named with {@code main.}
  * @param definition the new one, from the column's name on
  * @param length of the statement in the text that it was found in, with its semicolon
  */
-record AlterColumn(String table, boolean isInMain, String column, String definition, int length) {
+record AlterColumn(String table, boolean isInMain, String column, String definition, int length)
+    implements CompoundStatement {
   private static final int MAX_BYTES = 32 << 10;
-  private static final String SAVEPOINT = "\"flotilla: alter column\"";
 
   /** The request's statement, which SQLite failed to compile. Throws that on if it is not this. */
   static AlterColumn inPlaceOf(SqlFailure failure, StatementRequest request) {
@@ -76,35 +76,12 @@ record AlterColumn(String table, boolean isInMain, String column, String definit
         : null;
   }
 
-  /** Makes the change whole or not at all. False if the write lock is busy: run it again later. */
-  boolean run(Runner runner, Terms terms) {
-    terms.beforeLongWork();
-    OwnStatements sql = new OwnStatements(runner, terms);
-    boolean outermost = !runner.inTransaction();
-    sql.run("SAVEPOINT " + SAVEPOINT);
-    try {
-      boolean locked = sql.tryRaiseSchemaVersion();
-      if (locked) {
-        new ColumnChange(this, runner, sql).run();
-      }
-      sql.run("RELEASE " + SAVEPOINT);
-      return locked;
-    } catch (SqlFailure failure) {
-      if (outermost) {
-        runner.rollBack();
-      } else {
-        undo(runner, sql, failure);
-      }
-      throw failure;
+  @Override
+  public boolean runParts(Runner runner, OwnStatements sql) {
+    boolean locked = sql.tryRaiseSchemaVersion();
+    if (locked) {
+      new ColumnChange(this, runner, sql).run();
     }
-  }
-
-  private static void undo(Runner runner, OwnStatements sql, SqlFailure cause) {
-    try {
-      sql.run("ROLLBACK TO " + SAVEPOINT);
-      sql.run("RELEASE " + SAVEPOINT);
-    } catch (SqlFailure _) {
-      runner.lose(cause);
-    }
+    return locked;
   }
 }

@@ -52,8 +52,10 @@ final class Pipeline {
   private int bodyAt;
   private int batchAt = NOWHERE;
   private @Nullable Script script;
-  private @Nullable AlterColumn alterColumn;
+  private @Nullable CompoundStatement compound;
   private boolean waiting;
+
+  private final Runnable startAgain = this::startAgain;
 
   Pipeline(SqlSession session, StoredSql storedSql, Terms terms) {
     this.session = session;
@@ -189,11 +191,21 @@ final class Pipeline {
     if (!keepsWaiting()) {
       try {
         session.runner().start(statement);
+        compound = CreateIndex.inPlaceOfStarted(session.runner(), startAgain);
       } catch (SqlFailure failure) {
-        alterColumn = AlterColumn.inPlaceOf(failure, statement);
+        compound = AlterColumn.inPlaceOf(failure, statement);
       }
     }
     return run(resultField);
+  }
+
+  private void startAgain() {
+    if (script == null) {
+      session.runner().start(statement);
+    } else {
+      script.stepBack();
+      var _ = session.runner().startNext(script);
+    }
   }
 
   /** Whether a statement waits for the lock, and need not be compiled again for a new schema. */
@@ -212,13 +224,13 @@ final class Pipeline {
     Buffer out = answer.out();
     int before = out.size();
     int at = WireWriter.begin(out, resultField);
-    AlterColumn altering = alterColumn;
-    alterColumn = null;
-    if (altering != null ? altering.run(session.runner(), terms) : session.runner().advance()) {
+    CompoundStatement running = compound;
+    compound = null;
+    if (running != null ? running.run(session.runner(), terms) : session.runner().advance()) {
       WireWriter.end(out, at);
     } else {
       out.truncate(before);
-      alterColumn = altering;
+      compound = running;
       waiting = true;
     }
     return !waiting;
@@ -274,17 +286,20 @@ final class Pipeline {
 
   private boolean startNext(Script text) {
     try {
-      return session.runner().startNext(text);
+      if (!session.runner().startNext(text)) {
+        return false;
+      }
+      compound = CreateIndex.inPlaceOfStarted(session.runner(), startAgain);
     } catch (SqlFailure failure) {
-      alterColumn = AlterColumn.inPlaceOf(failure, text);
-      return true;
+      compound = AlterColumn.inPlaceOf(failure, text);
     }
+    return true;
   }
 
   private void leaveRequest() {
     resultAt = NOWHERE;
     batchAt = NOWHERE;
-    alterColumn = null;
+    compound = null;
     waiting = false;
     if (script != null) {
       script.close();

@@ -149,6 +149,14 @@ final class Runner {
     return true;
   }
 
+  /**
+   * The index that the statement that has just started makes, if the database had stored columns
+   * before this transaction. Those that it made itself are this SQLite's.
+   */
+  @Nullable String newIndexBesideStoredColumns() {
+    return freshness.schema().mayStoreColumns() ? execution.prepared().traits().newIndex() : null;
+  }
+
   SchemaMemo schema() {
     return file.seenSchema();
   }

@@ -38,6 +38,7 @@ final class SchemaReader {
   private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayIgnoreCase;
+  private boolean mayStoreColumns;
   private boolean hasBacklog;
 
   private SchemaReader(Backing backing) {
@@ -84,6 +85,7 @@ final class SchemaReader {
         ImmutableSet.copyOf(pagesRead)::contains,
         mayHavePartialIndex,
         mayIgnoreCase,
+        mayStoreColumns,
         hasBacklog);
   }
 
@@ -107,6 +109,7 @@ final class SchemaReader {
     String text = Ascii.toUpperCase(charset.decode(row.slice(sql, row.limit() - sql)));
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayIgnoreCase |= text.contains("NOCASE");
+    mayStoreColumns |= kind.equals("table") && text.contains("STORED");
     hasBacklog |=
         kind.equals("view")
             && IndexBacklog.VIEW.contentEquals(charset.decode(row.slice(name, table - name)));

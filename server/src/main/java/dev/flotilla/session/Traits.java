@@ -45,6 +45,7 @@ final class Traits {
   private String trigger = "";
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
+  private @Nullable String newIndex;
   private boolean hasPragma;
   private boolean inspects;
   private boolean checksIntegrity;
@@ -164,6 +165,7 @@ final class Traits {
       case CREATE_INDEX -> {
         decide(Kind.DEFINE);
         createsTableOrIndex = true;
+        newIndex = namesNewTable ? null : subject;
       }
       case PRAGMA -> {
         // Full-text tables read pragmas of their own while a statement on them compiles.
@@ -291,6 +293,11 @@ final class Traits {
 
   boolean createsTableOrIndex() {
     return createsTableOrIndex;
+  }
+
+  /** The index that a CREATE INDEX adds to the main database. */
+  @Nullable String newIndex() {
+    return newIndex;
   }
 
   boolean hasDeferredSetting() {

@@ -198,6 +198,74 @@ class IndexUpgradeTest extends SessionFixture {
     assertThat(client.query("SELECT cents FROM free")).isEqualTo("2.67");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX later ON named (code)",
+        "CREATE UNIQUE INDEX IF NOT EXISTS main.later ON NAMED (lower(\"CODE\"))",
+        "CREATE INDEX later ON named (net) WHERE code = '3.3'",
+        "BEGIN; ALTER TABLE named ADD COLUMN v AS (code); CREATE INDEX later ON named (v); COMMIT"
+      })
+  void anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected(String sql) throws IOException {
+    load("sqlite-3.40-unindexed.db", 3_040_001);
+    Client client = sql.contains(";") ? connect(sql) : connect();
+    if (!sql.contains(";")) {
+      client.run(sql);
+    }
+
+    String refusal = client.error("UPDATE named SET count = 4");
+    assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
+
+    client.run(refusal.substring(refusal.indexOf("DROP TRIGGER"), refusal.indexOf("; then")));
+    client.run("UPDATE named SET net = net", "UPDATE named SET count = 4");
+    assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
+  }
+
+  @Test
+  void noOtherIndexBringsATrigger() throws IOException {
+    load("sqlite-3.40-unindexed.db", 3_040_001);
+    Client client =
+        connect(
+            """
+            CREATE TABLE sound (x, a REAL AS (x) STORED, b TEXT AS (x) STORED, c INT AS (x) STORED,
+              d AS (x) STORED, e AS (a || b || c || d) STORED);
+            INSERT INTO sound VALUES (9007199254740993), ('9007199254740993'), (3 * 1.1), ('2.0'),
+              (2.0), (1e300), (NULL), (x'00'), ('a');
+            """);
+
+    client.run("CREATE INDEX by_e ON sound (e)", "CREATE INDEX by_net ON named (net + 1)");
+    client.run("BEGIN", "CREATE INDEX undone ON named (code)", "ROLLBACK");
+    client.run("BEGIN", "INSERT INTO named (net) VALUES (1), (1)");
+    assertThat(client.error("CREATE UNIQUE INDEX failed ON named (code)")).contains("UNIQUE");
+    client.run("COMMIT", "UPDATE named SET count = 4");
+
+    assertThat(client.query("SELECT count(*) FROM named")).isEqualTo("3");
+    assertThat(client.query("SELECT name FROM sqlite_schema WHERE name LIKE 'flotilla%'"))
+        .isEqualTo("flotilla: old stored columns in chained");
+  }
+
+  @Test
+  void aScriptsIndexBesideStoredColumnsWaitsForTheLockAndRunsOnce() throws IOException {
+    load("sqlite-3.40-unindexed.db", 3_040_001);
+    Client other = connect();
+    other.run("BEGIN", "INSERT INTO free (net) VALUES (1)");
+    Client client = connect();
+    Run run =
+        client.start(
+            Requests.sequence(
+                "BEGIN; CREATE INDEX later ON named (code); DELETE FROM free WHERE net = 1; END"));
+
+    assertThat(run.advance()).isFalse();
+    assertThat(run.advance()).isFalse();
+    other.run("COMMIT");
+    assertThat(run.advance()).isTrue();
+    run.release();
+
+    assertThat(run.results().getFirst().getError().getMessage()).isEmpty();
+    assertThat(client.query("SELECT count(*) FROM free")).isEqualTo("1");
+    assertThat(client.error("UPDATE named SET count = 4")).contains("an older SQLite");
+  }
+
   @Test
   void noTriggerOfTheAppsLetsAHarmfulUpdatePass() throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);

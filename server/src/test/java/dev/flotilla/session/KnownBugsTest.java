@@ -111,16 +111,6 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("missing from index")
-  void anOlderStoredColumnThatATriggerNamesCanBeIndexedLater() throws IOException {
-    Client client = open("sqlite-3.40-unindexed.db");
-
-    client.run("CREATE INDEX by_code ON named (code)", "UPDATE named SET count = 4");
-
-    assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
-  }
-
-  @Test
   @ExpectedToFail("foreign key mismatch")
   void aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside() throws IOException {
     Client client = open("sqlite-3.40-parent.db");
