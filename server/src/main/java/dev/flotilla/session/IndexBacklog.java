@@ -48,10 +48,13 @@ final class IndexBacklog {
             .toList());
   }
 
-  /** Not on a stream with a transaction, or with settings that may change what SQL computes. */
+  /**
+   * Not on a stream with a transaction, or with settings that may change what SQL computes. Nor in
+   * a request with an idempotency key, which our commit would use up.
+   */
   void work() {
     StreamState.Builder counters = StreamState.newBuilder();
-    if (!runner.pack(counters)) {
+    if (terms.writeKey() != null || !runner.pack(counters)) {
       return;
     }
     terms.beforeLongWork();
