@@ -17,7 +17,7 @@ so `SyncPoint.isBehind` is false. The note that the store is old (`KnownOld`) wa
 **Fix.** A start that replaces the mark's incarnation first appends its last point to the mark's file. A store that is behind any such point is noted as old.
 The right disk reaches its incarnation's point, so it still passes. Keeping only the last few was not chosen: a node that starts again and again on an empty folder would push out the one that matters.
 
-Both tests and the script failed before the fix.
+Both tests and the script failed before the fix, and pass now.
 
 **Not covered.** A disk that was swapped out whole reaches its point too, so it passes even if the node has since acknowledged writes from another disk.
 The mark cannot tell that from the right disk's return. It is treated as after a reboot, so it takes [a second old disk](two-old-disks.md) to lose a write.
