@@ -2,8 +2,8 @@
 
 - **Promise:** D4, D1, O19
 - **State:** fixed
-- **Test:** `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadComputesAStoredColumnAgainThatHasNoIndexYet`, `IndexUpgradeTest.anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected`, `noOtherIndexBringsATrigger`
-- **Cost:** the upgrade and the upload scan each table with a stored column, and an upload that has one is copied once more. `CREATE INDEX` scans its table once more for each stored column that it rests on. Not measured
+- **Test:** `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadChangesNoStoredValueInATableWithNoComputedIndex`, `IndexUpgradeTest.anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected`, `noOtherIndexBringsATrigger`
+- **Cost:** `CREATE INDEX` scans its table once more for each stored column that it rests on; not measured. After an index on a stale column, some updates are refused until the owner follows the error
 
 **Found by** an independent test of [that fix](streams-stored-column-upgrade.md).
 
@@ -12,11 +12,12 @@ So did an `AFTER UPDATE` trigger of the app's with `RAISE(IGNORE)`, in a table t
 
 **Cause.** Only tables that had a computed index were brought up to date. And SQLite runs the newest trigger first, so the app's could skip ours.
 
-**Fix.** The other tables are computed again too, if a value is stale, as part of [the step that may fail](sql6-fts-respell-fails-database.md) without keeping the database shut.
-Our trigger now runs before the update. There SQLite computes the new row from only the columns that some trigger names, so it names every input.
+**Fix.** Our trigger now runs before the update. There SQLite computes the new row from only the columns that some trigger names, so it names every input.
 Tried on real nodes with 14 shapes of table, with and without an index, by upgrade from 0.1.0 and by upload.
 
-**Second fix.** A table with no computed index keeps its old values if a foreign key, trigger or virtual table may read the column, a new value breaks a constraint, or the step reaches a limit. A later index was still corrupted, as a real upgrade from 0.1.0 showed.
+The first fix also computed the other tables again. That was taken out: it [broke a `CHECK`](ops7-stored-column-breaks-check.md) and [a full-text index](ops7-stored-column-breaks-view-fts.md) in sound databases,
+would change values that an app computed with its own `lower()`, and still left the tables that a trigger names to be corrupted, as a real upgrade from 0.1.0 showed.
+
 Now `CREATE INDEX` itself looks at the stored columns that its index rests on, through other generated columns too. If one is stale, it adds our trigger under the same savepoint (`CreateIndex`).
 The harmful `UPDATE` is then [refused, with its remedy](streams-stored-column-upgrade.md), as it is where the index came first. A schema with no `STORED` takes the old path.
 

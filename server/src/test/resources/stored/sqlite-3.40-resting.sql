@@ -23,3 +23,7 @@ CREATE TABLE free (x, cents AS (round(x, 2)) STORED);
 CREATE VIEW shown AS SELECT * FROM free;
 CREATE TRIGGER counting AFTER DELETE ON free BEGIN SELECT count(*) * 2 FROM free; END;
 INSERT INTO free VALUES (2.675);
+
+CREATE INDEX by_label ON product (label);
+CREATE INDEX by_rounded ON source (rounded);
+CREATE INDEX by_cents ON free (cents);

@@ -7,9 +7,6 @@ CREATE VIEW shown AS SELECT id AS rowid, name, price || '' AS price FROM item;
 
 CREATE VIRTUAL TABLE own USING fts4 (price);
 INSERT INTO own SELECT price FROM item;
--- Computing this column again fails, and is undone.
-CREATE TABLE checked (x, brief AS (x || '') STORED CHECK (length(brief) < 5));
-INSERT INTO checked VALUES (0.1 + 0.7);
 
 CREATE VIRTUAL TABLE virtual4 USING fts4 (label, content=item);
 CREATE VIRTUAL TABLE virtual5 USING fts5 (label, content = item);

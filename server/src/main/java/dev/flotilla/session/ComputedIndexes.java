@@ -67,30 +67,6 @@ public final class ComputedIndexes {
     return isWhole;
   }
 
-  /** The tables that have a stored column and no such index. The app may add one later. */
-  public List<String> unindexed() {
-    List<String> indexed = tables();
-    return sql
-        .apply(
-            """
-            SELECT name FROM main.sqlite_schema s WHERE CASE
-              WHEN type = 'table' AND rootpage > 0 AND instr(lower(sql), 'stored') THEN
-                3 IN (SELECT hidden FROM temp.pragma_table_xinfo(s.name, 'main')) END
-            """)
-        .stream()
-        .filter(table -> !indexed.contains(table))
-        .toList();
-  }
-
-  /** They work as they are, so none is stopped, and no database may be kept shut for this. */
-  public void storeUnindexedAnew() {
-    for (String table : unindexed()) {
-      if (new WriteStops(sql, table).hasStaleColumn() && mayStoreAnew(table)) {
-        var _ = storeAnew(table);
-      }
-    }
-  }
-
   /**
    * A rebuild rewrites every page, so it is for tables that fail their check. But that does not
    * notice the rows that a partial index should no longer have.

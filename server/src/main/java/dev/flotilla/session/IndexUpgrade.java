@@ -48,7 +48,7 @@ final class IndexUpgrade {
     boolean isPacked = runner.pack(counters);
     terms.setUpkeep(true);
     try {
-      if (!computed.exist() && fullText.tables().isEmpty() && computed.unindexed().isEmpty()) {
+      if (!computed.exist() && fullText.tables().isEmpty()) {
         runner.schema().onNoIndexToUpgrade();
         return true;
       }
@@ -80,11 +80,10 @@ final class IndexUpgrade {
     try {
       return commit(() -> {
         rebuild();
-        if (fullText.someAreTheApps() || !computed.unindexed().isEmpty()) {
+        if (fullText.someAreTheApps()) {
           triedExtras.set(true);
           var _ =
               terms.inHalfTheTimeLeft(() -> {
-                computed.storeUnindexedAnew();
                 fullText.respellTheApps();
                 return true;
               });
@@ -96,8 +95,7 @@ final class IndexUpgrade {
       }
       runner.rollBack();
       LOG.warn(
-          "A database of account {} has stored columns or full-text indexes that are left to its"
-              + " owner: {}",
+          "A database of account {} has full-text indexes that are left to its" + " owner: {}",
           terms.account(),
           failure.toError().getCode());
       return commit(this::rebuild);

@@ -90,10 +90,6 @@ record WriteStops(UpkeepSql sql, String table) {
     return true;
   }
 
-  boolean hasStaleColumn() {
-    return hasStale(new GeneratedColumns(sql, table).positions("hidden = 3"));
-  }
-
   private boolean hasStale(List<Integer> positions) {
     GeneratedColumns generated = new GeneratedColumns(sql, table);
     return positions.stream()

@@ -175,15 +175,13 @@ final class Integrity {
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
         prepare(database);
         var fullText = new FullTextIndexes(database.upkeep());
-        ComputedIndexes computed = indexesOf(database);
-        if (!fullText.someAreTheApps() && computed.unindexed().isEmpty()) {
+        if (!fullText.someAreTheApps()) {
           return;
         }
         copy(file, before);
         try {
           database.inHalfTheTimeLeft(() -> {
             database.connection().execute("BEGIN");
-            computed.storeUnindexedAnew();
             fullText.respellTheApps();
             database.connection().execute("COMMIT");
           });

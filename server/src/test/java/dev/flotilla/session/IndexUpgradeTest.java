@@ -168,7 +168,9 @@ class IndexUpgradeTest extends SessionFixture {
     load("sqlite-3.40-unindexed.db", writer);
     Client client = connect();
 
-    client.run("CREATE INDEX by_label ON free (label)", "UPDATE free SET count = 4");
+    assertThat(client.query("SELECT label FROM free")).isEqualTo("3.3");
+    client.run("CREATE INDEX by_label ON free (label)");
+    assertThat(client.error("UPDATE free SET count = 4")).contains("an older SQLite");
     client.run("UPDATE named SET count = 4");
 
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");

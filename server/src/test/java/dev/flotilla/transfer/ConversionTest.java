@@ -632,11 +632,11 @@ class ConversionTest {
   }
 
   @Test
-  void uploadComputesAStoredColumnAgainThatHasNoIndexYet() throws Exception {
+  void uploadChangesNoStoredValueInATableWithNoComputedIndex() throws Exception {
     List<String> values = List.of("SELECT label FROM free", "SELECT code FROM named");
 
     assertThat(read(load(stored("sqlite-3.40-unindexed.db")), values))
-        .containsExactly("String 3.3000000000000003", "String 3.3");
+        .containsExactly("String 3.3", "String 3.3");
   }
 
   private static byte[] stored(String name) throws Exception {
