@@ -12,4 +12,9 @@ Found by an independent check of clients' records. A `SELECT` of 22 s met a drai
 **Fix.** A hand-over first waits for a moment when none has run for a second. One that still runs out of a shortened time gets 503, which does not blame the statement.
 
 **What is left.** If such statements overlap for all of `request_millis`, the leader changes under one, and it gets that 503 unless it fits. The finder's script does that.
-Holding new ones back does not help, by the arithmetic: with two clients 11 s apart, a statement of 22 s waits 11 s, and every call must be answered within 35 s. The old leader would have to finish its reads after it has stepped down, which was not tried.
+Holding new ones back does not help, by the arithmetic: with two clients 11 s apart, a statement of 22 s waits 11 s, and every call must be answered within 35 s. 
+A prototype that goes as the oldest statement ends, when the least work is lost, was run once. It showed nothing, since the script's statements took only 14 to 22 s in that run.
+It was dropped by the same arithmetic: the other statement has then run for 11 s, and needs 22 s more of its 33 s. With more clients, more is lost.
+
+The old leader could finish its reads after it has stepped down. That was weighed against the code, and not built. The new leader knows nothing of such a read, so it may trim the history that the read needs,
+a drain removes the replica under it, and a rotation, `block_reads` or a delete would no longer end it. That risks wrong answers to spare a 503.

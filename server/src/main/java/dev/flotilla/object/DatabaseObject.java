@@ -304,8 +304,12 @@ public final class DatabaseObject {
     }
   }
 
+  /** Only an idle stream is sent on, and one whose request has its answer is about to be idle. */
   private boolean areStreamsBack() {
-    return requests.stream().noneMatch(it -> it.dropped != null && it.carried != null);
+    return requests.stream()
+        .noneMatch(it ->
+            (it.dropped != null && it.carried != null)
+                || (it.stream != null && it.stream.needsSending()));
   }
 
   private static Failure leaderChanges() {

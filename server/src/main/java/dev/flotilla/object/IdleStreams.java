@@ -188,7 +188,7 @@ final class IdleStreams {
   /** Those with stored SQL. Any leader makes the plainer ones anew from their batons. */
   List<IdleStream> packPortable() {
     return streams.values().stream()
-        .filter(it -> it.connection == null && !it.fitsInBaton())
+        .filter(Stream::needsSending)
         .map(it -> IdleStream.newBuilder().setBaton(it.baton).setState(it.state).build())
         .toList();
   }

@@ -16,11 +16,16 @@ public final class PipelinePeek {
   private static final String[] QUERIES = {"select", "with", "values"};
   private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
+  private static final String[] WITH = {"with"};
   private static final int LOWER_CASE = 0x20;
 
   private final WireReader pipeline = new WireReader();
   private final WireReader request = new WireReader();
   private final WireReader step = new WireReader();
+
+  // What the last guess at a read met. A statement that begins with WITH may be a write.
+  private boolean sawWith;
+  private boolean sawStatementAfterWith;
 
   public boolean closesStream(Buffer requests) {
     return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
@@ -56,6 +61,8 @@ public final class PipelinePeek {
    */
   boolean looksLikeRead(Buffer requests) {
     boolean closes = closesStream(requests);
+    sawWith = false;
+    sawStatementAfterWith = false;
     for (pipeline.rewind(); pipeline.next(); ) {
       if (request.enter(pipeline).next() && !requestReads(closes)) {
         return false;
@@ -64,10 +71,10 @@ public final class PipelinePeek {
     return true;
   }
 
-  /** Whether it closes its stream, and either looks like a read or executes one statement. */
+  /** Whether it closes its stream, and looks as if only its last statement could write. */
   boolean isSimple(Buffer requests) {
     return closesStream(requests)
-        && (looksLikeRead(requests)
+        && ((looksLikeRead(requests) && !sawStatementAfterWith)
             || (pipeline.count(PipelineRequest.REQUESTS_FIELD_NUMBER) == 2
                 && pipeline.next()
                 && request.enter(pipeline).next(StreamRequest.EXECUTE_FIELD_NUMBER)));
@@ -108,10 +115,12 @@ public final class PipelinePeek {
   }
 
   /** A statement with no text names one that a closing pipeline has usually just stored. */
-  private static boolean textReads(WireReader at, int textField, boolean closes) {
+  private boolean textReads(WireReader at, int textField, boolean closes) {
+    sawStatementAfterWith |= sawWith;
     if (!at.enter(at).next(textField)) {
       return closes;
     }
+    sawWith |= startsWithOneOf(at, WITH);
     return startsWithOneOf(at, QUERIES) || (closes && startsWithOneOf(at, TRANSACTIONS));
   }
 

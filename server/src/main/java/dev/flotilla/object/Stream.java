@@ -74,6 +74,11 @@ final class Stream {
     return connection == null ? Connection.NO_SNAPSHOT : connection.heldVersion();
   }
 
+  /** Whether it can go on under another leader, but only if it is sent there. */
+  boolean needsSending() {
+    return connection == null && !fitsInBaton();
+  }
+
   /** Whether it would lose nothing with its leader that its baton could not bring back. */
   boolean fitsInBaton() {
     return connection == null && state.getStoredSqlCount() == 0;

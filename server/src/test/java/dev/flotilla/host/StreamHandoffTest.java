@@ -129,6 +129,68 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void soIsItsAnswerThoughItHasOnlyOneCommit() {
+    world.runFor(Duration.ofSeconds(10));
+    String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE", INSERT)).getBaton();
+    var second = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    var chained =
+        rig.send(rig.open(database, "COMMIT", "BEGIN IMMEDIATE", "ROLLBACK").setBaton(baton));
+
+    endAfterTransactionsHaveHadTheirTime(world.await(second).getBaton());
+
+    assertThat(world.await(chained).getResultsList()).allMatch(StreamResult::hasOk);
+    world.runUntil(() -> rig.leads("b"));
+  }
+
+  @Test
+  void theStreamOfARequestThatHasJustFinishedGoesAlong() {
+    world.runFor(Duration.ofSeconds(10));
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    Query.Builder write = rig.open(database, LONG_READ, INSERT);
+    write.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    CompletableFuture<Answer> written = rig.send(write);
+    world.runFor(Duration.ofMillis(10));
+
+    endAfterTransactionsHaveHadTheirTime(holder);
+
+    Query.Builder next = rig.open(database).setBaton(world.await(written).getBaton());
+    next.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    world.runUntil(() -> rig.leads("b"));
+    assertThat(HostRig.number(rig.run(next))).isOne();
+  }
+
+  /** The request that waits behind it then finishes, and waits a while for its quorum. */
+  private void endAfterTransactionsHaveHadTheirTime(String holder) {
+    world.network().setLatency((_, _) -> Duration.ofMillis(20).toNanos());
+    moveLeader();
+    world.runFor(Duration.ofMillis(1_100));
+    var _ = rig.send(rig.query(database, "ROLLBACK").setBaton(holder));
+  }
+
+  @Test
+  void writesThatBeginWithWithAreHeldBackLikeOthers() {
+    String write = "WITH one AS (SELECT 1) INSERT INTO t SELECT * FROM one";
+    world.runFor(Duration.ofSeconds(10));
+    rig.run(rig.open(database, "BEGIN", COUNT));
+    moveLeader();
+    world.runFor(Duration.ofMillis(200));
+
+    var twice = rig.send(rig.query(database, write, COUNT, write));
+    var beforeARead = rig.send(rig.query(database, write, COUNT));
+    var last = rig.send(rig.query(database, COUNT, write));
+    world.runFor(Duration.ofMillis(300));
+
+    assertThat(twice).isNotDone();
+    assertThat(beforeARead).isNotDone();
+    assertThat(last).isCompleted();
+    world.await(twice);
+    world.await(beforeARead);
+    assertThat(rig.leads("b")).isTrue();
+    assertThat(rig.number(database, COUNT)).isEqualTo(4);
+  }
+
+  @Test
   void otherDatabasesDoNotWaitWithARequestThatIsHalfDone() {
     Database neighbour = rig.create();
     rig.run(neighbour, "CREATE TABLE t(v)");
@@ -395,8 +457,8 @@ class StreamHandoffTest extends OneDatabase {
         rig.send(
             rig.query(
                 database,
-                LONG_READ,
-                LONG_READ,
+                "SELECT * FROM (" + LONG_READ + ")",
+                "SELECT * FROM (" + LONG_READ + ")",
                 "WITH one AS (SELECT 1) INSERT INTO t SELECT * FROM one"));
     world.runFor(Duration.ofMillis(10));
     return sent;

@@ -252,6 +252,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private CompletableFuture<Void> reply(ServerMessage message) {
+    if (!closing && unwrittenBytes > Budget.SMALL_BYTES) {
+      budget.checkRoomForAnswer(conversation.account(), message.sizeBytes(), unwrittenBytes);
+    }
     if (message instanceof ServerMessage.Ran) {
       farewell.beforeResult();
     }
@@ -268,9 +271,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       return completedFuture(null);
     }
     CompletableFuture<Void> taken = new CompletableFuture<>();
-    if (unwrittenBytes > Budget.SMALL_BYTES) {
-      budget.checkRoomForAnswer(conversation.account(), message.sizeBytes(), unwrittenBytes);
-    }
     CompletableFuture<Supplier<ChannelFuture>> encoded =
         budget
             .encode(
