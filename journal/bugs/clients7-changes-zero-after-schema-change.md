@@ -11,4 +11,4 @@ An independent test of clients found what was left of [the earlier case](sql6-ch
 
 **Fix.** That try puts the connection's count back itself.
 
-The test failed before the fix. The tester saw the script fail.
+The test failed before the fix. The tester saw the script fail, and it holds now.

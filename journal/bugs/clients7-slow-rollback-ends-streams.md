@@ -13,4 +13,4 @@ An independent test of clients ran updates of 800 MB past `request_millis`. The 
 
 **Set aside, by reasoning.** Ending the playback early, since the staged pages are dropped anyway: SQLite would keep changed pages in its cache, and a rollback to a savepoint reads the same file.
 
-The test failed before the fix. The tester saw the script fail.
+The test failed before the fix. The tester saw the script fail, and it holds now.

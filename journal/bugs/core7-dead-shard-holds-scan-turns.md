@@ -11,4 +11,4 @@ An independent test of the core lost a region while accounts were making branche
 
 **Fix.** Only the scans take turns. The search for the parent shares the first one's, since a second wait in line would run a busy account's calls out of time.
 
-The test failed before the fix. The tester saw the script fail.
+The test failed before the fix. The tester saw the script fail, and it holds now.

@@ -11,4 +11,4 @@ An independent test of the core cut an edge off from a leader, and read 8 MB at 
 
 **Fix.** A detour names its account, and each leg is charged to it.
 
-The test failed before the fix. The tester saw the script fail.
+The test failed before the fix. The tester saw the script fail, and it holds now.

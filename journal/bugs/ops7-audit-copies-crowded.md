@@ -11,4 +11,4 @@ An independent test of the operator's tools paused the other edges, sent 21,000 
 
 **Fix.** The queue is gone. The sender keeps a stored cursor into each caller's ring, and reads on from there.
 
-The test failed before the fix. The tester saw the script fail.
+The test failed before the fix. The tester saw the script fail, and it holds now.

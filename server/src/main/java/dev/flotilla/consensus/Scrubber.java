@@ -52,12 +52,16 @@ final class Scrubber {
     this.periodNanos = tuning.scrubPeriod().toNanos();
   }
 
-  /** Starts on the shard that is longest overdue, so that none starves when a pass takes long. */
+  /**
+   * Starts on a shard whose move waits for it, or else on the one that is longest overdue, so that
+   * none starves when a pass takes long.
+   */
   void tick(Collection<Member> members, long now) {
     // A member's disk may have hung, so a scrub holds the others up for one period at most.
     boolean busy = begunNanos.values().stream().anyMatch(begun -> now - begun < periodNanos);
     Member next = null;
     long earliest = now;
+    boolean isNextAwaited = false;
     for (Member member : members) {
       Leader leader = member.leader();
       if (leader == null) {
@@ -65,12 +69,15 @@ final class Scrubber {
         continue;
       }
       long due = dueNanos.computeIfAbsent(member.shard(), _ -> now + drawWait());
-      if (leader.awaitsScrub() && !disputed.containsKey(member.shard())) {
+      boolean isAwaited = leader.awaitsScrub() && !disputed.containsKey(member.shard());
+      if (isAwaited) {
         // The pause lets the last scrub's verdict arrive.
         due = endedNanos.computeIfAbsent(member.shard(), _ -> now) + POLL.toNanos();
       }
-      if (!busy && due < earliest && !begunNanos.containsKey(member.shard()) && isReady(member)) {
+      boolean goesFirst = isAwaited == isNextAwaited ? due < earliest : isAwaited && due < now;
+      if (!busy && goesFirst && !begunNanos.containsKey(member.shard()) && isReady(member)) {
         next = member;
+        isNextAwaited = isAwaited;
         earliest = due;
       }
     }

@@ -119,6 +119,20 @@ final class HealingTest {
   }
 
   @Test
+  void aScrubThatAMoveWaitsForGoesAheadOfOverdueOnes() {
+    Rig busy = Rig.ofThree(1, Rig.small(Duration.ofSeconds(4)));
+    for (int shard = SHARD + 1; shard <= SHARD + 40; shard++) {
+      busy.found(shard, "a", "b", "c");
+    }
+    busy.runSeconds(10);
+
+    long start = busy.world.nanos();
+    busy.moveTo(SHARD, List.of("a", "d", "e"));
+
+    assertThat(Duration.ofNanos(busy.world.nanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
   void aRemovedMemberCanJoinAgain() {
     rig.moveTo(SHARD, List.of("a", "b", "d"));
     rig.runSeconds(5);
