@@ -160,19 +160,26 @@ final class Delivery extends QueryCall implements Call {
     search.start(route.getShard(), nowNanos, deadlineNanos);
   }
 
-  private void sendTo(String node, long leftNanos) {
-    // It may have waited in line, for its route or for a leader.
+  /** It may have waited in line, for its route or for a leader. False if that has ended it. */
+  private boolean getReady(long leftNanos) {
     if (baton.isEmpty() && !sender.isAwaited()) {
       sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
-      return;
+      return false;
     }
     Failure revoked =
         deliveries.timeoutNanos - leftNanos > PROMPT_NANOS ? sender.revocation() : null;
     if (revoked != null) {
       sender.onUndelivered(revoked);
-      return;
+      return false;
     }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
+    return true;
+  }
+
+  private void sendTo(String node, long leftNanos) {
+    if (!getReady(leftNanos)) {
+      return;
+    }
     if (node.equals(edgeNode)) {
       holder = Holder.STACK;
       deliveries.port.host().handle(this);
@@ -188,6 +195,9 @@ final class Delivery extends QueryCall implements Call {
   }
 
   private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {
+    if (!getReady(leftNanos)) {
+      return;
+    }
     holder = Holder.NETWORK;
     deliveries.add(attempt, this);
     Buffer request = new Buffer();

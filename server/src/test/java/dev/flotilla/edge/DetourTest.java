@@ -116,6 +116,20 @@ class DetourTest {
   }
 
   @Test
+  void aWriteWhoseClientHasHungUpTakesNoDetour() {
+    world.runFor(Duration.ofSeconds(5));
+    Wire gone = send("INSERT INTO t VALUES (1)");
+    gone.runFor(Duration.ofMillis(1_200));
+    world.network().setLatency((from, _) -> from.name().equals(EDGE) ? 500_000_000 : 100_000);
+    gone.runFor(Duration.ofMillis(300));
+    gone.channel.close();
+    world.runFor(Duration.ofSeconds(4));
+    world.network().setLatency((_, _) -> 100_000);
+
+    assertThat(value(send("SELECT count(*) FROM t"))).isEqualTo("0");
+  }
+
+  @Test
   void theLeaderHearsWhichQueuedWritesAreStillAwaited() {
     String baton = send("BEGIN IMMEDIATE").receive().json().get("baton").toString();
     Wire patient = send("INSERT INTO t VALUES (1) RETURNING x");
