@@ -8,52 +8,46 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
+There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
-| [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | open | `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
-| [A key on a write inside a transaction counts for nothing if the COMMIT has none](clients5-key-in-transaction.md) | D24 | open | `host.KnownBugsTest.aKeyInsideATransactionCountsThoughItsCommitHasNone`, expected to fail | none |
-| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | open | `CatchUpRoomTest.aBacklogThatDoesNotFitGivesWayToASnapshot`, expected to fail. The class's other tests hold today, and say what a fix must keep. | none |
-| [A routing replica whose disk hangs keeps its vote while the catalog is quiet](core6-hung-replica-keeps-routing-vote.md) | F3, F9, B2 | open | `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet`, expected to fail | none |
-| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | open | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
 | [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | open | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
 | [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | open | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
-| [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | open | `e2e/known/known-clean-restart-race.mjs`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
 | [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
-| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | open | `host.KnownBugsTest.aLargeDeleteWorksOnANearlyFullDisk` and `aLargeSortWorksOnANearlyFullDisk`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [History that slow clocks have dated expires early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | open | `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated`, expected to fail | none |
-| [A dump with `;` and CR in a comment is refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | open | `transfer.KnownBugsTest.aDumpComesBackWhateverACommentInItsSchemaHolds` and `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
-| [On a backed-up WebSocket, a transaction that has only read expires](sql6-socket-backed-up-expires-reader.md) | D9, D20 | open | `e2e/known/sql6-socket-backed-up-expires-reader.mjs`, expected to fail | none |
-| [At a clean stop, a chained COMMIT that is stored gets 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | open | `e2e/known/streams6-chained-commit-unknown-at-stop.mjs`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
 | [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
+| [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
 | [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
 | [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most. |
-| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured |
+| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexBacklogTest`, `IndexUpgradeTest.aStreamThatWaitedDoesNotDoItAgain`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then |
 | [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | partly fixed | Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted`, expected to fail | A call that meets such a database asks the shards twice. Not measured. |
-| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | partly fixed | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. |
-| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`; for what is left, `session.KnownBugsTest.anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, expected to fail | the upgrade scans each `content=` table once, and indexes its rows with such reals three times; not measured |
+| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | partly fixed | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. |
+| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `session.KnownBugsTest.anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled`, expected to fail | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
 | [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | partly fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue`; for what is left, `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, expected to fail | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
+| [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | partly fixed | `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail | a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
-| [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
+| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` is expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
+| [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
+| [A fleet's first host trusted a mark that it had left on an earlier machine](lone-host-trusts-left-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `consensus.KnownBugsTest.aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost`, expected to fail | A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched. |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
 | [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`; expected to fail: `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
-| [An UPDATE corrupted an index that was made later on an older SQLite's stored column](sql6-stored-column-indexed-later.md) | D4, D1, O19 | partly fixed | `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadComputesAStoredColumnAgainThatHasNoIndexYet`; for what is left, `session.KnownBugsTest.anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, expected to fail | the upgrade and the upload scan each table with a stored column, and an upload that has one is copied once more; not measured |
+| [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
@@ -63,6 +57,7 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
 | [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
 | [A new default was refused for rows that already broke a foreign key](alter-column-old-foreign-key.md) | P17 | fixed | `AlterColumnTest.onlyReferencesThatItWouldBreakStopIt` | not measured |
+| [ALTER COLUMN could not retype a column of a table with 2,000 columns](alter-column-widest-table.md) | P17 | fixed | `AlterColumnTest.theWidestTableIsRetypedAndKeepsItsRowids` | such a table's rows are written twice |
 | [After the override, an export gave a database as it was at its move](backup-export-after-override.md) | O30 | fixed | RestoreTest.databaseThatItsShardLostHasItsLastStateFromTheEraBefore, earlierStayNeverStandsInForOneThatWasLost | none |
 | [A restored fleet kept a database frozen for a move that it had lost](backup-fleet-frozen-move.md) | O33, C2, B4 | fixed | CatchUpTest.freezeForMoveThatTheCatalogLacksIsUndone | none |
 | [A fleet was restored from before a hole in its catalog](backup-fleet-missing-object.md) | O33, B10 | fixed | RestoreTest.markShowsThatTheLastSegmentOfTheCatalogIsMissing | to accept the older state, an operator must move the later objects away |
@@ -96,10 +91,14 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [Inside a trigger, `changes()` gave an earlier request's count](clients5-changes-in-trigger.md) | D16, D17, P15 | fixed | `ChangesTest` | a stream's first write on a borrowed connection, if it calls `changes()`, first makes an empty write of as many rows as the count; not measured |
 | [A database could not be dumped if a virtual column failed in `json_patch`](clients5-dump-json-patch.md) | P22 | fixed | `ConversionTest.dumpComesBackWhateverItsFailingColumnIsCalled` | none |
 | [An import renumbered the rowids of a file in the legacy format](clients5-import-renumbers-rowids.md) | P19, D4 | fixed | `ConversionTest.repackedFileKeepsItsFormatAndItsRowids` | none |
+| [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24 | fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy` | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
 | [The keyed repeat of a COMMIT that was applied was told that its transaction had failed](clients5-keyed-commit-after-unknown.md) | D6, D23, D24 | fixed | `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | none |
 | [The schema of an imported file with reserved bytes was misread](clients5-reserved-bytes-schema.md) | D16, D4, C14, P19, U14 | fixed | `SchemaReaderTest` | none |
 | [The shell changed a byte of its argument that was not UTF-8](clients5-shell-latin1.md) | P30 | fixed | `e2e/src/api/cli.ts`, the shell's refusals | an argument that means U+FFFD is refused too; standard input takes it |
 | [In a UTF-16 database, some functions read a blob as UTF-8](clients5-utf16-blob.md) | P15 | fixed | `EncodingTest` | none |
+| [`changes()` gave 0 in a write that had waited for a change of the schema](clients7-changes-zero-after-schema-change.md) | D16, P15 | fixed | `ChangesTest.outlastsATransactionsWaitOnTheStreamsOwnConnection` | none |
+| [A large write that ran out of time was taken for a runaway](clients7-slow-rollback-ends-streams.md) | U19, D19, D20, D9 | fixed | `OverdueTest` | Such a request is answered when its rollback ends, about 0.25 s for each 100 MB after its time |
+| [A drain cut off a long statement that began while it waited for a script](clients7-statement-cut-behind-script.md) | D9, F21 | fixed | `StreamHandoffTest.soIsOneThatBeginsWhileScriptsAreWaitedFor` | with long scripts and long statements in one shard, a planned change of leader can come minutes later |
 | [The console doubled a write that it called safe to repeat](console-doubled-write.md) | S25 | fixed | `e2e/src/watch/console.ts`, "keeps a write that is in doubt under its key, whatever is touched or left" | none |
 | [The console's guard missed quoted pragmas, and refused an alias named temp](console-guard-quoted-names.md) | S25 | fixed | `e2e/src/watch/console.ts` | none |
 | [The console wrote to a later database of the same name](console-later-database.md) | S25 | fixed | `e2e/src/watch/console.ts`, "does not write to a later database of the same name" | none |
@@ -127,11 +126,18 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [A restart after slow clocks were put right expired history early](core4-restart-after-slow-clock.md) | U25, F2 | fixed | `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `CommitTimeTest.clocksThatAllGoBackAndReturnLoseNoHistory` | After most of a shard's clocks have been set back and forth, history outstays its period by that much, or by one period at most |
 | [A restore in place had a long script run again with too little time](core4-restore-tears-script.md) | C22, D9 | fixed | `RestoreTest.aScriptThatIsSentAgainWithTooLittleTimeChangesNothing` | a request that was held up for over 2 s keeps the write lock during the reads that follow its writes |
 | [One account's lists of branches stalled other accounts' writes and lists](core5-branch-lists-stall-neighbours.md) | S15, S16, D9 | fixed | `BranchListsTest` | A routing replica runs two such scans at a time, and one for an account. A scan that has waited for 1 s goes to the next replica, and after three gets 429. |
+| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | fixed | `CatchUpRoomTest` | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [In a fleet of two regions, a drain that waited for room said nothing](core5-drain-waits-silently-two-regions.md) | O9, O4 | fixed | `FullDisksTest.theStatusNamesAWaitForRoomThoughAnotherRegionHasSome` | none |
 | [One hung disk filled the sound hosts' disks](core5-hung-follower-fills-peers.md) | F3, F8, O20 | fixed | `HealingTest.aFollowerWhoseDiskHangsIsKeptLittleMoreLogThanADeadOne` | A follower that stores nothing for 5 s may need a snapshot where the log would have done. |
 | [A member whose disk hung kept its vote, so a later reboot of the others stopped every shard](core5-hung-follower-keeps-vote.md) | F3, F9, F10, B7 | fixed | `HungDiskTest.theOthersRecoverFromAPowerCutWithoutIt`, `itLosesItsVotesWithNoFailedWriteAndGetsThemBackWithItsDisk` | A sync every second on each node, where it was every 5 s. A hung host loses its vote after about 26 s, where a dead one does after 15 s. |
 | [A host whose disk hung could not be drained](core5-hung-host-cannot-be-drained.md) | O4, F3 | fixed | `HungDiskTest.thePlacerReplacesIt` | See [the fix](core5-hung-follower-keeps-vote.md) |
 | [With one link between two sites cut, usage was late at a third site](core5-relay-detour-late.md) | B12, U1 | fixed | `RelayClientTest` | While a site's first relay is down, its nodes use another site's. |
+| [A routing replica whose disk hangs keeps its vote while the catalog is quiet](core6-hung-replica-keeps-routing-vote.md) | F3, F9, B2 | fixed | `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet` | One flag in the answer to a heartbeat. |
+| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | fixed | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot` | 16 bytes of shared memory for each disk that a node tries in one boot. |
+| [Lists of branches that waited for a dead shard got other accounts' lists refused](core7-dead-shard-holds-scan-turns.md) | F8, S15 | fixed | `BranchListsTest.thoseThatWaitForAShardHoldUpNoOther` | none |
+| [On a detour, one account's large reads gave other accounts 503 and 504](core7-detour-charged-to-nobody.md) | S15, B7 | fixed | `DetourTest.eachLegTakesTheAccountsShareOfItsLink` | One more copy of a detoured answer, on each leg |
+| [A deleted database's last reads were missing from its usage](core7-reads-behind-delete.md) | U5, B11 | fixed | `BillingTest.readsThatAreLoggedJustBehindADeleteStayItsOwn` | A leader remembers its last 1,024 deletes for 30 s |
+| [A write took a detour though its client had hung up](detour-skips-last-checks.md) | D30, S7 | fixed | `DetourTest.aWriteWhoseClientHasHungUpTakesNoDetour` | none |
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
 | [An export broke off when its database changed leader or moved](disk-export-failover.md) | P23, C29, F21, U26 | fixed | `HeldHistoryTest.anExportOutlasts`, `theHistoryOfAnExportWhoseEdgeIsSilentGoesInTheEnd` | an export of over 512 KiB makes a call every 5 s, and two small log entries. After a failover or a move during an export, that database keeps all its history for a minute. A new call, two new commands and a field of the volume. |
@@ -185,6 +191,7 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [A temporary full-text table was billed as writes](ledger-temp-index-counts-as-write.md) | U2, U3, U4 | fixed | `UsageTest.temporaryTablesCountForNothingHoweverTheyAreWritten` | an upcall for each changed row, on a stream with temporary tables; not measured |
 | [One account's temporary tables filled every host's disk](ledger-temp-tables-fill-disk.md) | O20, F20 | fixed | `LimitsTest.temporaryTablesOfAllAnAccountsStreamsStayOutOfTheDisksReserve`, `DiskRoomTest` | with under a quarter of the reserve free, a sort that spills fails; time not measured |
 | [A database whose move had lost its target answered 503 for good](move-to-shard-founded-anew.md) | C30, C32, O25 | fixed | `MovesTest.aRestoredSourceServesAgainIfItsTargetHasLostTheDatabase`, `soDoesAFrozenOne`, `LongOutageTest.aMoveToAShardThatIsFoundedAnewIsCalledOff` | none |
+| [A replica's move waited for every overdue scrub on its leader's host](move-waits-for-all-scrubs.md) | O4 | fixed | `HealingTest.aScrubThatAMoveWaitsForGoesAheadOfOverdueOnes` | Other scrubs wait while moves keep asking for theirs |
 | [An only copy lost its last frame silently](only-copy-last-frame.md) | B8, F3 | fixed | `RecoveryTest.onlyCopyTakesNoSyncedFrameForATornTailAfterAReboot` | A second synchronous write of 4 KiB for each sync, on a node whose shards have no peers to refill them. Fleets of three hosts pay nothing. Not timed. |
 | [A gap in the catalog's backup gave another database](operator-catalog-gap.md) | O28 to O30 | fixed | RestoreTest.gapInTheCatalogIsNamedAndRefused | a time in such a gap is refused for every database, and so is the last state of one that was deleted before the gap's end, until `--at` is given |
 | [Restores stopped at a hole in the backup, and reported success](operator-missing-segment.md) | O27 to O31, O33 | fixed | RestoreTest.missingSegmentRefusesAllAfterIt, timeAfterTheLastMarkIsRefused, branchThatFailedDoesNotHideTheDeletedDatabaseOfItsName, catalogIsWrittenAgainOverAnAttemptOfTheSameFleetOnly; UploaderTest.mendsTheLossOfObjects, snapshotThatLacksPartNeverReplacesWholeOne; StoresTest | an idle shard makes a put, a look-up and a delete every 4 s, and about five lists every 20 s; `backed_up_as_of` of an idle fleet is up to 4 s old; time not measured |
@@ -215,7 +222,7 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [The upgrade left a stale index in use beside a mistyped virtual column](ops4-upgrade-keeps-stale-index.md) | O19, D4 | fixed | `IndexUpgradeTest.indexBesideAMistypedVirtualColumnMissesNoSoundRow`, `ConversionTest.uploadLeavesNoIndexStale` | none |
 | [An apply that cannot write the folders blocks the way back](ops5-apply-fails-in-folders.md) | O5 | fixed | `elastic.alone.ts`, "goes back to the earlier file after one whose folders could not be written" | none |
 | [Rows of a deleted database outstayed the backup's retention, in stored answers](ops5-deleted-answers-outstay-retention.md) | O34, S28 | fixed | `DeletedAnswersTest` | Two seeks for each database that is deleted or has left |
-| [A plain drain left gaps in the backup](ops5-drain-leaves-gap.md) | O27, O30, F21 | fixed | `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsPassesOverARefilledMember` | In a fleet with a backup, a newcomer gets its vote up to 4 s later, and 10 s later if the store is down. |
+| [A plain drain left gaps in the backup](ops5-drain-leaves-gap.md) | O27, O30, F21 | fixed | `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsSoonAfterARefillLeavesNoGap` | In a fleet with a backup, a newcomer gets its vote up to 4 s later, and 10 s later if the store is down. |
 | [The status is clean while a certificate has expired](ops5-expired-certificate-clean-status.md) | O10 | fixed | `node.CertificateWatchTest.oneThatHasExpiredIsMoreThanAWarning` | that node's `/ready` fails until the certificate is renewed |
 | [A `fleet restore` that was cut short among the nodes' folders could not be run again](ops5-fleet-restore-cut-short.md) | O33 | fixed | `backup-s3.test.ts`, "brings back the fleet" | none |
 | [A list of the bucket that breaks off is not asked for again](ops5-list-breaks-off.md) | O30 | fixed | `backup.StoresTest.answerThatBreaksOffIsAskedForAgain` | one more copy in memory of each object that is read |
@@ -226,6 +233,12 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [One fast clock made a restore from the backup give an older state](ops6-fast-clock-cuts-backup.md) | O27, O30 | fixed | `UploaderTest.objectsAreDatedByTheAgreedClockAndNotByTheNodes`, `RestoreTest.fastClockOfTheFirstReleaseThatWasPutRightHidesNoWrite` | A new leader's first upload waits up to 2 s for the first comparison of clocks. A restore to a time reads 10 s more of the log. |
 | [After a fleet's restore, a database that had just moved was in the usage list twice](ops6-restore-lists-moved-twice.md) | O33 | fixed | `BillingTest.aMoveWhoseSourceNeverFrozeIsNoDelete` | None. |
 | [`backup verify` called a sound backup faulty after one clock was fast](ops6-verify-blames-clock.md) | O29 | fixed | `UploaderTest.objectsAreDatedByTheAgreedClockAndNotByTheNodes` | None of its own. |
+| [`fleet apply` through a cut-off edge left a drain out, and exited with 0](ops7-apply-skips-drain.md) | O4, O5 | fixed | `elastic.alone.ts`, "does not take a node for forgotten because a cut-off edge has not heard of it" | none |
+| [Denied calls crowded an operator's call out of the audit list's copy](ops7-audit-copies-crowded.md) | S26, S27 | fixed | `AuditTest.aCallThatHadToWaitForItsCopyGetsIt` | An edge reads each entry back from its store once. After the upgrade it copies the entries that it already has. |
+| [For 2 s after the bucket was back, a rotation was answered before the backup had it](ops7-revocation-after-blip.md) | S7, O33 | fixed | `UploaderTest.aWaitForAnEntryEndsAtANewFailureButNotAtAnEarlierOne`, `aWaitForAnEntryOutlastsTheFirstSnapshot` | While the store is down, each revocation waits for one more try, of up to 1.4 s |
+| [A fleet that was set back spliced its new log onto its backup](ops7-set-back-splices-backup.md) | O27, O29, O30 | fixed | `UploaderTest.fleetThatWasSetBackIsKnownThoughItHasPassedTheBackupInTheSameTerm` | A new leader fetches up to three objects of the backup before its first upload. |
+| [Computing a stored column again broke its table's CHECK](ops7-stored-column-breaks-check.md) | D4, O19 | fixed | `IndexUpgradeTest.noStoredColumnGetsAValueThatBreaksACheck` | one more `quick_check` of a table with a stored column and a `CHECK`; not measured |
+| [Computing a stored column again corrupted a full-text index that reads it through a view](ops7-stored-column-breaks-view-fts.md) | D4, O19 | fixed | `IndexUpgradeTest.aStoredColumnThatIsCopiedThroughAViewOrAStarKeepsItsValue` | more tables keep their old values, and with a computed index refuse some updates |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -252,6 +265,10 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [A move's failed cut-over opened a restore's gate](record5-move-opens-restore-gate.md) | C22, C29, F21, D9 | fixed | `RestoreTest.aMoveDoesNotLetTheWaitingQueriesIn` | none |
 | [A script outlived its group's rotation if its edge had restarted](record5-rotation-after-edge-restart.md) | S8 | fixed | `LateCommitsTest.aScriptOutlivesItsClientOnlyWhileItsEdgeVouchesForItsToken`, `DeliveryTest.anAttemptThatIsBeingSettledIsVouchedForButNotAwaited` | a script that has stored some of its commits is stopped once its edge has been gone or silent for 8 s |
 | [Open read transactions put a drain off for ever](record5-transactions-put-off-handover.md) | D9, F21, D20 | fixed | `StreamHandoffTest.aTransactionThatIsNeverIdleDoesNotPutTheHandOverOffForEver` | none |
+| [A drain ended a stream with stored SQL whose long statement had just finished](record7-drain-forgets-busy-stream.md) | D18, F21 | fixed | `StreamHandoffTest.theStreamOfARequestThatHasJustFinishedGoesAlong` | a hand-over may wait one more round of the log |
+| [At a drain, a request that wrote once and then read got 504, though it had finished](record7-drain-unknown-after-read.md) | D7, D9, F21 | fixed | `StreamHandoffTest.soIsItsAnswerThoughItHasOnlyOneCommit` | a hand-over may wait one more round trip |
+| [Requests whose writes began with WITH put a drain off for as long as they came](record7-with-writes-put-off-drain.md) | O4, F21 | fixed | `StreamHandoffTest.writesThatBeginWithWithAreHeldBackLikeOthers` | at a hand-over, a read with another statement after one that begins with `WITH` is held back like a script |
+| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags` | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. Not timed. |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
 | [A rotation could wait over 3 s for a shard that was out of reach](rotation-outlasts-deadline.md) | C5 | fixed | `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach` | The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again. |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
@@ -283,7 +300,10 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [`changes()` gave 0 in a write that had waited for the lock](sql6-changes-zero-after-waiting.md) | D16, P15 | fixed | `ChangesTest.outlastsATransactionsWaitOnTheStreamsOwnConnection` | none |
 | [Spelling an FTS5 `content=` index anew left the old words in it](sql6-fts-old-words-stay.md) | O19, D4 | fixed | `IndexUpgradeTest.oldWordsGoAndAMalformedIndexIsLeftToTheApp`, `ConversionTest.noUploadIsRefusedForAFullTextIndexOfTheApps` | none |
 | [A failure in spelling a `content=` index anew failed every request, and the import](sql6-fts-respell-fails-database.md) | O19, D8, P19, P20 | fixed | `IndexUpgradeTest.oldWordsGoAndAMalformedIndexIsLeftToTheApp`, `respellingThatTakesTooLongIsUndoneAndTheRestIsDone`, `respellingThatWritesTooMuchIsUndoneAndTheRestIsDone`, `ConversionTest.noUploadIsRefusedForAFullTextIndexOfTheApps` | an upload with such an index is copied once more on the edge's disk. An index too large to spell anew holds up the first request for half its time (15 s, with 400,000 reals in trigrams), and then stays as it was |
+| [On a backed-up WebSocket, a transaction that had only read expired](sql6-socket-backed-up-expires-reader.md) | D9, D20 | fixed | `SocketTest.aStreamThatIsHeldBackIsNeverIdleForLong` | an empty pipeline every 5 s for each stream that is held back |
+| [An UPDATE corrupted an index that was made later on an older SQLite's stored column](sql6-stored-column-indexed-later.md) | D4, D1, O19 | fixed | `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadChangesNoStoredValueInATableWithNoComputedIndex`, `IndexUpgradeTest.anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected`, `noOtherIndexBringsATrigger` | `CREATE INDEX` scans its table once more for each stored column that it rests on; not measured. After an index on a stale column, some updates are refused until the owner follows the error |
 | [One flipped bit in RocksDB's manifest made an only host delete its tables](store-manifest-bit.md) | O22, F3 | fixed | `RecoveryTest.onlyCopyLosesNoFileToAnyManifestRecordThatRunsPastTheEnd`, `folderInUseIsLeftAlone` | A start opens the tables and reads the log (up to 192 MiB) twice; not measured |
+| [A store whose flush had met a full disk never resumed, though the room was back](store-never-resumes.md) | O20, F3 | fixed | `DiskSpaceTest.aStoreThatKeepsReclaimingResumesAfterItsDiskWasFull` | After a compaction has failed, deleted space comes back up to 15 s later. |
 | [A new database got another's auto_vacuum](streams-auto-vacuum.md) | D16, P16 | fixed | `UndoneSchemaTest.newDatabaseInheritsNoAutoVacuum` | see [streams-failed-add-column](streams-failed-add-column.md) |
 | [SQLite's own SQLITE_BUSY was taken for the write lock](streams-busy-is-not-the-lock.md) | D8, D20 | fixed | `LockingTest.busyOfSqlitesOwnIsAnErrorAndNoReasonToWait` | not measured |
 | [A clean stop of the leader ended streams with stored SQL](streams-clean-stop-stored-sql.md) | D18, D20, X5 | fixed | `StreamHandoffTest.aLeaderThatIsStoppedWaitsForATransactionAndPassesStoredSqlOn` | a stop takes a second longer if a transaction stays open, and up to 3.5 s longer for a request that is half done |
@@ -305,6 +325,7 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [One tenant's long read made a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | fixed | `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped` | such a stop holds the shard's streams twice, for up to 1.5 s each time |
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
 | [A keyed repeat with stored SQL lost its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | fixed | `DeduplicatorTest.aRepeatThatStoresSqlGetsAStreamOfItsOwn` and `aRepeatKeepsWhatItsStreamHadStoredAndSet` | the baton of a stream with stored SQL is a few bytes longer |
+| [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits` | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [Dropping a late commit left another client's request unanswered for good](streams6-drop-forgets-answer.md) | D9, D6, D24, C29 | fixed | `LateCommitsTest.anAnswerThatWaitsBehindALostCommitStillLeaves` | none |
 | [A script that had lost time to a restore was torn if it then waited for the lock](streams6-queued-script-torn.md) | C22, D9 | fixed | `host.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp` | none |
 | [At a round trip of about 25 ms, half of the waiting writes outlived their token](streams6-watchdog-skips-half.md) | S8, D30 | fixed | `LateCommitsTest.theEdgeIsAskedAboutEveryWaitingWrite` | A request may be asked about 20 ms later. |
@@ -321,6 +342,7 @@ There are 314 files: 265 fixed, 23 partly fixed and 26 open. Some share a cause.
 | [Small answers piled up on WebSockets, outside their account's share](tenant-ws-slow-reader.md) | S15 | fixed | `SocketTest.aClientThatTakesNoAnswersHasNoMoreOfItsRequestsRun`; `BudgetTest.smallAnswersThatPileUpOnOneConnectionCountAgainstTheirAccount` | two updates of a shared map for each message and answer; not measured |
 | [A WebSocket's stored SQL was multiplied outside the edge's budget](tenant-ws-stored-sql.md) | S15, O26 | fixed | `SocketTest.storedTextsAreChargedForEachUse` | not measured |
 | [An unfinished commit's parts were removed in one step](unfinished-commit-one-step.md) | F3, D28 | fixed | `SpilledCommitTest.whatALostLeaderLeftOfItGoesInSteps` | that database's next write waits one round of the log for each 16 MiB that was left; a new command |
+| [The upgrade emptied an FTS4 index that it had just rebuilt](upgrade-empties-fts4.md) | O19, D4 | fixed | `IndexUpgradeTest.aRebuiltFts4IndexOutlastsALaterStepThatIsUndone` | none |
 | [Over the limit, a DELETE that took a page was refused](usage-delete-blocked.md) | U13, U14 | fixed | `UsageTest.deleteThatTakesPagesWorksUnderEveryRestriction`, `UsageTest.deleteIsNoCoverForGrowth` | an account over its limit can grow by what its deletes take |
 | [Sizes stayed wrong after a shard forgot a move](usage-forgotten-move.md) | U2, U12 | fixed | OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays | After a loss, each shard of each affected account scans that account's records twice, and again when the account reaches a new shard. Not measured. |
 | [Usage by database fell in the wrong hours after a true jump of the clock](usage-hours-after-sleep.md) | U7, U9 | fixed | BillingTest.hoursFollowAJumpThatEveryClockHasMade | If all of a shard's clocks jump ahead wrongly and come back, usage by database stays in the later hour until that comes. |
