@@ -9,10 +9,12 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.hrana.StoreSql;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.shard.Answer;
@@ -21,9 +23,12 @@ import dev.flotilla.wire.shard.Usage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -251,6 +256,51 @@ class MovesTest extends OneDatabase {
 
     assertThat(roomy.world.nanos() - startNanos).isLessThan(Duration.ofSeconds(5).toNanos());
     assertThat(stuck).allMatch(it -> mover.awaitReport(it).getObstacle().contains("temporary"));
+  }
+
+  @Test
+  void movesFromAShardThatIsOutOfReachHoldUpNoOther() {
+    for (int i = 0; i < 100; i++) {
+      Database.Builder far = rig.create().toBuilder();
+      far.getRouteBuilder().setShard(OTHER_SHARD + 1);
+      moves.start(far.build(), OTHER_SHARD);
+    }
+    long startNanos = world.nanos();
+
+    moves.move(database, OTHER_SHARD);
+
+    assertThat(world.nanos() - startNanos).isLessThan(Duration.ofSeconds(10).toNanos());
+  }
+
+  @Test
+  void movesTakeTurnsAgainWhenTheirSourceReturns(@TempDir Path temporary) {
+    HostRig roomy = new HostRig(temporary, 256 << 20);
+    MoveRig mover = new MoveRig(roomy);
+    List<Database> large = Stream.generate(roomy::create).limit(24).toList();
+    large.forEach(it -> roomy.run(it, "CREATE TABLE t AS SELECT randomblob(1000000)"));
+    large.forEach(it -> roomy.run(it, "INSERT INTO t VALUES (randomblob(1000000))"));
+    roomy.world.network().dropIf(it -> it.body() instanceof Pull);
+    List<Database> stuck = large.stream().map(it -> mover.start(it, OTHER_SHARD)).toList();
+    roomy.world.runFor(Duration.ofSeconds(30));
+
+    Set<Route> copying = new HashSet<>();
+    AtomicInteger most = new AtomicInteger();
+    roomy
+        .world
+        .network()
+        .dropIf(message -> {
+          if (message.body() instanceof Pull pull) {
+            if (pull.getProgress().hasAfter()) {
+              copying.remove(pull.getSource());
+            } else if (pull.getProgress().getPart() != Part.BETWEEN_ROUNDS) {
+              copying.add(pull.getSource());
+            }
+            most.accumulateAndGet(copying.size(), Math::max);
+          }
+          return false;
+        });
+    stuck.forEach(mover::awaitArrival);
+    assertThat(most.get()).isBetween(1, 8);
   }
 
   @Test

@@ -1,7 +1,10 @@
 package dev.flotilla.host.move;
 
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
@@ -108,11 +111,22 @@ public final class IncomingMoves {
     startCopies();
   }
 
-  /** Oldest first. One that has caught up and cannot cut over gives its place to the next. */
+  /**
+   * Oldest first, but those from a shard that fails its pulls go last, and wait while as many of
+   * its moves try on as there are places.
+   */
   private void startCopies() {
+    long taken = open.values().stream().filter(Move::takesPlace).count();
+    Multiset<Integer> failing =
+        open.values().stream()
+            .filter(move -> move.isRefused)
+            .map(move -> move.source.getShard())
+            .collect(toImmutableMultiset());
     open.values().stream()
-        .filter(move -> !move.arrived && !move.hasWaited)
-        .limit(MAX_COPIES)
+        .filter(move -> !move.arrived && !move.pulls)
+        .filter(move -> failing.count(move.source.getShard()) < MAX_COPIES)
+        .sorted(comparing(move -> failing.contains(move.source.getShard())))
+        .limit(Math.max(0, MAX_COPIES - taken))
         .toList()
         .forEach(Move::start);
   }
@@ -125,6 +139,8 @@ public final class IncomingMoves {
 
     private Progress progress;
     private boolean started;
+    private boolean pulls;
+    private boolean isRefused;
     private boolean arrived;
     private boolean hasWaited;
     private long startNanos;
@@ -146,13 +162,21 @@ public final class IncomingMoves {
       if (!started) {
         started = true;
         startNanos = context.loop().nanoTime();
+      }
+      if (!pulls) {
+        pulls = true;
         extendDeadline();
         pull();
       }
     }
 
+    /** One that cannot cut over, or whose last pull failed, tries on without a place. */
+    boolean takesPlace() {
+      return pulls && !arrived && !hasWaited && !isRefused;
+    }
+
     void report() {
-      if (arrived || (started && context.loop().nanoTime() - deadlineNanos >= 0)) {
+      if (arrived || (pulls && context.loop().nanoTime() - deadlineNanos >= 0)) {
         EndMove end =
             EndMove.newBuilder().setDatabase(database).setObstacle(arrived ? "" : obstacle).build();
         for (Node control : context.topology().with(Role.CONTROL)) {
@@ -198,6 +222,8 @@ public final class IncomingMoves {
       if (!progress.hasAfter()) {
         extendDeadline();
       }
+      boolean wasRefused = isRefused;
+      isRefused = false;
       if (pulled.getStreamsCount() > 0) {
         streamParts.add(pulled.getStreamsList());
       }
@@ -213,6 +239,10 @@ public final class IncomingMoves {
                   .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel)));
       if (parcel.hasHandover()) {
         stored.thenRun(() -> context.loop().execute(this::onArrived));
+      } else if (wasRefused && !progress.hasAfter()) {
+        // The source cannot have frozen yet, so the rest of the first round waits for a place.
+        pulls = false;
+        startCopies();
       } else if (pulled.getObstacle().isEmpty()) {
         pull();
       } else {
@@ -238,6 +268,7 @@ public final class IncomingMoves {
         // The sequencer that barred the move may have died before it could record that.
         deadlineNanos = context.loop().nanoTime();
       }
+      isRefused = true;
       pullLater("its shard answers: " + failure.getMessage());
     }
 
