@@ -36,6 +36,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.EntriesQuery;
@@ -108,7 +109,7 @@ final class Leadership implements ShardPort, ShardLeader {
             services.awake().writerMark);
     this.descriptions = new Descriptions(services.context().name(), this);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
-    this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake);
+    this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake, moves);
     this.load = new LoadMeter(services.context(), state);
     this.billing = new Billing(services, this, load);
     this.slowStatements = new SlowStatements(services.context().loop());
@@ -221,11 +222,18 @@ final class Leadership implements ShardPort, ShardLeader {
   void adoptStreams(HandedStreams handed) {
     for (HandedStreams.Streams each : handed.getDatabasesList()) {
       try {
-        objectAt(each.getRoute()).adoptStreams(each.getStreamsList());
+        if (!moves.outgoing.keepIfFrozen(each.getRoute(), each.getStreamsList())) {
+          objectAt(each.getRoute()).adoptStreams(each.getStreamsList());
+        }
       } catch (Failure gone) {
         LOG.debug("Streams end with their database: {}", gone.getMessage());
       }
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> addToHandOver(Route route, List<IdleStream> streams) {
+    return handoff.add(route, streams);
   }
 
   void onChanged(Database database) {

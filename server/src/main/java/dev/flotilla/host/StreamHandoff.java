@@ -9,6 +9,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.StreamParts;
+import dev.flotilla.host.move.Moves;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.QueryCall;
@@ -19,6 +20,7 @@ import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.placer.HandedStreams;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -76,6 +78,7 @@ final class StreamHandoff {
   private final NodeContext context;
   private final int shard;
   private final Map<Long, DatabaseObject> awake;
+  private final Moves moves;
   private final CutOverGate gate;
 
   /** When a database was first and last in the way, since it has been held. */
@@ -96,10 +99,14 @@ final class StreamHandoff {
   private Supplier<Duration> timeLeft = () -> Duration.ZERO;
   private Loop.@Nullable Timer reopening;
 
-  StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake) {
+  /** The successor, from when the streams are packed for it until the hand-over is given up. */
+  private @Nullable String recipient;
+
+  StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake, Moves moves) {
     this.context = context;
     this.shard = shard;
     this.awake = awake;
+    this.moves = moves;
     this.gate = new CutOverGate(context.loop());
   }
 
@@ -154,7 +161,15 @@ final class StreamHandoff {
         });
   }
 
+  /** For streams that a move brings after the others have been sent. It never fails. */
+  CompletableFuture<Void> add(Route route, List<IdleStream> streams) {
+    return recipient == null
+        ? completedFuture(null)
+        : send(recipient, Map.of(route, streams)).exceptionally(_ -> null);
+  }
+
   void stop() {
+    recipient = null;
     slow.clear();
     isShardOverdue = false;
     gate.openAll();
@@ -309,15 +324,24 @@ final class StreamHandoff {
         && awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
   }
 
-  /** The smallest go first, in case there is no time for all. */
   private CompletableFuture<Void> sendStreams(String successor) {
-    List<HandedStreams.Streams> streams = new ArrayList<>();
+    recipient = successor;
+    Map<Route, List<IdleStream>> streams = new LinkedHashMap<>();
     for (DatabaseObject object : awake.values()) {
-      Route route = object.database().getRoute();
-      for (IdleStream stream : object.packPortableStreams()) {
+      streams.put(object.database().getRoute(), object.packPortableStreams());
+    }
+    streams.putAll(moves.streamsUnderWay());
+    return send(successor, streams);
+  }
+
+  /** The smallest go first, in case there is no time for all. */
+  private CompletableFuture<Void> send(String successor, Map<Route, List<IdleStream>> byRoute) {
+    List<HandedStreams.Streams> streams = new ArrayList<>();
+    byRoute.forEach((route, idle) -> {
+      for (IdleStream stream : idle) {
         streams.add(HandedStreams.Streams.newBuilder().setRoute(route).addStreams(stream).build());
       }
-    }
+    });
     streams.sort(comparingInt(HandedStreams.Streams::getSerializedSize));
     CompletableFuture<?> sent = completedFuture(null);
     for (List<HandedStreams.Streams> part : StreamParts.of(streams)) {

@@ -205,6 +205,45 @@ class MovesTest extends OneDatabase {
         .containsExactly(1L, 1L, 0L, 1L, 5L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedSqlOutlivesAHandOverAtAnyMomentOfAMove(boolean atTarget) {
+    HostRig.HOSTS.forEach(host -> world.machine(host).disk().setSyncTime(Duration.ofMillis(10)));
+    // The hand-over then spends a round trip on sending streams.
+    world.network().setLatency((_, _) -> Duration.ofMillis(5).toNanos());
+    Database bystander = rig.create();
+    for (int round = 0; round < 60; round++) {
+      if (database.getRoute().getShard() != (atTarget ? OTHER_SHARD : SHARD)) {
+        database = moves.move(database, atTarget ? OTHER_SHARD : SHARD);
+      }
+      world.runFor(Duration.ofSeconds(10));
+      storeSql(bystander);
+      String baton = storeSql(database);
+      String holder = rig.run(rig.open(bystander, "BEGIN IMMEDIATE")).getBaton();
+      String successor = round % 2 == 0 ? "b" : "a";
+      preferLeader(successor, round + 2);
+      world.runFor(Duration.ofMillis(300));
+
+      Database moving = moves.start(database, atTarget ? SHARD : OTHER_SHARD);
+      world.runFor(Duration.ofMillis(5L * round));
+      rig.send(rig.query(bystander, "ROLLBACK").setBaton(holder));
+      moves.awaitArrival(moving);
+      world.runFor(Duration.ofSeconds(2));
+      database = moves.conclude(moving);
+
+      assertThat(rig.describe(bystander).getLeader()).isEqualTo(successor);
+      Query.Builder next = rig.query(database).setBaton(baton);
+      next.clearRequests().addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(7);
+      assertThat(HostRig.number(rig.run(next))).isZero();
+    }
+  }
+
+  private String storeSql(Database at) {
+    Query.Builder store = rig.open(at);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(7).setSql(COUNT);
+    return rig.run(store).getBaton();
+  }
+
   @Test
   void aMoveWaitsForATransactionWhileOtherQueriesGoOn() {
     String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();

@@ -7,6 +7,7 @@ import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.move.IdleStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,6 +58,9 @@ public interface ShardLeader {
   Optional<DatabaseObject> awake(long sequence);
 
   DatabaseObject objectAt(Route route);
+
+  /** Completes once a hand-over that is under way would keep these streams too. It never fails. */
+  CompletableFuture<Void> addToHandOver(Route route, List<IdleStream> streams);
 
   /** Stops the database's object, if it is awake. False while it still has commits in the log. */
   boolean putToSleep(long sequence);

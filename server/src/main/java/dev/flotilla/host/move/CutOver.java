@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.LayerCopy;
@@ -21,7 +20,9 @@ import dev.flotilla.wire.move.Progress;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -51,7 +52,9 @@ final class CutOver {
 
   private CompletableFuture<String> attempt = completedFuture("");
   private long restsUntilNanos;
-  private List<List<IdleStream>> streams = List.of();
+
+  /** By baton, so that each leader divides them into the same parts. */
+  private final Map<String, IdleStream> streams = new TreeMap<>();
 
   CutOver(NodeContext context, ShardLeader leader, CutOverGate gate) {
     this.loop = context.loop();
@@ -94,9 +97,13 @@ final class CutOver {
     return attempt;
   }
 
-  /** The streams that were open when this leader froze the database, in parts. */
-  List<List<IdleStream>> streams() {
-    return streams;
+  /** The streams that were open when the database froze, unless a failover has lost them. */
+  List<IdleStream> streams() {
+    return List.copyOf(streams.values());
+  }
+
+  void keep(List<IdleStream> idle) {
+    idle.forEach(stream -> streams.put(stream.getBaton(), stream));
   }
 
   private boolean isQuiet(long sequence) {
@@ -127,7 +134,8 @@ final class CutOver {
   }
 
   private void retire(ObjectRecord frozen, List<IdleStream> idle) {
-    streams = StreamParts.of(idle);
+    streams.clear();
+    keep(idle);
     leader
         .awake(ObjectRecords.sequenceOf(frozen))
         .ifPresent(object ->

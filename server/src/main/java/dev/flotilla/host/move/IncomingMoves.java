@@ -92,6 +92,12 @@ public final class IncomingMoves {
     List.copyOf(open.values()).forEach(Move::report);
   }
 
+  void listStreams(Map<Route, List<IdleStream>> into) {
+    open.values().stream()
+        .filter(move -> !move.arrived)
+        .forEach(move -> into.put(move.database.getRoute(), move.streams()));
+  }
+
   private void add(ObjectRecord record) {
     Move move = new Move(record);
     open.put(move.sequence, move);
@@ -233,10 +239,14 @@ public final class IncomingMoves {
       }
       Parcel parcel = pulled.getParcel();
       progress = parcel.getNext();
+      DataCommand.Builder unpack =
+          DataCommand.newBuilder()
+              .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel));
+      // A successor that finds the last parcel in its log does not pull the streams again.
       stored =
-          leader.propose(
-              DataCommand.newBuilder()
-                  .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel)));
+          parcel.hasHandover()
+              ? leader.addToHandOver(database.getRoute(), streams()).thenCompose(_ -> store(unpack))
+              : store(unpack);
       if (parcel.hasHandover()) {
         stored.thenRun(() -> context.loop().execute(this::onArrived));
       } else if (wasRefused && !progress.hasAfter()) {
@@ -249,6 +259,15 @@ public final class IncomingMoves {
         hasWaited = true;
         pullLater(pulled.getObstacle());
       }
+    }
+
+    private CompletableFuture<Void> store(DataCommand.Builder unpack) {
+      leader.checkLeading();
+      return leader.propose(unpack);
+    }
+
+    private List<IdleStream> streams() {
+      return streamParts.stream().flatMap(List::stream).toList();
     }
 
     private void onArrived() {

@@ -5,6 +5,11 @@ import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.move.IdleStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A leader's part in the moves to and from its shard. {@code MoveState} is what they log. */
 public final class Moves {
@@ -26,6 +31,14 @@ public final class Moves {
     long sequence = call.route.getSequence();
     return gate.isClosed(sequence)
         && leader.awake(sequence).filter(it -> it.isInTransaction(call.baton)).isEmpty();
+  }
+
+  /** The idle streams that no object has, since their database is between two shards. */
+  public Map<Route, List<IdleStream>> streamsUnderWay() {
+    Map<Route, List<IdleStream>> streams = new LinkedHashMap<>();
+    outgoing.listStreams(streams);
+    incoming.listStreams(streams);
+    return streams;
   }
 
   public void tick() {

@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.ShardCalls;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -175,15 +177,37 @@ public final class OutgoingMoves {
             leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isEmpty());
   }
 
+  /** Keeps the last leader's streams of a database for its target, if it is frozen. */
+  public boolean keepIfFrozen(Route route, List<IdleStream> streams) {
+    Optional<ObjectRecord> frozen =
+        leader.state().records.find(route).filter(ObjectRecords::isFrozen);
+    frozen.ifPresent(record -> leavingOf(record).cutOver().keep(streams));
+    return frozen.isPresent();
+  }
+
+  void listStreams(Map<Route, List<IdleStream>> into) {
+    leaving.forEach((sequence, database) ->
+        leader
+            .state()
+            .records
+            .get(sequence)
+            .filter(record -> isFrozen(record) && leader.awake(sequence).isEmpty())
+            .ifPresent(
+                record -> into.put(record.getDatabase().getRoute(), database.cutOver().streams())));
+  }
+
+  private Leaving leavingOf(ObjectRecord record) {
+    return leaving.computeIfAbsent(
+        sequenceOf(record),
+        _ ->
+            new Leaving(
+                new Backlog(context.random().nextLong() | 1, record.getVolume()),
+                new CutOver(context, leader, gate)));
+  }
+
   private CompletableFuture<Pulled> serve(Pull pull, Depart depart) {
     ObjectRecord record = leavingRecordOf(depart);
-    Leaving database =
-        leaving.computeIfAbsent(
-            sequenceOf(record),
-            _ ->
-                new Leaving(
-                    new Backlog(context.random().nextLong() | 1, record.getVolume()),
-                    new CutOver(context, leader, gate)));
+    Leaving database = leavingOf(record);
     Progress progress = pull.getProgress();
     if (progress.getPart() != Part.BETWEEN_ROUNDS) {
       return pack(depart, database, progress, pull.getStreamParts(), "");
@@ -217,7 +241,7 @@ public final class OutgoingMoves {
         .readPages(packer::pack, () -> leavingRecordOf(depart))
         .thenApply(parcel -> {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
-          List<List<IdleStream>> streams = database.cutOver().streams();
+          List<List<IdleStream>> streams = StreamParts.of(database.cutOver().streams());
           if (parcel.hasHandover() && streamPart < streams.size()) {
             pulled
                 .addAllStreams(streams.get(streamPart))
