@@ -11,4 +11,9 @@ import java.util.List;
  * @param grows whether a database that may not grow would have refused it
  * @param keys the idempotency keys that it is the first to store
  */
-record Commit(Version version, List<CommitEntry> parts, boolean grows, List<WriteKey> keys) {}
+record Commit(Version version, List<CommitEntry> parts, boolean grows, List<WriteKey> keys) {
+  /** False for the host's own upkeep, which only happens to run in a client's request. */
+  boolean isTenants() {
+    return parts.getLast().isTenants();
+  }
+}

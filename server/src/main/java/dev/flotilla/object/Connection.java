@@ -230,6 +230,7 @@ final class Connection implements Backing {
   @Override
   public void commit(StagedPages written, int pageCount, long rowsWritten, boolean schemaChanged) {
     SchemaMemo schema = schemaChanged ? new SchemaMemo() : latest.schema;
+    boolean isUpkeep = rowsWritten == UPKEEP;
     Commit commit =
         new CommitBuilder(
                 database.pages,
@@ -237,10 +238,10 @@ final class Connection implements Backing {
                 this::stored,
                 this::onProgress,
                 nextCommitGrows,
-                keysOfCommit())
+                isUpkeep ? List.of() : keysOfCommit())
             .build(written, pageCount, rowsWritten, schema, database.nextTime());
     commits.add(commit);
-    writeKey = null;
+    writeKey = isUpkeep ? writeKey : null;
     committedBytes += commit.version().weightBytes;
     latest = commit.version();
     beginRead();

@@ -345,8 +345,7 @@ final class Engine {
 
   /** One that has left no trace is sent again, so that each statement gets its own verdict. */
   private @Nullable Failure refusal(Request request, List<Commit> unpublished) {
-    // Only a request's first commit brings keys.
-    if (!unpublished.isEmpty() && listener.repeatsKey(unpublished.getFirst())) {
+    if (!unpublished.isEmpty() && unpublished.stream().anyMatch(listener::repeatsKey)) {
       return Code.BAD_REQUEST.because(
           "the transaction was rolled back, since another has committed one of its writes, with"
               + " the same Idempotency-Key and statements");
@@ -482,7 +481,9 @@ final class Engine {
   private void reportDropped(Request request) {
     if (request.state != State.ENDED) {
       request.state = State.HELD;
-      request.awaitedVersion = request.firstCommit == Request.NO_COMMIT ? 0 : pages.head().number;
+      boolean hasPublished =
+          request.firstCommit != Request.NO_COMMIT || request.lastCommit > pages.stored().number;
+      request.awaitedVersion = hasPublished ? pages.head().number : 0;
       listener.onOutcome(request);
     }
   }

@@ -92,7 +92,11 @@ final class OutputGate {
       database.pages.publish(version);
       commit.keys().forEach(it -> unstoredKeys.add(it.getKey()));
       database.lock.addBacklog(version.weightBytes);
-      request.firstCommit = Math.min(request.firstCommit, version.number);
+      // Upkeep ahead of the request's first write must not say that the request has written.
+      boolean hasReceipt = commit.isTenants() || request.firstCommit != Request.NO_COMMIT;
+      if (hasReceipt) {
+        request.firstCommit = Math.min(request.firstCommit, version.number);
+      }
       request.lastCommit = version.number;
       boolean hasAnswer = request.state == Request.State.HELD && i == commits.size() - 1;
       Spill spill = version.spill;
@@ -101,7 +105,7 @@ final class OutputGate {
       }
       for (CommitEntry part : commit.parts()) {
         ByteString command =
-            part.hasMore()
+            part.hasMore() || !hasReceipt
                 ? part.command()
                 : ReceiptWriter.attach(part, request, commit.keys(), hasAnswer);
         unsent.addLast(new Part(request, commit, command, !part.hasMore()));

@@ -221,6 +221,11 @@ final class Execution {
         || (connection.totalChanges() > changesBefore && connection.changes() > 0);
   }
 
+  /** Whether it is known to have changed rows of the main database, undone or not. */
+  boolean hasSeenRows() {
+    return counts && seen.inserted() + seen.updated() + seen.deleted() > 0;
+  }
+
   /** For a statement that failed. False only if it is certain that none of its work is left. */
   boolean mayHaveLeftRows() {
     return prepared().writes()

@@ -48,13 +48,10 @@ final class IndexBacklog {
             .toList());
   }
 
-  /**
-   * Not on a stream with a transaction, or with settings that may change what SQL computes. Nor in
-   * a request with an idempotency key, which our commit would use up.
-   */
+  /** Not on a stream with a transaction, or with settings that may change what SQL computes. */
   void work() {
     StreamState.Builder counters = StreamState.newBuilder();
-    if (terms.writeKey() != null || !runner.pack(counters)) {
+    if (!runner.pack(counters)) {
       return;
     }
     terms.beforeLongWork();

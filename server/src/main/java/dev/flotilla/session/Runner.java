@@ -373,7 +373,7 @@ final class Runner {
       sandbox.relax();
     }
     if (finished) {
-      keepEffect();
+      keepEffect(/* mayHaveUncountedRows= */ false);
       tally.follow(prepared.traits());
       endStatement(/* succeeded= */ true);
     }
@@ -381,13 +381,17 @@ final class Runner {
     return finished;
   }
 
-  private void keepEffect() {
+  /** SQLite does not count the rows of a trigger's statement that stopped halfway. */
+  private void keepEffect(boolean mayHaveUncountedRows) {
     Tally.Effect effect = execution.effect();
     tally.add(effect);
     WriteKey key = sandbox.terms().writeKey();
     if (key != null
+        && !sandbox.terms().isUpkeep()
         && effect.own() != Tally.Change.NONE
-        && (effect.rowsWritten() > 0 || !execution.prepared().kind().changesRows())) {
+        && (effect.rowsWritten() > 0
+            || mayHaveUncountedRows
+            || !execution.prepared().kind().changesRows())) {
       tally.onWrite(key);
     }
   }
@@ -426,7 +430,7 @@ final class Runner {
     execution.prepared().statement().reset();
     boolean mayBeHalfDone = mayStopHalfway && execution.mayHaveLeftRows();
     if (execution.keptChanges()) {
-      keepEffect();
+      keepEffect(execution.hasSeenRows());
     } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {
       tally.add(Tally.Effect.FAILED);
     }

@@ -18,11 +18,13 @@ import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.routing.AccountIds;
+import dev.flotilla.wire.shard.Query;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class CopiesTest extends OneDatabase {
@@ -200,6 +202,48 @@ class CopiesTest extends OneDatabase {
     assertThat(rig.describe(target).getUsage().getStorageBytes())
         .isEqualTo(rig.describe(database).getUsage().getStorageBytes());
     assertThat(world.awaitFailure(upload(file, target, 1)).code()).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void theUpgradeOfAnOlderFileUsesUpNoKey() {
+    rig.run(database, "CREATE TABLE u(v REFERENCES p)", "CREATE TABLE p(id INTEGER PRIMARY KEY)");
+    rig.run(database, "CREATE INDEX some ON t(v) WHERE v > 0");
+    Database older = rig.create();
+    world.await(
+        upload(
+            rig.snapshot(database),
+            older,
+            1,
+            part -> {
+              var pages = ByteBuffer.wrap(part.getPages().toByteArray()).putInt(96, 3_040_001);
+              part.setPages(ByteString.copyFrom(pages.array()));
+            }));
+    long version = rig.snapshot(older).getRevision().getVersion();
+    Supplier<Query.Builder> write =
+        () -> rig.query(older, "INSERT INTO u VALUES (1)").setIdempotencyKey("job");
+
+    assertThat(world.await(rig.send(write.get())).getResults(0).hasError()).isTrue();
+    assertThat(rig.snapshot(older).getRevision().getVersion()).isEqualTo(version + 1);
+    rig.run(older, "INSERT INTO p VALUES (1)");
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(world.await(rig.send(write.get())).getResults(0).hasOk()).isTrue();
+    }
+    assertThat(rig.number(older, "SELECT count(*) FROM u")).isOne();
+  }
+
+  @Test
+  void aKeyOutlivesTheUpgradeThatItsRequestBeganWith() {
+    rig.run(database, "CREATE INDEX some ON t(v) WHERE v > 0");
+    rig.run(database, "CREATE VIEW \"flotilla: indexes to rebuild\" (name) AS VALUES ('some')");
+    long version = rig.snapshot(database).getRevision().getVersion();
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      rig.run(rig.query(database, INSERT).setIdempotencyKey("job"));
+    }
+
+    assertThat(rig.number(database, COUNT)).isOne();
+    assertThat(rig.snapshot(database).getRevision().getVersion()).isEqualTo(version + 2);
   }
 
   @Test

@@ -35,6 +35,19 @@ class KeysInTransactionsTest extends OneDatabase {
   }
 
   @Test
+  void soDoesOneOnAStatementThatFailedAndLeftItsTriggersRows() {
+    rig.run(
+        database,
+        "CREATE TABLE u(v NOT NULL)",
+        "CREATE TRIGGER fill BEFORE INSERT ON t BEGIN INSERT INTO u VALUES (1), (NULL); END");
+    String write = "INSERT OR FAIL INTO t VALUES (1)";
+    rig.run(commit(world.await(rig.send(request(begin(), "job", write))).getBaton(), ""));
+
+    assertThat(rig.number(database, "SELECT count(*) FROM u")).isOne();
+    assertThat(failure(request(begin(), "job", write))).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
   void aRepeatAfterOtherRequestsIsNotToldThatItWasApplied() {
     rig.run(commit(run(begin(), "job", INSERT), ""));
 
