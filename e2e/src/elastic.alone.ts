@@ -111,7 +111,7 @@ describe("a running fleet", () => {
   it("does not take a node for forgotten because a cut-off edge has not heard of it", async (t) => {
     const nodes = [a, b].map(({ name }) => ({ name, state: "active" }));
     const edge = createServer((_, answer) =>
-      answer.end(JSON.stringify({ sequencer: null, nodes })),
+      answer.end(JSON.stringify({ sequencer: a.name, nodes })),
     );
     await once(edge.listen(0, "127.0.0.1"), "listening");
     t.after(() => edge.close());

@@ -9,7 +9,9 @@ An independent test of the operator's tools added a node while the first edge wa
 
 **Cause.** A draining node that the edge did not list was taken for forgotten already, so no call was made that could fail.
 
-**Fix.** That is believed only of an edge that reaches the sequencer, or if the folder already has the drain.
+**Fix.** That is believed only if the folder already has the drain.
+
+**A try that fell short.** Believing an edge that names a sequencer. A test of that fix (`ops8-apply-skips-drain-near-centre`) cut an edge off from the routing replicas alone, and its list stayed old.
 
 **Set aside.** Refusing every apply with no sequencer would stop one that only writes the nodes' folders, when the fleet may be down for want of it.
 

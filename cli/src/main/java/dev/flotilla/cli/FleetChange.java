@@ -34,8 +34,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
   /** Each step can be repeated. Gives the answers for the nodes that it changed. */
   List<JsonNode> apply() throws IOException, InterruptedException {
     UnfinishedApply unfinished = folder.unfinishedApply();
-    JsonNode status = admin.at("status").get();
-    Map<String, State> running = statesIn(status);
+    Map<String, State> running = running();
     Set<String> hadFolders = earlier.nodes().stream().map(NodeEntry::name).collect(toSet());
     Set<String> gone = new TreeSet<>(running.keySet());
     gone.addAll(hadFolders);
@@ -56,10 +55,12 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
                     || !hadFolders.contains(node.name()))
             .sorted(comparing(NodeEntry::drains))
             .toList();
+    // The edge's list of nodes may be old, so only the folder can vouch for a drain.
     for (NodeEntry node : fleet.nodes()) {
       checkState(
-          status.hasNonNull("sequencer") || known.contains(node) || differing.contains(node),
-          "this edge reaches no sequencer, and has not heard of %s; try another with --url",
+          differing.contains(node) || earlier.nodes().contains(node),
+          "this edge has not heard of %s; try another with --url, or leave the node out of the file"
+              + " if the fleet has forgotten it",
           node.name());
     }
     rehearse(running, gone, differing);
@@ -89,9 +90,9 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
     return changed;
   }
 
-  private static Map<String, State> statesIn(JsonNode status) {
+  private Map<String, State> running() {
     Map<String, State> running = new TreeMap<>();
-    for (JsonNode node : status.path("nodes")) {
+    for (JsonNode node : admin.at("status").get().path("nodes")) {
       running.put(
           node.path("name").asText(),
           State.valueOf(Ascii.toUpperCase(node.path("state").asText())));
@@ -108,7 +109,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
     Api node = admin.at("nodes", name);
     var _ = node.put(sent.put("revision", fleet.revision()).put("drain", true));
     Stopwatch waited = Stopwatch.createStarted();
-    while (!State.DRAINED.equals(statesIn(admin.at("status").get()).get(name))) {
+    while (!State.DRAINED.equals(running().get(name))) {
       checkState(
           waited.elapsed().compareTo(DRAIN_PATIENCE) < 0,
           "%s is still draining; apply this file again once the status says that it is drained",

@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -297,16 +298,24 @@ public final class Control {
           CompletableFuture<A> answer =
               current.admission.admit(
                   account.applyAsLong(call), validity, request -> decide.accept(request, call));
-          return revokes.test(call) ? onceBackedUp(answer, arrivedNanos) : answer;
+          return revokes.test(call)
+              ? current.admission.keepOpenFor(onceBackedUp(answer, arrivedNanos))
+              : answer;
         });
   }
 
   /** Or a fleet's restore would bring back tokens whose owner was told that they are dead. */
   private <A> CompletableFuture<A> onceBackedUp(CompletableFuture<A> answer, long arrivedNanos) {
+    Epoch term = requireNonNull(lastTerm);
     return answer
         .thenCompose(
             _ -> backUp.apply(BACKUP_WAIT.minusNanos(context.loop().nanoTime() - arrivedNanos)))
-        .thenCompose(_ -> answer);
+        .thenCompose(_ -> {
+          if (term.isOver()) {
+            throw Code.OUTCOME_UNKNOWN.because("the sequencer stopped before the backup had it");
+          }
+          return answer;
+        });
   }
 
   private CompletableFuture<Empty> repair(Drift drift) {

@@ -114,6 +114,10 @@ final class CatalogRig {
     }
   }
 
+  Control control(String node) {
+    return controlRoles.get(node);
+  }
+
   /** Stops a control node as SIGTERM does. */
   void stop(String node) {
     Machine machine = world.machine(node);

@@ -7,10 +7,12 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.RotateGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +27,42 @@ class SequencerHandoverTest {
   @Test
   void theSequencerRenewsItsTermForAReplicaThatLostItsDisk() {
     assertRenews(CatalogRig.started());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_200})
+  void aStopAnswersNoRotationThatTheBackupLacks(int uploadMillis) {
+    CatalogRig rig = CatalogRig.started();
+    String node = rig.sequencer();
+    Control control = rig.control(node);
+    AtomicBoolean isStored = new AtomicBoolean();
+    // As the uploader, it gives up when its term ends.
+    control.backUpRevocationsWith(_ -> {
+      CompletableFuture<Void> over = new CompletableFuture<>();
+      control.activeEpoch().orElseThrow().onEnd(_ -> over.complete(null));
+      rig.world
+          .context(node)
+          .loop()
+          .schedule(
+              Duration.ofMillis(uploadMillis),
+              () -> {
+                isStored.set(!over.isDone());
+                over.complete(null);
+              });
+      return over;
+    });
+    var rotate = RotateGroup.newBuilder().setAccount(rig.account.getId()).setName("default");
+    var answer = rig.call(node, ControlCalls.ROTATE_GROUP, rotate.build());
+    rig.world.runFor(Duration.ofMillis(100));
+
+    rig.stop(node);
+
+    if (uploadMillis < 500) {
+      rig.world.await(answer);
+      assertThat(isStored).isTrue();
+    } else {
+      assertThat(rig.world.awaitFailure(answer).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    }
   }
 
   @Test

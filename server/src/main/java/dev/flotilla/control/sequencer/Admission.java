@@ -39,6 +39,7 @@ public final class Admission {
   private final FairPool places;
   private final ArrayDeque<Open> byDeadline = new ArrayDeque<>();
   private final Counter shed;
+  private int unfinished;
   private boolean closed;
 
   public Admission(Epoch epoch, Sequencer sequencer, int operationsPerSecond) {
@@ -72,11 +73,20 @@ public final class Admission {
     return request.answer();
   }
 
+  /** Has {@link #close} wait for the rest of a call's work too. */
+  public <A> CompletableFuture<A> keepOpenFor(CompletableFuture<A> rest) {
+    unfinished++;
+    return rest.whenComplete((_, _) -> unfinished--);
+  }
+
   /** Refuses new calls, and completes once the open ones are answered or have had their time. */
   public CompletableFuture<?> close() {
     closed = true;
     return Futures.poll(
-        epoch.context.loop(), CLOSING_POLL, CLOSING, () -> places.totalDrawn() == 0);
+        epoch.context.loop(),
+        CLOSING_POLL,
+        CLOSING,
+        () -> places.totalDrawn() == 0 && unfinished == 0);
   }
 
   private void sweep() {
