@@ -125,3 +125,40 @@ A review by a non-author read these diffs, and ran nothing.
 | `backup-fleet-rotation.mjs` | Sound: its old case is ordinary in `backup.test.ts`, and the script shows what is left. |
 | Seven scripts deleted from `e2e/known/` | Each has an ordinary test, which its bug's file names. `fleet-drained-audit` and `large-restore-refuses-queries` are partly fixed, and also have one that is expected to fail. These are unit tests, where the scripts ran real processes. |
 | All others | New constants, helpers or cases. No expectation changed. |
+
+## Tests changed from 683e5ef6 to 6db3371b, both included
+
+A review by a non-author read these diffs, the manual's and the bug files'. It ran only the cases marked *run*, in the simulator, and did not keep them.
+
+| Test or script | Verdict |
+|---|---|
+| `CatchUpRoomTest.aMemberThatTheQuorumNeedsTakesItAll`, `andElectsALeaderWhileItWaitsForItsSnapshot` | **Weaker.** The old ones were wrong: 60 KB do not fit in 0 bytes. Nor do they in the new 5,000, which is the code's own threshold: at 4,999 both fail (*run*). They pass because a simulated disk never fills. Below it the shard takes no write or delete (O20), which no known issue says. |
+| `aBacklogThatDoesNotFitGivesWayToASnapshot`, now ordinary | **Weaker.** It frees 12,000 bytes for a state whose size it reports as 0. Without that, the member drops its state and never catches up (*run*). Under half of the reserve, a state is dropped for any snapshot that is no larger, though the room then ends before the snapshot does. |
+| `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, and the known bug on a column that a trigger names | As strict on the index, but **weaker** on the `UPDATE`: it had to succeed, and now must be refused. That demand was not wrong, and the first test used to pass. Only a column that a key names has a test that is expected to fail. |
+| `ConversionTest.uploadChangesNoStoredValueInATableWithNoComputedIndex` | Sound: as exact, and no promise asked for the rewrite. |
+| `StreamHandoffTest.sendStatementThatWaitsAfterLongWork`, with its reads wrapped | Forced, and as strict for simple requests. With the old SQL, `soIsOneThatBeginsWhileScriptsAreWaitedFor(40)` fails: the lock holder's transaction is ended, which D20 allows. The request itself is still answered (both *run*). |
+| `DiskRoomTest`, `LimitsTest` and the known bugs on a large sort and delete | Sound: the old ones demanded the bug, and a refusal is still demanded. Nothing that is expected to fail shows the refused sort, or work that would fit in the free room. |
+| `LeaderLogTest.leaderThatStopsSoonAfterARefillLeavesNoGap` | As strict: the added line is what a real node does at its start. |
+| The end of `theLastOfSeveralFastClocksGivesNoWrongPast` | Stricter: one exact answer is demanded, and only a 400 counts as a refusal. |
+| `aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers`, `ChangesTest`, `edge.Wire` | As strict or stricter. The first bystander goes unwatched only while the second is brought to be held. |
+| The known bugs on keys, old copies, a hung disk, a silent member's clock, FTS4, a stale index and a CR in a comment | Now ordinary, and as strict or stricter. |
+| Two scripts deleted from `e2e/known/` | Each has ordinary unit tests, where it ran real processes. |
+| `elastic.alone.ts`, whose cut-off edge now names a sequencer | Stricter. |
+| All others, and the simulator | New signatures, helpers or cases. No expectation changed, and no judge. |
+
+| Where the manual now promises less | Verdict |
+|---|---|
+| A repeat of a keyed write inside a transaction gets 409, and a transaction may have 10,000 such writes | **Narrower** than D24 and D25, which give the first answer. It used to be applied twice, and the changelog has both. |
+| A stopping leader gives `SQLITE_INTERRUPT` to the rest of a request that has committed | Better than 504, but **short of** O14 and D8, and no known issue. |
+| A refilled voter gets the backup's log only "if its disk has room" | A gap in the backup stays possible (O27), in [a bug](bugs/refilled-leader-leaves-gap.md) that is called fixed. |
+
+| Bug | Verdict on what is left |
+|---|---|
+| [A disk that was swapped out whole](bugs/core6-second-old-copy-vouches.md) | **Unsound, and it loses data.** Put back beside one old copy, it loses an acknowledged write, unnoticed, with no reboot (*run*). The mark could note that a replica has recovered on a later disk, which never happens while old copies are only tried and the shard waits. The known issue names only reboots, and no test is expected to fail. |
+| [Slow clocks, then new hosts](bugs/slow-clocks-then-new-hosts.md) | **Not shown**, and not tried. Logging the jump would mend the test's own case. It is set aside for another, in which nobody sees the jump. |
+| [Clocks that were fast from the start](bugs/ops6-last-fast-clock-rules.md) | Sound that the cases read alike. The wrong past is **a choice**: C17 allows 400 for both. |
+| [A clean restart](bugs/known-clean-restart-race.md) | Sound. But its script still has no second edge, so it fails whatever the product does, and shows neither case that is left. |
+| [A late hang-up](bugs/record7-half-closed-hang-up.md) | Sound for the 100 ms. **Not shown** for the write, which a kept byte would stop. Two such writes after a plain close were not looked into. |
+| [An answer with no room](bugs/answer-finds-no-room.md), [a dump on a full edge](bugs/dump-on-nearly-full-edge.md) | **Not shown**, and not tried: each names a design that would serve more. |
+| [Full-text spelling](bugs/full-text-old-spelling.md), [large work](bugs/large-work-on-full-disk.md) | Sound for the app's own words, and for more than the free room. The rest is a choice. |
+| [A lone host's mark](bugs/lone-host-trusts-left-mark.md), [a client that left](bugs/lock-kept-by-client-that-left.md), [a flipped record](bugs/flipped-record-spreads.md), [a long statement](bugs/record5-long-statement-rerun-at-drain.md), [a parent key](bugs/sql6-small.md), [an app's collation](bugs/clients5-app-collation.md) | Sound. |
