@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
@@ -91,6 +92,26 @@ class FullDisksTest {
     fleet.drain(List.of("site-3-a"));
 
     assertThat(shards.shards.values()).isNotEmpty().allMatch(it -> it.members.contains("site-3-b"));
+  }
+
+  @Test
+  @ExpectedToFail("shards on the full host")
+  void anAddedHostRelievesOneThatHasNoRoom() {
+    Node spare = ElasticRig.site("new-1", "region-1");
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));
+    FakeShards shards = fleet.rig.shards;
+    shards.spareBytes.put("site-3-a", 0L);
+    shards.load =
+        shard ->
+            ShardLoad.newBuilder().setShard(shard).setShortOfDisk(true).setOutOfDisk(true).build();
+    List<Integer> founded = List.copyOf(shards.shards.keySet());
+
+    fleet.add(List.of(spare));
+    fleet.rig.runSeconds(600);
+
+    assertThat(founded)
+        .as("shards on the full host")
+        .noneMatch(shard -> shards.shards.get(shard).members.contains("site-3-a"));
   }
 
   @Test
