@@ -376,8 +376,16 @@ Each was made by a model that had written none of the code, on real processes.
 | | The fixes of clocks, backups and the audit list | 4, `ops6-*` | 470 branches under a wrong clock; folders of both releases after `kill -9`; revocations before a fleet's loss | A revocation does not wait while the catalog's backup begins anew; accounts may crowd operators out of the audit copies' queue |
 | | The fixes of streams and hand-overs | 4, `streams6-*` | Three runs of load with dropped commits; clean stops. Only read: rows over the limit, long statements at a drain, frozen moves, a rotation's deadline. | Drops during a move or a restore; `SQLITE_BUSY_SNAPSHOT` after `BEGIN IMMEDIATE` while `block_writes` changes |
 | | The fixes of disks, scrubs and lone hosts | 2, `core6-*` | 10,508 writes through hung, empty and old disks; all hosts replaced at once. Only read: turns at scans, relays, a drain's status, the operator's small fixes. | Snapshots to a hung follower repeat; two members were briefly in one site; a list of branches keeps its turn while it waits for a shard |
+| Fourth, on 683e5ef6, 55 to 60 minutes each | The core | 3, `core7-*`, and one from its leads | 6,539 checks through 29 faults, with moves, restores and branches. Only read: relays, a drain's status, rows over the limit, two fixes of usage. | A keyed repeat does not keep its first request alive; detoured queries count for the follower's region; snapshots may repeat under heavy writes |
+| | Clients and connectors | 3, `clients7-*`, and one from its leads | 15,608 transactions of Drizzle, Kysely, Prisma and the serverless driver under faults; five earlier fixes. Only read: the console, the shell, imports. | Moves took 4 to 30 s under interactive transactions; an upload computes indexed stored columns again, even if the app had its own functions |
+| | The operator's tools | 6, `ops7-*` | Folders of 0.1.0 and 0.2.0 after `kill -9`, and a backup of 0.2.0; the packed release and the manual's local examples; six earlier fixes | A killed `up --restore` cannot be repeated; a new leader restarts the backup's lag; a 15 s `check` failed its `LimitProbe` on busy cores; systemd, keys and the override |
+| | A record of clients | 5, `record7-*` | 340,000 requests, with 48 episodes of faults, 2,829 moves and 101 drains; no lost write or wrong answer. It caught 10 kinds of planted lie. | Two writes behind 100 KB of pipelined requests were applied after a close; a request with a baton skips the check for a hang-up; TLS |
+| After it, on fa6083ae | The fixes of streams and keys, 20 minutes | 4, `streams8-*` | 12,791 writes through stops, kills, drains and moves. Only read: long rollbacks. | A keep-alive that is refused ends its stream; a rollback of gigabytes passes the edge's 35 s |
+| | The fixes of upgrades and imports, 20 minutes | 5, `sql8-*` | 26 full-text shapes; a backlog of indexes through a kill | A tenant can make the backlog's view; a trigger stays after `DROP INDEX`; retyping the key of the widest `STRICT` table fails |
+| | The fixes of backups, the audit list and clocks, cut off after 9 minutes | 2, `ops8-*` | A backup of 0.2.0 through 16 faults. Only read: detours, and lists beside a dead shard. | `rows_read` by database was 1% over the organization's after crashes; each revocation makes an object in the backup |
+| | The fixes of disks, cut off after 10 minutes | 1, `core8-*` | 13,689 writes through 12 refills. Only read: second old copies, hung routing replicas, scrubs. | Large deletes at once can fill a disk |
 
-The fixes of the `*6-*` bugs have had no independent test.
+No independent test has met the fixes of the `*8-*` bugs, of the two `*7-*` bugs about moves, or of the detour's last checks.
 
 Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. Both failed, and neither lost a write or gave a stale read.
 
@@ -394,9 +402,17 @@ Three soaks of 15 minutes ran later, on four cores each. All failed on time alon
 | Seed 171 again, on 6bd382fb, with its cores to itself | 363,849 | 67 | 87 of the two `available`s. Those shown are waits for the hot database's lock after [every node had restarted](known-cold-restart.md), when reads took 0.4 to 5 s. |
 | Seed 172, `pairs`, just before 9086f242 | 418,803 | 63 | Eight reads of 3.1 to 5.2 s, in the run's first ten seconds |
 
+Two more ran on eight cores each. Neither lost a write or gave a wrong answer.
+
+| Soak | Operations | Faults | Violations |
+|---|---|---|---|
+| Seed 301, `five_sites`, `--megabytes 40`, 20 minutes, on f73aa52b | 802,580 | 102 | Two reads of a whole database took 3.8 and 5.6 s. [One dump](dump-on-nearly-full-edge.md) was refused. |
+| Seed 303, `three_sites`, `--rate 800`, on 3b5150b1, ended after 9 of 15 minutes | 633,393 | 37 | A drain took over the harness's 90 s, for no cause that was found. 2,418 of the two `available`s; those shown are [waits for the hot database's lock](record-lock-queue-busy.md) during it. |
+
 On 3514d2c8, 4 of 1,500 seeds of the simulator failed: two for [a lone host's wait](lone-host-waits-for-centre.md), and two for [a slow rotation](rotation-outlasts-deadline.md).
 On f908cf8f, seeds 1 to 1,500 were clean. The lone host's wait is still open, so some later seeds will fail. On two builds between those, seed 150 failed `PLACER_RESTS`: with very small shards,
-new ones were still being moved after three minutes. That was not traced.
+new ones were still being moved after three minutes.
+Of seeds 1,501 to 10,000 on 415ba9ce, eight failed for the lone host, and one [like seed 150](move-waits-for-all-scrubs.md). Of seeds 10,001 to 20,000 on fa6083ae, four failed, all for the lone host.
 
 On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
 The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.

@@ -1,8 +1,8 @@
 # A host that restarts with a nearly full disk is filled by the log that it missed, and stops
 
 - **Promise:** O20, F3, F1
-- **State:** fixed
-- **Test:** `CatchUpRoomTest`
+- **State:** partly fixed
+- **Test:** `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, expected to fail
 - **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields.
 
 An independent test of the core found it. A host's pressure is forgotten while it is down, so its shards grow, and it takes all of that on its return. No data is lost.

@@ -1,8 +1,8 @@
 # A second old copy on the same machine is not known to be old
 
 - **Promise:** B8, B9
-- **State:** fixed
-- **Test:** `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`
+- **State:** partly fixed
+- **Test:** `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`; for what is left, `OldDiskTest.aDiskThatWasSwappedOutWholeIsKnownToBeOld`, expected to fail
 - **Cost:** 16 bytes of shared memory for each disk that a node tries in one boot.
 
 An independent test of this round's fixes found it. Two members, a and b, get old copies of their disks, and the shard waits, as it should.
@@ -21,3 +21,5 @@ Both tests and the script failed before the fix, and pass now.
 
 **Not covered.** A disk that was swapped out whole reaches its point too, so it passes even if the node has since acknowledged writes from another disk.
 The mark cannot tell that from the right disk's return. It is treated as after a reboot, so it takes [a second old disk](two-old-disks.md) to lose a write.
+
+**To try,** from a [review](../changed-tests.md): the mark could note that a replica has recovered on a later disk. That never happens while old copies are only tried and the shard waits.

@@ -6,7 +6,7 @@
 - **Cost:** none
 
 An independent test of [the fix for a full disk's catch-up](core5-catch-up-overfills-disk.md) added a host while another was held back on six shards. Two minutes later those still had two voters.
-The placer had begun two moves that kept the full host and dropped a sound one, and neither ended. Draining the full host mended all within 15 s. Before that fix, the host would have stopped.
+The placer had begun two moves that kept the full host and dropped a sound one, and neither ended. Draining the full host mended all within 15 s. Its script, run once more, showed the same. Before that fix, the host would have stopped.
 
 **Cause, as read.** The placer repairs only draining and silent hosts, and takes a held-back one for steady. Why the newcomer got no vote is not known: in the consensus tests' rig, such a move gave it one.
 

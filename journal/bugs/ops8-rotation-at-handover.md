@@ -11,4 +11,4 @@ An independent test of the backup's fixes stopped the only control node under ro
 
 **Fix.** It counts them, and one whose term ends first says that its outcome is unknown.
 
-The test failed before the fix. The tester saw the script fail, once.
+The test failed before the fix. The tester saw the script fail, once, and it holds now.

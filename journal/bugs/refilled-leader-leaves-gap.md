@@ -1,8 +1,8 @@
 # A voter that was elected just after its snapshot left a gap in the backup
 
 - **Promise:** O27, O30
-- **State:** fixed
-- **Test:** `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`
+- **State:** partly fixed
+- **Test:** `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`; for what is left, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, expected to fail
 - **Cost:** With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. Not timed.
 
 It was left by [the fix for drains](ops5-drain-leaves-gap.md), and found by reading. There is no script; the first test failed before the fix.

@@ -16,4 +16,4 @@ With no fault, a write that had failed on a foreign key gave that error for good
 
 **Set aside, by reasoning.** Leaving only the key out of the receipt: the request would still count as having written, so its error would be stored under the key.
 
-The first test failed before the fix. The tester saw the script fail.
+The first test failed before the fix. The tester saw the script fail, and it holds now.

@@ -1,8 +1,8 @@
 # At a clean stop, a chained COMMIT that was stored got 504
 
 - **Promise:** D7, D20
-- **State:** fixed
-- **Test:** `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`
+- **State:** partly fixed
+- **Test:** `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail
 - **Cost:** a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished
 
 An independent test of [the fix for chained transactions](record5-chained-transactions-keep-lock.md) found it, which brought it. Nothing was lost or wrong.

@@ -11,4 +11,4 @@ An independent test of [keys in transactions](clients5-key-in-transaction.md) re
 
 **Fix.** A failed statement that keeps its changes also counts by the rows that were seen to change.
 
-The test failed before the fix. The tester saw the script fail.
+The test failed before the fix. The tester saw the script fail, and it holds now.

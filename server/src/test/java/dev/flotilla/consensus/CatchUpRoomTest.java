@@ -4,6 +4,7 @@ import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
@@ -110,6 +111,19 @@ final class CatchUpRoomTest {
     setRoom(5_000);
     rig.write(1);
     rig.awaitAgreement("a", "c");
+  }
+
+  @Test
+  @ExpectedToFail("a small write")
+  void aDeleteGetsThroughThoughTheQuorumNeedsAFullMember() {
+    setStateBytes("a", 70_000);
+    miss(60, /* freeBytes= */ 0);
+    rig.machine("b").crash();
+
+    var write = rig.tally("a").write(rig.command());
+    rig.runSeconds(30);
+
+    assertThat(write).as("a small write").isCompleted();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
@@ -112,6 +113,25 @@ class LeaderLogTest {
     rig.loseNoMessages();
     rig.write(1);
     rig.awaitAgreement("a", "b", "c");
+  }
+
+  @Test
+  @ExpectedToFail("whether its log goes on from the backup")
+  void refilledMemberThatIsShortOfRoomLeavesNoGapEither() {
+    Position uploaded = fallBehindWithBackup();
+    rig.write(50);
+    rig.machine("b").disk().setRoom(25_000_000, 100_000_000);
+    rig.restartEmpty("b");
+    rig.awaitAgreement("a", "b", "c");
+    rig.loseMessagesOf("c");
+    rig.write(1);
+    rig.machine("a").crash();
+    rig.driver("b").keepLogsUntilReleased();
+    rig.loseNoMessages();
+
+    assertThat(log(rig.awaitLeader()).continues(uploaded))
+        .as("whether its log goes on from the backup")
+        .isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
@@ -53,6 +54,28 @@ final class OldDiskTest {
 
     setBack(machine("b"), right);
     assertThat(count()).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedToFail("a leader lacks an acknowledged write")
+  void aDiskThatWasSwappedOutWholeIsKnownToBeOld() {
+    Image spare = machine("b").disk().copy();
+    rig.write(1);
+    rig.runSeconds(2);
+    machine("b").crash();
+    Image swappedOut = machine("b").disk().synced();
+    setBack(machine("b"), spare);
+    rig.awaitAgreement("a", "b", "c");
+    rig.runSeconds(10);
+    Image oldA = machine("a").disk().copy();
+    writeWithout("c");
+
+    setBack(machine("a"), oldA);
+    setBack(machine("b"), swappedOut);
+    machine("c").restart();
+    rig.runSeconds(10);
+
+    assertThat(rig.leader()).as("the leader").isEmpty();
   }
 
   @Test

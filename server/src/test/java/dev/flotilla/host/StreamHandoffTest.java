@@ -284,6 +284,26 @@ class StreamHandoffTest extends OneDatabase {
 
   @Test
   void thoseThatHaveNoTimeToFinishStillTellOfTheirCommits() {
+    List<Answer> answers = answersOfALongQueueAtAStop();
+
+    assertThat(answers).allMatch(it -> it.getResults(0).hasOk());
+    assertThat(answers)
+        .anyMatch(it ->
+            it.getResults(1).getError().getMessage().contains("stopped")
+                && it.getResults(2).hasError());
+    assertThat(rig.number(database, COUNT)).isEqualTo(answers.size());
+  }
+
+  @Test
+  @ExpectedToFail("requests that were cut short")
+  void aStopCutsNoRequestShort() {
+    assertThat(
+            answersOfALongQueueAtAStop().stream().filter(it -> it.getResults(1).hasError()).count())
+        .as("requests that were cut short")
+        .isZero();
+  }
+
+  private List<Answer> answersOfALongQueueAtAStop() {
     String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     List<CompletableFuture<Answer>> chained = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
@@ -302,13 +322,7 @@ class StreamHandoffTest extends OneDatabase {
 
     world.await(rig.handOver("a"));
 
-    List<Answer> answers = chained.stream().map(world::await).toList();
-    assertThat(answers).allMatch(it -> it.getResults(0).hasOk());
-    assertThat(answers)
-        .anyMatch(it ->
-            it.getResults(1).getError().getMessage().contains("stopped")
-                && it.getResults(2).hasError());
-    assertThat(rig.number(database, COUNT)).isEqualTo(chained.size());
+    return chained.stream().map(world::await).toList();
   }
 
   @Test
