@@ -66,6 +66,7 @@ final class ColumnChange {
         || !finding().equals("ok")) {
       define(before);
       refuseLoss(rows, affinities);
+      refuseStaleCopies();
       copyRows(rows, after);
       String finding = finding();
       if (!finding.equals("ok")) {
@@ -221,6 +222,22 @@ final class ColumnChange {
             "ALTER COLUMN would lose information, as the column's type changes the value %s; update such values first, for example with CAST"
                 .formatted(lost.getFirst()));
       }
+    }
+  }
+
+  /** Copying computes stored columns again, and no trigger would tell what holds their values. */
+  private void refuseStaleCopies() {
+    String exact =
+        sql.column("SELECT name FROM main.sqlite_schema WHERE " + rowOf(table)).getFirst();
+    UpkeepSql upkeep = sql.upkeep();
+    GeneratedColumns generated = new GeneratedColumns(upkeep, exact);
+    List<Integer> stored = generated.stored();
+    if (!stored.isEmpty()
+        && new StoredValueCopies(upkeep, exact).mayExist()
+        && generated.hasStale(stored)) {
+      throw SQLITE_CONSTRAINT.because(
+          "ALTER COLUMN would change a stored column of %s that is as an older SQLite computed it. %s"
+              .formatted(exact, new WriteStops(upkeep, exact).remedy()));
     }
   }
 

@@ -197,7 +197,7 @@ public final class ComputedIndexes {
     return "UPDATE OR %s main.%s SET %s".formatted(onConflict, Quote.name(table), settings);
   }
 
-  private List<String> tables() {
+  List<String> tables() {
     return sql.apply(LIST.formatted("s.tbl_name", "1"));
   }
 

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.StoredTable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,37 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
     return loose;
   }
 
+  List<Integer> stored() {
+    return positions("hidden = 3");
+  }
+
+  /** The stored columns in which some row holds what this SQLite would not compute. */
+  public List<Integer> stale() {
+    return stored().stream().filter(this::isStale).toList();
+  }
+
+  boolean hasStale(List<Integer> positions) {
+    return positions.stream().anyMatch(this::isStale);
+  }
+
+  /** Not if it needs a function of the app's, since nobody can then update the table here. */
+  private boolean isStale(int position) {
+    // A REAL column rounds a large integer, which a comparison does not.
+    String query =
+        """
+        SELECT '' FROM %1$s WHERE %2$s COLLATE BINARY IS NOT +%3$s
+          AND NOT (typeof(%2$s) = 'real' AND abs(%2$s) >= 1 << 53 AND %2$s IS CAST(%3$s AS REAL))
+        LIMIT
+        """
+            .formatted(
+                StoredTable.of(sql.query(), table).source(),
+                Quote.name(names().get(position)),
+                TableText.of(definition(), position).expression());
+    List<String> rows = new ArrayList<>();
+    return sql.succeeds(() -> sql.run(query + 0))
+        && !(sql.succeeds(() -> rows.addAll(sql.apply(query + 1))) && rows.isEmpty());
+  }
+
   /** The columns that a generated column's expression names. */
   List<String> inputs(TableText column) {
     List<String> words = names().stream().filter(column::mentions).toList();
@@ -80,11 +113,11 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
   }
 
   /**
-   * The positions of the stored columns that an index may rest on, if only through other generated
-   * ones. It errs on the side of too many.
+   * The positions of the stored columns that these columns or this SQL may rest on, if only through
+   * other generated ones. It errs on the side of too many.
    */
-  List<Integer> storedBehind(List<String> indexed, String createIndex) {
-    List<Integer> stored = positions("hidden = 3");
+  List<Integer> storedBehind(List<String> columns, String text) {
+    List<Integer> stored = stored();
     if (stored.isEmpty()) {
       return stored;
     }
@@ -92,8 +125,8 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
     List<String> names = names();
     Map<String, Integer> unreached = new HashMap<>();
     positions("hidden").forEach(at -> unreached.put(Ascii.toLowerCase(names.get(at)), at));
-    Queue<String> texts = new ArrayDeque<>(Lists.transform(indexed, Quote::name));
-    texts.add(createIndex);
+    Queue<String> texts = new ArrayDeque<>(Lists.transform(columns, Quote::name));
+    texts.add(text);
     while (!texts.isEmpty()) {
       for (SqlTokens tokens = new SqlTokens(texts.remove()); !tokens.isAt(""); ) {
         Integer at = unreached.remove(Ascii.toLowerCase(SqlTokens.unquote(tokens.next())));

@@ -2,6 +2,8 @@ package dev.flotilla.session;
 
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +50,8 @@ final class IndexUpgrade {
     boolean isPacked = runner.pack(counters);
     terms.setUpkeep(true);
     try {
-      if (!computed.exist() && fullText.tables().isEmpty()) {
+      boolean hasIndexes = computed.exist() || !fullText.tables().isEmpty();
+      if (!hasIndexes && !new UnindexedStoredColumns(sql.upkeep()).exist()) {
         runner.schema().onNoIndexToUpgrade();
         return true;
       }
@@ -56,9 +59,10 @@ final class IndexUpgrade {
       return switch (runner.schema().upgradeNeed()) {
         case SECOND_LOOK -> lookAgain();
         case BACKLOG -> leaveForLater();
-        case OLDER_SQLITE -> upgrade();
+        // With no index, there is none to drop, so the database must open even if this fails.
+        case OLDER_SQLITE -> hasIndexes ? upgrade() : lookAgain();
         // Another stream has done it meanwhile, unless the memo is of our own DROP INDEX.
-        case NONE -> !terms.isUpgradeDeferred() || upgrade();
+        case NONE -> !terms.isUpgradeDeferred() || (hasIndexes ? upgrade() : lookAgain());
       };
     } catch (SqlFailure failure) {
       runner.rollBack();
@@ -73,21 +77,25 @@ final class IndexUpgrade {
     }
   }
 
-  /** If what the app can do itself fails, the rest is done again without it. */
   private boolean upgrade() {
-    long startNanos = terms.nowNanos();
+    List<Runnable> extras = new ArrayList<>();
+    if (fullText.someAreTheApps()) {
+      extras.add(this::respell);
+    }
+    if (new UnindexedStoredColumns(sql.upkeep()).exist()) {
+      extras.add(this::protectStoredColumns);
+    }
+    return upgrade(extras, terms.nowNanos());
+  }
+
+  /** If what the app can do itself fails, the rest is done again without the first of it. */
+  private boolean upgrade(List<Runnable> extras, long startNanos) {
     AtomicBoolean triedExtras = new AtomicBoolean();
     try {
       return commit(() -> {
         rebuild();
-        if (fullText.someAreTheApps()) {
-          triedExtras.set(true);
-          var _ =
-              terms.inHalfTheTimeLeft(() -> {
-                fullText.respellTheApps();
-                return true;
-              });
-        }
+        triedExtras.set(!extras.isEmpty());
+        extras.forEach(Runnable::run);
       });
     } catch (SqlFailure failure) {
       if (!triedExtras.get() || isWorthAnotherRequest(failure, startNanos)) {
@@ -95,10 +103,44 @@ final class IndexUpgrade {
       }
       runner.rollBack();
       LOG.warn(
-          "A database of account {} has full-text indexes that are left to its" + " owner: {}",
+          "A database of account {} has full-text indexes or stored columns that are left to its"
+              + " owner: {}",
           terms.account(),
           failure.toError().getCode());
-      return commit(this::rebuild);
+      return upgrade(extras.subList(1, extras.size()), startNanos);
+    }
+  }
+
+  private void respell() {
+    var _ =
+        terms.inHalfTheTimeLeft(() -> {
+          fullText.respellTheApps();
+          return true;
+        });
+  }
+
+  /**
+   * A scan that runs out of time undoes nothing, so the rebuild never has to fit in twice for it.
+   */
+  private void protectStoredColumns() {
+    UnindexedStoredColumns stored = new UnindexedStoredColumns(sql.upkeep());
+    boolean isSure =
+        terms.inHalfTheTimeLeft(() -> {
+          try {
+            stored.findStale();
+            return true;
+          } catch (SqlFailure failure) {
+            if (!terms.isOutOfTime()) {
+              throw failure;
+            }
+            return false;
+          }
+        });
+    if (stored.protect() || !isSure) {
+      LOG.warn(
+          "A database of account {} may have a stored column that only its owner can bring up to"
+              + " date",
+          terms.account());
     }
   }
 

@@ -74,18 +74,57 @@ public record TableText(String head, String column, String tail) {
     return withColumn(new SqlTokens(column).next() + " AS (NULL)");
   }
 
+  /** With a stored column as an ordinary one, which has the same place in a row. */
+  public TableText ordinary() {
+    SqlTokens tokens = new SqlTokens(column);
+    int start = skipToExpression(tokens);
+    tokens.next();
+    skipRestOfBracket(tokens);
+    tokens.next();
+    // NULL is a constraint that says nothing.
+    return withColumn(
+        column.substring(0, start) + " NULL " + column.substring(tokens.previousEnd()));
+  }
+
   /** A generated column's, with its brackets. */
   String expression() {
     SqlTokens tokens = new SqlTokens(column);
-    while (!tokens.isAt("") && !tokens.skip("AS")) {
-      if (tokens.next().equals("(")) {
-        skipRestOfBracket(tokens);
-      }
-    }
+    var _ = skipToExpression(tokens);
     int start = tokens.start();
     tokens.next();
     skipRestOfBracket(tokens);
     return column.substring(start, tokens.previousEnd());
+  }
+
+  /** Gives the start of the AS or GENERATED ALWAYS AS before it. */
+  private static int skipToExpression(SqlTokens tokens) {
+    tokens.next();
+    int start = tokens.start();
+    while (!tokens.isAt("") && !tokens.skip("AS")) {
+      if (!tokens.isAt("GENERATED")) {
+        if (tokens.next().equals("(")) {
+          skipRestOfBracket(tokens);
+        }
+      } else if (tokens.skip("GENERATED", "ALWAYS", "AS")) {
+        break;
+      }
+      start = tokens.start();
+    }
+    return start;
+  }
+
+  /** The expressions of all of a table's CHECKs, as one text. */
+  static String checks(String createTable) {
+    StringBuilder checks = new StringBuilder();
+    for (SqlTokens tokens = new SqlTokens(createTable); !tokens.isAt(""); ) {
+      if (Ascii.equalsIgnoreCase(tokens.next(), "CHECK")) {
+        int start = tokens.start();
+        tokens.next();
+        skipRestOfBracket(tokens);
+        checks.append(createTable, start, tokens.previousEnd());
+      }
+    }
+    return checks.toString();
   }
 
   /** Whether the expression has this word, if only as the name of a function or a type. */

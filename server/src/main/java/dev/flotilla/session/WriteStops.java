@@ -3,7 +3,6 @@ package dev.flotilla.session;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +11,11 @@ import java.util.List;
  * and say what to run. As part of the schema, they follow the table into branches and dumps.
  */
 record WriteStops(UpkeepSql sql, String table) {
+  private static final String OLD_STORED = "flotilla: old stored columns in ";
+  private static final String ON_STORED =
+      " FROM main.sqlite_schema WHERE type = 'trigger' AND name GLOB '%s*' AND tbl_name COLLATE NOCASE "
+          .formatted(OLD_STORED);
+
   /**
    * Replaces an index that cannot be rebuilt by one that is not unique, or else by none. Reads and
    * deletes are then right, and nothing can be written that the index would have refused.
@@ -42,10 +46,30 @@ record WriteStops(UpkeepSql sql, String table) {
               "SELECT name FROM temp.pragma_index_info(%s, 'main') WHERE name NOTNULL"
                   .formatted(Quote.text(index)));
       WriteStops stops = new WriteStops(sql, table);
-      if (stops.hasStale(new GeneratedColumns(sql, table).storedBehind(columns, definition))) {
+      GeneratedColumns generated = new GeneratedColumns(sql, table);
+      List<Integer> behind = generated.storedBehind(columns, definition);
+      if (!behind.isEmpty() && stops.mayGetOldValues()) {
+        stops.protect(generated.stored());
+      } else if (generated.hasStale(behind)) {
         var _ = stops.protectStoredColumns();
       }
     }
+  }
+
+  /**
+   * Between tables that are alike, {@code INSERT ... SELECT *} copies stored values as they are.
+   * The source must have the target's indexes for that, so it has our trigger if it needs one.
+   */
+  private boolean mayGetOldValues() {
+    List<String> layout = layout(table);
+    return sql.apply("SELECT tbl_name" + ON_STORED + "!= " + Quote.text(table)).stream()
+        .anyMatch(other -> layout(other).equals(layout));
+  }
+
+  private List<String> layout(String of) {
+    return sql.apply(
+        "SELECT hidden || '' FROM temp.pragma_table_xinfo(%s, 'main') ORDER BY cid"
+            .formatted(Quote.text(of)));
   }
 
   /**
@@ -53,22 +77,25 @@ record WriteStops(UpkeepSql sql, String table) {
    * indexes, keys and triggers only if it sets an input. False if there is no such row.
    */
   boolean protectStoredColumns() {
+    List<Integer> stale = new GeneratedColumns(sql, table).stale();
+    if (!stale.isEmpty()) {
+      protect(stale);
+    }
+    return !stale.isEmpty();
+  }
+
+  /** Refuses no UPDATE of a row in which these stored columns are up to date. */
+  void protect(List<Integer> positions) {
     GeneratedColumns generated = new GeneratedColumns(sql, table);
     List<String> names = generated.names();
     List<String> drifts = new ArrayList<>();
-    for (int position : generated.positions("hidden = 3")) {
-      TableText column = TableText.of(generated.definition(), position);
-      if (isStale(names.get(position), column.expression())) {
-        drifts.add(
-            "NOT "
-                + isUnchanged(names.get(position))
-                + generated.inputs(column).stream()
-                    .map(input -> " AND " + isUnchanged(input))
-                    .collect(joining()));
-      }
-    }
-    if (drifts.isEmpty()) {
-      return false;
+    for (int position : positions) {
+      drifts.add(
+          "NOT "
+              + isUnchanged(names.get(position))
+              + generated.inputs(TableText.of(generated.definition(), position)).stream()
+                  .map(input -> " AND " + isUnchanged(input))
+                  .collect(joining()));
     }
     // Not AFTER, which a trigger of the app's could skip. But BEFORE, SQLite computes the new row
     // from only those of its columns that a trigger names.
@@ -78,39 +105,39 @@ record WriteStops(UpkeepSql sql, String table) {
             .distinct()
             .map(input -> " AND typeof(new.%s) != ''".formatted(Quote.name(input)))
             .collect(joining());
-    String trigger = Quote.name("flotilla: old stored columns in " + table);
+    ownTriggers().forEach(old -> sql.run("DROP TRIGGER main." + Quote.name(old)));
+    String trigger = Quote.name(freeName());
     stop(
         trigger,
         "BEFORE UPDATE",
         "(" + String.join(" OR ", drifts) + ")" + naming,
-        ("a stored column of %s in this row is as an older SQLite computed it. In one transaction:"
-                + " DROP TRIGGER %s; then UPDATE the table, setting to itself what the column"
-                + " depends on")
-            .formatted(table, trigger));
-    return true;
+        "a stored column of %s in this row is as an older SQLite computed it. %s"
+            .formatted(table, remedy(List.of(trigger))));
   }
 
-  private boolean hasStale(List<Integer> positions) {
-    GeneratedColumns generated = new GeneratedColumns(sql, table);
-    return positions.stream()
-        .anyMatch(at ->
-            isStale(
-                generated.names().get(at), TableText.of(generated.definition(), at).expression()));
+  /** How the owner brings the table's stored columns up to date. */
+  String remedy() {
+    return remedy(ownTriggers().stream().map(Quote::name).toList());
   }
 
-  /** Not if it needs a function of the app's, since nobody can then update the table here. */
-  private boolean isStale(String column, String expression) {
-    // A REAL column rounds a large integer, which a comparison does not.
-    String query =
-        """
-        SELECT '' FROM %1$s WHERE %2$s COLLATE BINARY IS NOT +%3$s
-          AND NOT (typeof(%2$s) = 'real' AND abs(%2$s) >= 1 << 53 AND %2$s IS CAST(%3$s AS REAL))
-        LIMIT
-        """
-            .formatted(StoredTable.of(sql.query(), table).source(), Quote.name(column), expression);
-    List<String> rows = new ArrayList<>();
-    return sql.succeeds(() -> sql.run(query + 0))
-        && !(sql.succeeds(() -> rows.addAll(sql.apply(query + 1))) && rows.isEmpty());
+  private static String remedy(List<String> triggers) {
+    return "In one transaction: %sUPDATE the table, setting to itself what the column depends on"
+        .formatted(triggers.stream().map("DROP TRIGGER %s; then "::formatted).collect(joining()));
+  }
+
+  private List<String> ownTriggers() {
+    return sql.apply("SELECT name" + ON_STORED + "= " + Quote.text(table));
+  }
+
+  /** A trigger keeps its name when its table is renamed. */
+  private String freeName() {
+    String taken =
+        "SELECT '' FROM main.sqlite_schema WHERE type = 'trigger' AND name COLLATE NOCASE = ";
+    String name = OLD_STORED + table;
+    for (int number = 2; !sql.apply(taken + Quote.text(name)).isEmpty(); number++) {
+      name = OLD_STORED + table + " " + number;
+    }
+    return name;
   }
 
   private static String isUnchanged(String column) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
+import dev.flotilla.session.GeneratedColumns;
 import dev.flotilla.session.SqlTokens;
 import dev.flotilla.session.TableText;
 import dev.flotilla.sqlite.DiskFile;
@@ -11,7 +12,9 @@ import dev.flotilla.sqlite.SqliteException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,10 @@ final class DumpWriter implements Closeable {
 
   private final LocalDatabase database;
   private final Queue<Part> parts = new ArrayDeque<>();
+
+  /** By table, the positions of the stored columns whose values the dump spells out. */
+  private final Map<String, List<Integer>> staleColumns = new HashMap<>();
+
   private @Nullable TableDump current;
 
   private DumpWriter(LocalDatabase database) {
@@ -67,7 +74,7 @@ final class DumpWriter implements Closeable {
         planVirtualTable(table.get(0), table.get(1));
       } else {
         var loose = misfits.definitionsFor(table.get(0), table.get(1));
-        String forRows = creatable(table.get(0), loose.forRows());
+        String forRows = keepingStale(table.get(0), creatable(table.get(0), loose.forRows()));
         planTable(table.get(0), forRows);
         forIndexes.append(redefinition(table.get(0), forRows, loose.forIndexes()));
         trueDefinitions.append(redefinition(table.get(0), loose.forIndexes(), table.get(1)));
@@ -103,6 +110,17 @@ final class DumpWriter implements Closeable {
               AND x.cid IN (SELECT cid FROM temp.pragma_table_xinfo(?1, 'main') WHERE hidden)))
         """;
     return plain.equals(definition) || database.number(resting, table) > 0 ? definition : plain;
+  }
+
+  /** An INSERT would compute a stored column otherwise than an older SQLite did. */
+  private String keepingStale(String table, String definition) {
+    List<Integer> stale = new GeneratedColumns(database.upkeep(), table).stale();
+    staleColumns.put(table, stale);
+    String keeping = definition;
+    for (int position : stale) {
+      keeping = TableText.of(keeping, position).ordinary().sql();
+    }
+    return keeping;
   }
 
   private static String redefinition(String table, String from, String to) {
@@ -181,7 +199,11 @@ final class DumpWriter implements Closeable {
         if (current == null) {
           Part part = parts.remove();
           out.append(part.sql());
-          current = part.table() == null ? null : new TableDump(database, part.table());
+          String table = part.table();
+          current =
+              table == null
+                  ? null
+                  : new TableDump(database, table, staleColumns.getOrDefault(table, List.of()));
         } else if (!current.appendRow(out)) {
           current.close();
           current = null;

@@ -4,6 +4,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.ComputedIndexes;
 import dev.flotilla.session.FullTextIndexes;
+import dev.flotilla.session.UnindexedStoredColumns;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
@@ -57,6 +58,9 @@ final class Integrity {
       }
       if (!isUpToDate) {
         mend(database, indexesOf(database)::rebuildStale);
+        UnindexedStoredColumns stored = new UnindexedStoredColumns(database.upkeep());
+        stored.findStale();
+        mend(database, stored::protect);
       }
       if (!finding.equals("ok")) {
         judgeEveryFinding(database);

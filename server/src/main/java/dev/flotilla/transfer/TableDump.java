@@ -3,9 +3,11 @@ package dev.flotilla.transfer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Joiner;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.StoredTable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +24,13 @@ final class TableDump implements AutoCloseable {
   private final String insertWithRowid;
   private long previousRowid;
 
-  TableDump(LocalDatabase database, String name) {
+  /** Of the generated columns, it has only those at the positions in {@code generated}. */
+  TableDump(LocalDatabase database, String name, List<Integer> generated) {
     StoredTable table = StoredTable.of(database::column, name);
-    String stored = table.columns().stream().map(Quote::name).collect(joining(","));
+    String columns =
+        "SELECT name FROM temp.pragma_table_xinfo(?, 'main') WHERE NOT hidden OR cid IN (%s)"
+            .formatted(Joiner.on(',').join(generated));
+    String stored = database.column(columns, name).stream().map(Quote::name).collect(joining(","));
     String rowid = table.hiddenRowid();
     this.insert = "INSERT INTO " + Quote.name(name) + " VALUES(";
     this.insertWithRowid =

@@ -246,6 +246,109 @@ class IndexUpgradeTest extends SessionFixture {
         .isEqualTo("flotilla: old stored columns in chained");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void withNoIndexOnlyAnUpdateThatWouldBreakSomethingIsRefused(int writer) throws IOException {
+    load("sqlite-3.40-drifting.db", writer);
+    Client client = connect();
+
+    for (String table : List.of("checked", "child", "missed")) {
+      assertThat(client.error("UPDATE " + table + " SET note = 1")).contains("an older SQLite");
+    }
+    assertThat(client.query("SELECT due FROM beside")).isEqualTo("2.68");
+    client.run("UPDATE followed SET note = 1", "UPDATE beside SET note = 1");
+    client.run("UPDATE checked SET note = 1 WHERE price = 3", "UPDATE missed SET price = 4");
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+    for (String table : List.of("search", "missed_search", "titles")) {
+      client.run("INSERT INTO %s (%<s, rank) VALUES ('integrity-check', 1)".formatted(table));
+    }
+  }
+
+  @Test
+  void aDatabaseWithNoIndexOpensHoweverLittleTimeThereIsForItsStoredColumns() throws IOException {
+    for (int readings = 100; readings < 2_000; readings += 1 + readings / 20) {
+      load("sqlite-3.40-long.db", 3_040_001);
+      nanosPerClockReading = REQUEST_NANOS / readings;
+      Client client = connect();
+
+      assertThat(client.query("SELECT due FROM t WHERE rowid = 3001")).isEqualTo("2.68");
+    }
+    assertThat(connect().error("UPDATE t SET note = 1")).contains("an older SQLite");
+  }
+
+  @Test
+  void aDatabaseWithNoIndexOpensEvenIfItsTriggerCannotBeCommitted() throws IOException {
+    load("sqlite-3.40-long.db", 3_040_001);
+    limits =
+        new ObjectMapper()
+            .convertValue(
+                new ObjectMapper().<ObjectNode>valueToTree(limits).put("transactionBytes", 1),
+                Limits.class);
+
+    assertThat(connect().query("SELECT count(*) FROM t")).isEqualTo("3001");
+    assertThat(database.commits).isEmpty();
+  }
+
+  @Test
+  void alterColumnChangesNoOlderStoredValueThatHasACopy() throws IOException {
+    load("sqlite-3.40-drifting.db", 3_040_001);
+    Client client = connect();
+    String alter = "ALTER TABLE Followed ALTER COLUMN note TO note text";
+
+    assertThat(client.error(alter)).contains("an older SQLite", "transaction: UPDATE the table");
+    assertThat(client.query("SELECT label FROM search('68')")).isEqualTo("a 2.68");
+    assertThat(client.error("ALTER TABLE missed ALTER COLUMN note TO note text"))
+        .contains("DROP TRIGGER \"flotilla: old stored columns in missed\"");
+
+    client.run("UPDATE followed SET price = price", alter);
+    client.run("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+    assertThat(client.query("SELECT typeof(note), label FROM followed")).isEqualTo("text|a 2.67");
+  }
+
+  @Test
+  void aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource() throws IOException {
+    load("sqlite-3.40-drifting.db", 3_040_001);
+    Client client =
+        connect(
+            """
+            CREATE INDEX by_due ON beside (due);
+            ALTER TABLE beside RENAME TO earlier;
+            CREATE TABLE beside (id INTEGER PRIMARY KEY, note, price, title,
+              due AS (round(price, 2)) STORED);
+            CREATE INDEX by_due_too ON beside (due);
+            INSERT INTO beside SELECT * FROM earlier;
+            """);
+
+    for (String table : List.of("beside", "earlier")) {
+      String refusal = client.error("UPDATE " + table + " SET note = 4");
+      client.run(refusal.substring(refusal.indexOf("DROP TRIGGER"), refusal.indexOf("; then")));
+      client.run("UPDATE " + table + " SET price = price", "UPDATE " + table + " SET note = 4");
+    }
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "REAL", "TEXT", "INT", "NUMERIC"})
+  void theTriggerRefusesNoRowThatIsUpToDate(String type) throws IOException {
+    load("sqlite-3.40-unindexed.db", 3_040_001);
+    for (String input : List.of("", "REAL", "TEXT", "INT")) {
+      Client client =
+          connect(
+              """
+              CREATE TABLE sound (x %s, count, v AS (x), s %s AS (v) STORED);
+              CREATE INDEX by_s ON sound (s);
+              INSERT INTO sound (x) VALUES (9007199254740993), ('9007199254740993'), (3 * 1.1),
+                ('2.0'), (2.0), (2), (1e300), (NULL), (x'00'), ('a');
+              """
+                  .formatted(input, type));
+
+      assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE tbl_name = 'sound'"))
+          .isEqualTo("3");
+      client.run("UPDATE sound SET count = 4", "DROP TABLE sound");
+    }
+  }
+
   @Test
   void aScriptsIndexBesideStoredColumnsWaitsForTheLockAndRunsOnce() throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);

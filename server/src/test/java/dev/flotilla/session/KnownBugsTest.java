@@ -111,6 +111,22 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
+  @ExpectedToFail("missing from index")
+  void aCopyOfAnOlderStoredColumnStaysInAnIndexThatIsOlderThanItsSources() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+    client.run(
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, note, price, title, due AS (round(price, 2))"
+            + " STORED)",
+        "CREATE INDEX of_copy ON copy (due)",
+        "CREATE INDEX of_source ON beside (due)",
+        "INSERT INTO copy SELECT * FROM beside");
+
+    var _ = client.send(Requests.execute("UPDATE copy SET note = 4"));
+
+    assertThat(client.query("PRAGMA integrity_check(copy)")).isEqualTo("ok");
+  }
+
+  @Test
   @ExpectedToFail("foreign key mismatch")
   void aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside() throws IOException {
     Client client = open("sqlite-3.40-parent.db");

@@ -639,6 +639,35 @@ class ConversionTest {
         .containsExactly("String 3.3", "String 3.3");
   }
 
+  @Test
+  void olderStoredValuesComeBackFromADumpAndAreProtected() throws Exception {
+    byte[] file = stored("sqlite-3.40-drifting.db");
+    List<String> contents =
+        List.of(
+            "SELECT rowid, * FROM checked",
+            "SELECT rowid, * FROM child",
+            "SELECT * FROM missed, followed, beside",
+            "SELECT sql FROM sqlite_schema WHERE type = 'table' ORDER BY name",
+            "PRAGMA integrity_check");
+    List<String> stops =
+        List.of("SELECT tbl_name FROM sqlite_schema WHERE name GLOB 'flotilla:*' ORDER BY 1");
+
+    for (byte[] upload : List.of(file, convert.dump(file), convert.dump(load(file)))) {
+      byte[] loaded = load(upload);
+      assertThat(read(loaded, contents)).isEqualTo(read(file, contents));
+      assertThat(read(loaded, stops))
+          .containsExactly("String checked", "String child", "String missed");
+    }
+  }
+
+  @Test
+  void anOlderUniqueStoredColumnComesBackFromADump() throws Exception {
+    byte[] file = load(stored("sqlite-3.40-odd.db"));
+    List<String> rows = List.of("SELECT * FROM merged", "SELECT * FROM merged_too");
+
+    assertThat(read(load(convert.dump(file)), rows)).isEqualTo(read(file, rows));
+  }
+
   private static byte[] stored(String name) throws Exception {
     return Resources.toByteArray(Resources.getResource("stored/" + name));
   }
