@@ -142,10 +142,17 @@ final class Conversation {
 
   void setBackedUp(boolean now) {
     boolean resumes = backedUp && !now;
+    boolean pauses = !backedUp && now;
     backedUp = now;
     if (resumes) {
       answeredBefore.clear();
       dispatch();
+    } else if (pauses) {
+      // Their last answers may be behind the backlog, so they are kept from expiring.
+      streams.values().stream()
+          .filter(SocketStream::isIdle)
+          .toList()
+          .forEach(SocketStream::dispatch);
     }
   }
 

@@ -13,6 +13,11 @@ final class Farewell {
   /** Longer than a round trip, so that what the client sent before it began to wait has arrived. */
   private static final Duration HOLD = Duration.ofMillis(250);
 
+  /**
+   * Nothing is held this long after the last call began, since the process exits a second later.
+   */
+  private static final Duration LAST_HOLD = Duration.ofSeconds(3);
+
   private final Loop loop;
   private final Conversation conversation;
   private final BooleanSupplier isQuiet;
@@ -21,6 +26,7 @@ final class Farewell {
 
   private boolean isDue;
   private boolean isLastCall;
+  private long lastCallNanos;
   private boolean holds;
 
   /** {@code isQuiet} says that no message is arriving, and that each has its reply. */
@@ -40,9 +46,15 @@ final class Farewell {
   /** At the last call, a client that is idle or keeps streams open has to go too. */
   void onStopping(boolean lastCall) {
     isDue = true;
+    if (!isLastCall) {
+      lastCallNanos = loop.nanoTime();
+    }
     isLastCall = lastCall;
     if (lastCall) {
       hold();
+      if (!holds) {
+        release();
+      }
     }
   }
 
@@ -62,8 +74,12 @@ final class Farewell {
     return isLastCall || !conversation.hasStreams();
   }
 
+  private boolean hasTime() {
+    return !isLastCall || loop.nanoTime() - lastCallNanos < LAST_HOLD.toNanos();
+  }
+
   private void hold() {
-    if (!holds) {
+    if (!holds && hasTime()) {
       holds = true;
       loop.schedule(HOLD, this::release);
     }
@@ -72,6 +88,10 @@ final class Farewell {
   private void release() {
     if (isQuiet.getAsBoolean() && mayEndStreams()) {
       close.run();
+    } else if (isLastCall && hasTime() && !conversation.hasStreams()) {
+      // Queries that overlap come to rest only if no caller hears before the last one can.
+      loop.schedule(HOLD, this::release);
+      return;
     }
     holds = false;
     flush.run();

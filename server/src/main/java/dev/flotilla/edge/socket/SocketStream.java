@@ -116,10 +116,15 @@ final class SocketStream {
   }
 
   void dispatch() {
-    if (busy || waiting.isEmpty()) {
+    if (busy) {
       return;
     }
-    if (lost != null) {
+    if (waiting.isEmpty()) {
+      // Its last answer may wait behind another stream's.
+      if (!baton.isEmpty() && !holdsLock() && !maySend.test(this)) {
+        keepAlive();
+      }
+    } else if (lost != null) {
       failWaiting(lost);
     } else if (baton.isEmpty() && waiting.element().request().hasClose()) {
       // No host has heard of this stream.
@@ -132,8 +137,9 @@ final class SocketStream {
   }
 
   /**
-   * Its client has spoken, and must not lose it as idle while it is held back. An empty pipeline
-   * adds nothing to the answers. One with the write lock is left to expire, since others wait.
+   * Its client must not lose it as idle while a request or an answer is held back. An empty
+   * pipeline adds nothing to the answers. One with the write lock is left to expire, since others
+   * wait.
    */
   private void keepAlive() {
     NodeContext context = clientLoop.context();

@@ -10,6 +10,7 @@ import dev.flotilla.auth.Terms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.edge.http.Json;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -298,7 +299,7 @@ class SocketTest {
     send(OPEN, execute("BEGIN"), on(2, OPEN));
     receive(3);
     wire.setReading(false);
-    send(on(2, execute("x".repeat(2_000_000))));
+    send(on(2, execute("x".repeat(2_000_000))), on(2, CLOSE_STREAM));
     wire.runFor(Duration.ofSeconds(1));
     send(execute("COMMIT"));
 
@@ -309,7 +310,7 @@ class SocketTest {
       assertThat(statements()).isEmpty();
     }
     wire.setReading(true);
-    assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
+    assertThat(receive(3)).noneMatch(reply -> reply.has("error"));
     assertThat(statements()).containsExactly("COMMIT");
   }
 
@@ -362,6 +363,65 @@ class SocketTest {
     assertThat(Duration.ofNanos(rig.world.nanos() - start)).isLessThan(Duration.ofSeconds(1));
     assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
     assertGoodbye();
+  }
+
+  @Test
+  void atTheLastCallAnAnswerWaitsForTheQueryThatOverlapsIt() {
+    greet();
+    var _ = rig.stop();
+    wire.runFor(Duration.ofMillis(4_500));
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(OPEN, execute("a"), CLOSE_STREAM);
+    wire.runFor(Duration.ofMillis(100));
+    rig.peers.queryTime = Duration.ofSeconds(2);
+    send(on(2, OPEN), on(2, execute("b")), on(2, CLOSE_STREAM));
+
+    assertThat(receive(4)).noneMatch(reply -> reply.has("error"));
+    send(OPEN, execute("too late"), CLOSE_STREAM);
+
+    assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
+    assertGoodbye();
+    assertThat(statements()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong() {
+    greet();
+    wire.setReading(false);
+    send(
+        on(2, OPEN),
+        on(2, execute("x".repeat(2_000_000))),
+        on(2, CLOSE_STREAM),
+        OPEN,
+        execute("BEGIN"));
+    wire.runFor(Duration.ofSeconds(1));
+
+    for (int i = 0; i < 3; i++) {
+      queries.clear();
+      wire.runFor(Duration.ofSeconds(6));
+      assertThat(queries).hasSizeBetween(1, 2).allMatch(it -> it.getRequestsCount() == 0);
+    }
+    wire.setReading(true);
+    receive(5);
+  }
+
+  @Test
+  @ExpectedToFail("the query that follows the first answer")
+  void aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye() {
+    greet();
+    var _ = rig.stop();
+    wire.runFor(Duration.ofSeconds(2));
+    String large = execute("x".repeat(100_000));
+    send(OPEN, large, CLOSE_STREAM, on(2, OPEN), on(2, large), on(2, CLOSE_STREAM));
+
+    // The two opens, and a first result. The rest does not fit in the same read.
+    receive(3);
+    send(on(3, OPEN), on(3, execute("next")), on(3, CLOSE_STREAM));
+    wire.runFor(Duration.ofSeconds(1));
+
+    assertThat(statements().contains("next"))
+        .as("the query that follows the first answer")
+        .isTrue();
   }
 
   private void assertGoodbye() {
