@@ -13,4 +13,4 @@
 
 **Set aside, by reasoning.** Keeping the old values in the twin: a column that rests on the retyped one has to be computed again.
 
-The tester saw the script fail. The test was not run without the fix.
+The tester saw the script fail. The test fails without the fix.

@@ -16,4 +16,4 @@ And our trigger keeps its name at a rename, so protecting the new table of that 
 Covering those means looking at every `INSERT ... SELECT *`, which was not tried for lack of time.
 The trigger also stays after `DROP INDEX`, and has to be dropped before a column that it names.
 
-The tester saw the script fail. The first test was not run without the fix.
+The tester saw the script fail. The first test fails without the fix.

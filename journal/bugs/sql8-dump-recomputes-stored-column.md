@@ -11,4 +11,4 @@
 
 **Fix.** A stale stored column is created as an ordinary one, which has the same place in a row, and gets its definition back before the indexes are made. The import then treats it as it does in a file.
 
-The tester saw the script fail. The tests were not run without the fix.
+The tester saw the script fail. The tests fail without the fix.

@@ -16,4 +16,4 @@ This work never keeps a database from opening. A scan that runs out of time coun
 
 **Set aside, by reasoning.** The trigger wherever `StoredValueCopies.mayExist`: it would refuse harmless updates of apps that work, such as any whose audit trigger names the column.
 
-The tester saw the script fail. The tests were not run without the fix.
+The tester saw the script fail. The tests fail without the fix, but for the third, which guards against a fault of the fix itself.
