@@ -12,4 +12,6 @@ An independent test of [the fix for held requests](sql6-socket-backed-up-expires
 **Fix.** While a socket is backed up, all its streams without the write lock are kept alive.
 
 **A try that failed.** Looking only when a stream is answered: the large answer is still being encoded then, so the socket is not yet backed up. The script and the test both failed with that.
-The test passes with the fix. The script has not been seen to.
+
+**What is left.** The test passes with the fix, but the script still fails: its answer came after 16.5 s, and the transaction had expired. The likely cause, not checked, is that the
+buffers between edge and client take megabytes, so the edge sees no backlog for the last seconds. This part has no test that is expected to fail.
