@@ -162,3 +162,5 @@ A review by a non-author read these diffs, the manual's and the bug files'. It r
 | [An answer with no room](bugs/answer-finds-no-room.md), [a dump on a full edge](bugs/dump-on-nearly-full-edge.md) | **Not shown**, and not tried: each names a design that would serve more. |
 | [Full-text spelling](bugs/full-text-old-spelling.md), [large work](bugs/large-work-on-full-disk.md) | Sound for the app's own words, and for more than the free room. The rest is a choice. |
 | [A lone host's mark](bugs/lone-host-trusts-left-mark.md), [a client that left](bugs/lock-kept-by-client-that-left.md), [a flipped record](bugs/flipped-record-spreads.md), [a long statement](bugs/record5-long-statement-rerun-at-drain.md), [a parent key](bugs/sql6-small.md), [an app's collation](bugs/clients5-app-collation.md) | Sound. |
+
+One later change has had no review: `SocketTest.aStreamThatIsHeldBackIsNeverIdleForLong` now closes the stream with the large answer, since an open one is kept alive too. Its bounds are the same.

@@ -8,13 +8,15 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
+There are 351 files: 297 fixed, 34 partly fixed and 20 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
+| [An added host does not relieve one that lacks the room](core8-added-host-never-relieves.md) | O20, O4, F20 | open | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, expected to fail | none |
+| [A dump is refused at an edge with a nearly full disk](dump-on-nearly-full-edge.md) | F20, against P25 | open | `e2e/known/dump-on-nearly-full-edge.mjs`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
@@ -26,10 +28,14 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
+| [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | open | `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | none |
 | [History that slow clocks have dated expires early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | open | `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated`, expected to fail | none |
+| [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
 | [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
+| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
+| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | partly fixed | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`; for what is left, `OldDiskTest.aDiskThatWasSwappedOutWholeIsKnownToBeOld`, expected to fail | 16 bytes of shared memory for each disk that a node tries in one boot. |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
 | [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
 | [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most. |
@@ -47,10 +53,15 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
 | [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`; expected to fail: `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
+| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | partly fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`; for what is left, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. Not timed. |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
+| [A migration's copy of an older stored column was not protected, or took the old table's trigger](sql8-copied-stored-column-unprotected.md) | D4, O19 | partly fixed | `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`; for what is left, `session.KnownBugsTest.aCopyOfAnOlderStoredColumnStaysInAnIndexThatIsOlderThanItsSources`, expected to fail | a table with the layout of a protected one gets the trigger with its index, even if it never gets an old value |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
+| [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
+| [On a backed-up WebSocket, a read transaction expired while its answer waited](streams8-answer-behind-backlog-expires.md) | D9, D20 | partly fixed | `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong` | while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s |
+| [A stopping edge exited under a WebSocket whose queries overlapped](streams8-busy-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.atTheLastCallAnAnswerWaitsForTheQueryThatOverlapsIt`; for what is left, `aStopBeginsNothingThatItsExitWillCutOff`, expected to fail | in a stop's last 4 s, such a socket's answers can be 3 s late |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | partly fixed | `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
@@ -126,15 +137,14 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [A restart after slow clocks were put right expired history early](core4-restart-after-slow-clock.md) | U25, F2 | fixed | `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `CommitTimeTest.clocksThatAllGoBackAndReturnLoseNoHistory` | After most of a shard's clocks have been set back and forth, history outstays its period by that much, or by one period at most |
 | [A restore in place had a long script run again with too little time](core4-restore-tears-script.md) | C22, D9 | fixed | `RestoreTest.aScriptThatIsSentAgainWithTooLittleTimeChangesNothing` | a request that was held up for over 2 s keeps the write lock during the reads that follow its writes |
 | [One account's lists of branches stalled other accounts' writes and lists](core5-branch-lists-stall-neighbours.md) | S15, S16, D9 | fixed | `BranchListsTest` | A routing replica runs two such scans at a time, and one for an account. A scan that has waited for 1 s goes to the next replica, and after three gets 429. |
-| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | fixed | `CatchUpRoomTest` | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [In a fleet of two regions, a drain that waited for room said nothing](core5-drain-waits-silently-two-regions.md) | O9, O4 | fixed | `FullDisksTest.theStatusNamesAWaitForRoomThoughAnotherRegionHasSome` | none |
 | [One hung disk filled the sound hosts' disks](core5-hung-follower-fills-peers.md) | F3, F8, O20 | fixed | `HealingTest.aFollowerWhoseDiskHangsIsKeptLittleMoreLogThanADeadOne` | A follower that stores nothing for 5 s may need a snapshot where the log would have done. |
 | [A member whose disk hung kept its vote, so a later reboot of the others stopped every shard](core5-hung-follower-keeps-vote.md) | F3, F9, F10, B7 | fixed | `HungDiskTest.theOthersRecoverFromAPowerCutWithoutIt`, `itLosesItsVotesWithNoFailedWriteAndGetsThemBackWithItsDisk` | A sync every second on each node, where it was every 5 s. A hung host loses its vote after about 26 s, where a dead one does after 15 s. |
 | [A host whose disk hung could not be drained](core5-hung-host-cannot-be-drained.md) | O4, F3 | fixed | `HungDiskTest.thePlacerReplacesIt` | See [the fix](core5-hung-follower-keeps-vote.md) |
 | [With one link between two sites cut, usage was late at a third site](core5-relay-detour-late.md) | B12, U1 | fixed | `RelayClientTest` | While a site's first relay is down, its nodes use another site's. |
 | [A routing replica whose disk hangs keeps its vote while the catalog is quiet](core6-hung-replica-keeps-routing-vote.md) | F3, F9, B2 | fixed | `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet` | One flag in the answer to a heartbeat. |
-| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | fixed | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot` | 16 bytes of shared memory for each disk that a node tries in one boot. |
 | [Lists of branches that waited for a dead shard got other accounts' lists refused](core7-dead-shard-holds-scan-turns.md) | F8, S15 | fixed | `BranchListsTest.thoseThatWaitForAShardHoldUpNoOther` | none |
+| [Eight moves from a dead shard stopped every other move to their target](core7-dead-source-holds-move-places.md) | C30, F8, S15 | fixed | `MovesTest.movesFromAShardThatIsOutOfReachHoldUpNoOther` | a shard may poll each silent source for up to 15 moves, beside its 8 copies |
 | [On a detour, one account's large reads gave other accounts 503 and 504](core7-detour-charged-to-nobody.md) | S15, B7 | fixed | `DetourTest.eachLegTakesTheAccountsShareOfItsLink` | One more copy of a detoured answer, on each leg |
 | [A deleted database's last reads were missing from its usage](core7-reads-behind-delete.md) | U5, B11 | fixed | `BillingTest.readsThatAreLoggedJustBehindADeleteStayItsOwn` | A leader remembers its last 1,024 deletes for 30 s |
 | [A write took a detour though its client had hung up](detour-skips-last-checks.md) | D30, S7 | fixed | `DetourTest.aWriteWhoseClientHasHungUpTakesNoDetour` | none |
@@ -239,6 +249,7 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [A fleet that was set back spliced its new log onto its backup](ops7-set-back-splices-backup.md) | O27, O29, O30 | fixed | `UploaderTest.fleetThatWasSetBackIsKnownThoughItHasPassedTheBackupInTheSameTerm` | A new leader fetches up to three objects of the backup before its first upload. |
 | [Computing a stored column again broke its table's CHECK](ops7-stored-column-breaks-check.md) | D4, O19 | fixed | `IndexUpgradeTest.noStoredColumnGetsAValueThatBreaksACheck` | one more `quick_check` of a table with a stored column and a `CHECK`; not measured |
 | [Computing a stored column again corrupted a full-text index that reads it through a view](ops7-stored-column-breaks-view-fts.md) | D4, O19 | fixed | `IndexUpgradeTest.aStoredColumnThatIsCopiedThroughAViewOrAStarKeepsItsValue` | more tables keep their old values, and with a computed index refuse some updates |
+| [At a clean stop of the sequencer, rotations were answered before the backup had them](ops8-rotation-at-handover.md) | S7, O33 | fixed | `SequencerHandoverTest.aStopAnswersNoRotationThatTheBackupLacks` | A sequencer's hand-over waits for such uploads, within the 0.7 s that it gives open calls. A revocation that its term does not outlast gets 504. |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -267,8 +278,8 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [Open read transactions put a drain off for ever](record5-transactions-put-off-handover.md) | D9, F21, D20 | fixed | `StreamHandoffTest.aTransactionThatIsNeverIdleDoesNotPutTheHandOverOffForEver` | none |
 | [A drain ended a stream with stored SQL whose long statement had just finished](record7-drain-forgets-busy-stream.md) | D18, F21 | fixed | `StreamHandoffTest.theStreamOfARequestThatHasJustFinishedGoesAlong` | a hand-over may wait one more round of the log |
 | [At a drain, a request that wrote once and then read got 504, though it had finished](record7-drain-unknown-after-read.md) | D7, D9, F21 | fixed | `StreamHandoffTest.soIsItsAnswerThoughItHasOnlyOneCommit` | a hand-over may wait one more round trip |
+| [A move that met a planned change of leader ended the streams with stored SQL](record7-move-meets-handover.md) | D18, C29, F21 | fixed | `MovesTest.storedSqlOutlivesAHandOverAtAnyMomentOfAMove`, for each side | a database that arrives after its target's leader has packed its streams waits for one more message, or a second if the successor is silent |
 | [Requests whose writes began with WITH put a drain off for as long as they came](record7-with-writes-put-off-drain.md) | O4, F21 | fixed | `StreamHandoffTest.writesThatBeginWithWithAreHeldBackLikeOthers` | at a hand-over, a read with another statement after one that begins with `WITH` is held back like a script |
-| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags` | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. Not timed. |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
 | [A rotation could wait over 3 s for a shard that was out of reach](rotation-outlasts-deadline.md) | C5 | fixed | `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach` | The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again. |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
@@ -302,6 +313,10 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [A failure in spelling a `content=` index anew failed every request, and the import](sql6-fts-respell-fails-database.md) | O19, D8, P19, P20 | fixed | `IndexUpgradeTest.oldWordsGoAndAMalformedIndexIsLeftToTheApp`, `respellingThatTakesTooLongIsUndoneAndTheRestIsDone`, `respellingThatWritesTooMuchIsUndoneAndTheRestIsDone`, `ConversionTest.noUploadIsRefusedForAFullTextIndexOfTheApps` | an upload with such an index is copied once more on the edge's disk. An index too large to spell anew holds up the first request for half its time (15 s, with 400,000 reals in trigrams), and then stays as it was |
 | [On a backed-up WebSocket, a transaction that had only read expired](sql6-socket-backed-up-expires-reader.md) | D9, D20 | fixed | `SocketTest.aStreamThatIsHeldBackIsNeverIdleForLong` | an empty pipeline every 5 s for each stream that is held back |
 | [An UPDATE corrupted an index that was made later on an older SQLite's stored column](sql6-stored-column-indexed-later.md) | D4, D1, O19 | fixed | `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadChangesNoStoredValueInATableWithNoComputedIndex`, `IndexUpgradeTest.anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected`, `noOtherIndexBringsATrigger` | `CREATE INDEX` scans its table once more for each stored column that it rests on; not measured. After an index on a stale column, some updates are refused until the owner follows the error |
+| [ALTER COLUMN changed another column's older stored values](sql8-alter-recomputes-stored-column.md) | P17, D4 | fixed | `IndexUpgradeTest.alterColumnChangesNoOlderStoredValueThatHasACopy` | such an `ALTER COLUMN` is refused until the owner has run one `UPDATE`; a scan for each stored column, not measured |
+| [A dump with an older stored value came back changed, or was refused](sql8-dump-recomputes-stored-column.md) | P24, D4 | fixed | `ConversionTest.olderStoredValuesComeBackFromADumpAndAreProtected`, `anOlderUniqueStoredColumnComesBackFromADump` | a dump scans a table once more for each stored column; not measured. One with a stale column needs `writable_schema` |
+| [With no computed index, an UPDATE of another column broke a CHECK, a foreign key or a full-text index](sql8-unindexed-stored-column-drifts.md) | D4, O19 | fixed | `IndexUpgradeTest.withNoIndexOnlyAnUpdateThatWouldBreakSomethingIsRefused`, `aDatabaseWithNoIndexOpensHoweverLittleTimeThereIsForItsStoredColumns`, `aDatabaseWithNoIndexOpensEvenIfItsTriggerCannotBeCommitted`, `ConversionTest.olderStoredValuesComeBackFromADumpAndAreProtected` | one commit at the upgrade of a database with a stored column, and a scan of each column that something rests on; not measured. Some updates of stale rows are [refused](streams-stored-column-upgrade.md) until the owner follows the error |
+| [The upgrade's commit used up the key of a write that never ran](sql8-upgrade-uses-up-key.md) | D6, D7, D24, D25 | fixed | `CopiesTest.theUpgradeOfAnOlderFileUsesUpNoKey`, `aKeyOutlivesTheUpgradeThatItsRequestBeganWith` | none |
 | [One flipped bit in RocksDB's manifest made an only host delete its tables](store-manifest-bit.md) | O22, F3 | fixed | `RecoveryTest.onlyCopyLosesNoFileToAnyManifestRecordThatRunsPastTheEnd`, `folderInUseIsLeftAlone` | A start opens the tables and reads the log (up to 192 MiB) twice; not measured |
 | [A store whose flush had met a full disk never resumed, though the room was back](store-never-resumes.md) | O20, F3 | fixed | `DiskSpaceTest.aStoreThatKeepsReclaimingResumesAfterItsDiskWasFull` | After a compaction has failed, deleted space comes back up to 15 s later. |
 | [A new database got another's auto_vacuum](streams-auto-vacuum.md) | D16, P16 | fixed | `UndoneSchemaTest.newDatabaseInheritsNoAutoVacuum` | see [streams-failed-add-column](streams-failed-add-column.md) |
@@ -325,10 +340,10 @@ There are 336 files: 293 fixed, 27 partly fixed and 16 open. Some share a cause.
 | [One tenant's long read made a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | fixed | `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped` | such a stop holds the shard's streams twice, for up to 1.5 s each time |
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
 | [A keyed repeat with stored SQL lost its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | fixed | `DeduplicatorTest.aRepeatThatStoresSqlGetsAStreamOfItsOwn` and `aRepeatKeepsWhatItsStreamHadStoredAndSet` | the baton of a stream with stored SQL is a few bytes longer |
-| [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits` | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [Dropping a late commit left another client's request unanswered for good](streams6-drop-forgets-answer.md) | D9, D6, D24, C29 | fixed | `LateCommitsTest.anAnswerThatWaitsBehindALostCommitStillLeaves` | none |
 | [A script that had lost time to a restore was torn if it then waited for the lock](streams6-queued-script-torn.md) | C22, D9 | fixed | `host.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp` | none |
 | [At a round trip of about 25 ms, half of the waiting writes outlived their token](streams6-watchdog-skips-half.md) | S8, D30 | fixed | `LateCommitsTest.theEdgeIsAskedAboutEveryWaitingWrite` | A request may be asked about 20 ms later. |
+| [Rows that a trigger left under `OR FAIL` escaped a key in a transaction](streams8-key-misses-trigger-rows.md) | D24 | fixed | `KeysInTransactionsTest.soDoesOneOnAStatementThatFailedAndLeftItsTriggersRows` | none |
 | [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
 | [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
 | [A small cursor kept the large buffer that it was built in](tenant-cursor-pins-answer.md) | S15, O26 | fixed | `SocketTest.aCursorKeepsOnlyItsOwnPartOfAnAnswer`, which measures the heap | one copy of a cursor that fills under two thirds of its buffer; not measured |

@@ -424,6 +424,24 @@ class SocketTest {
         .isTrue();
   }
 
+  @Test
+  @ExpectedToFail("what was begun too late to be answered")
+  void aStopBeginsNothingThatItsExitWillCutOff() {
+    greet();
+    send(OPEN, execute("BEGIN"));
+    receive(2);
+    var _ = rig.stop();
+    rig.peers.queryTime = Duration.ofSeconds(20);
+    send(on(2, OPEN), on(2, execute("waits for the lock")));
+    wire.runFor(Duration.ofMillis(8_800));
+
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(execute("COMMIT"));
+    wire.runFor(Duration.ofMillis(100));
+
+    assertThat(statements()).as("what was begun too late to be answered").doesNotContain("COMMIT");
+  }
+
   private void assertGoodbye() {
     assertThat(receive().at("/error/code").asText()).isEqualTo("UNAVAILABLE");
     assertThat(takeFrame(CLOSE).toStringUtf8()).contains("stopping");
