@@ -60,7 +60,7 @@ There are 351 files: 297 fixed, 34 partly fixed and 20 open. Some share a cause.
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
-| [On a backed-up WebSocket, a read transaction expired while its answer waited](streams8-answer-behind-backlog-expires.md) | D9, D20 | partly fixed | `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong` | while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s |
+| [On a backed-up WebSocket, a read transaction expired while its answer waited](streams8-answer-behind-backlog-expires.md) | D9, D20 | partly fixed | `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong`; for what is left, `e2e/known/streams8-answer-behind-backlog-expires.mjs`, expected to fail | while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s |
 | [A stopping edge exited under a WebSocket whose queries overlapped](streams8-busy-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.atTheLastCallAnAnswerWaitsForTheQueryThatOverlapsIt`; for what is left, `aStopBeginsNothingThatItsExitWillCutOff`, expected to fail | in a stop's last 4 s, such a socket's answers can be 3 s late |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | partly fixed | `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |

@@ -2,7 +2,7 @@
 
 - **Promise:** D9, D20
 - **State:** partly fixed
-- **Test:** `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong`
+- **Test:** `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong`; for what is left, `e2e/known/streams8-answer-behind-backlog-expires.mjs`, expected to fail
 - **Cost:** while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s
 
 An independent test of [the fix for held requests](sql6-socket-backed-up-expires-reader.md) found it.
@@ -14,4 +14,4 @@ An independent test of [the fix for held requests](sql6-socket-backed-up-expires
 **A try that failed.** Looking only when a stream is answered: the large answer is still being encoded then, so the socket is not yet backed up. The script and the test both failed with that.
 
 **What is left.** The test passes with the fix, but the script still fails: its answer came after 16.5 s, and the transaction had expired. The likely cause, not checked, is that the
-buffers between edge and client take megabytes, so the edge sees no backlog for the last seconds. This part has no test that is expected to fail.
+buffers between edge and client take megabytes, so the edge sees no backlog for the last seconds.

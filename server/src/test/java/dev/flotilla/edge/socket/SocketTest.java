@@ -439,7 +439,10 @@ class SocketTest {
     send(execute("COMMIT"));
     wire.runFor(Duration.ofMillis(100));
 
-    assertThat(statements()).as("what was begun too late to be answered").doesNotContain("COMMIT");
+    List<String> begun = List.copyOf(statements());
+    wire.runFor(Duration.ofSeconds(15));
+
+    assertThat(begun).as("what was begun too late to be answered").doesNotContain("COMMIT");
   }
 
   private void assertGoodbye() {
