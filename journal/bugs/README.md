@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 351 files: 297 fixed, 34 partly fixed and 20 open. Some share a cause.
+There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -16,6 +16,7 @@ There are 351 files: 297 fixed, 34 partly fixed and 20 open. Some share a cause.
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
 | [An added host does not relieve one that lacks the room](core8-added-host-never-relieves.md) | O20, O4, F20 | open | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, expected to fail | none |
+| [At a drain, a long write can get 504](drain-unknown-on-young-successor.md) | D7, D9, F21 | open | `e2e/known/record-long-request-at-handover.mjs`, expected to fail now and then | none |
 | [A dump is refused at an edge with a nearly full disk](dump-on-nearly-full-edge.md) | F20, against P25 | open | `e2e/known/dump-on-nearly-full-edge.mjs`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
@@ -429,7 +430,7 @@ On f908cf8f, seeds 1 to 1,500 were clean. The lone host's wait is still open, so
 new ones were still being moved after three minutes.
 Of seeds 1,501 to 10,000 on 415ba9ce, eight failed for the lone host, and one [like seed 150](move-waits-for-all-scrubs.md). Of seeds 10,001 to 20,000 on fa6083ae, four failed, all for the lone host.
 
-On 74c6cb34, 120 of the 128 scripts of the tests before the fixes held. Four show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
+On 352bb480, 119 of the 128 scripts of the tests before the fixes held. One failed [for the first time](drain-unknown-on-young-successor.md). Four more show open bugs: `history-power-cut-after-loss`, `history-second-fault-no-vote`, `record-lock-queue-busy` and `record-starved-edge-deadline`.
 The other four expect `ALTER COLUMN` to leave or accept rows that it now converts or refuses: `clients-alter-changes-values`, `clients-backup-not-restorable`, `sql-alter-changes-old-values` and `sql-alter-default-rewrites-rows`. The project's tests replace them.
 
 The first round's scripts were lost with their machine; the project's tests remain. Changed tests and judges had [a review](../changed-tests.md) too.
