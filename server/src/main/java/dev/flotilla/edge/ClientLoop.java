@@ -9,7 +9,6 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.wire.hrana.PipelineRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -97,9 +96,7 @@ public final class ClientLoop {
 
   /** Ends a stream that its client cannot go on with. If this fails, the idle limit does that. */
   public void close(Access access, String baton) {
-    PipelineRequest.Builder close = PipelineRequest.newBuilder();
-    close.addRequestsBuilder().getCloseBuilder();
-    run(access, baton, Buffer.of(close.build()), new Queries.Caller("", () -> true));
+    run(access, baton, Queries.closeRequest(), Queries.THE_EDGE);
   }
 
   /** See {@link Queries#recheck}. */

@@ -52,6 +52,9 @@ final class Delivery extends QueryCall implements Call {
     void onDelivered(Buffer answer);
 
     void onUndelivered(Failure failure);
+
+    /** Ends the stream of the pipeline's baton, in place of the pipeline. */
+    void closeStream();
   }
 
   /** The calls that one pipeline may make, attempts and settlements together. */
@@ -162,7 +165,11 @@ final class Delivery extends QueryCall implements Call {
 
   /** It may have waited in line, for its route or for a leader. False if that has ended it. */
   private boolean getReady(long leftNanos) {
-    if (baton.isEmpty() && !sender.isAwaited()) {
+    if (!sender.isAwaited() && (baton.isEmpty() || !Queries.isClose(requests))) {
+      // A repeat with the same key may still want the stream.
+      if (!baton.isEmpty() && idempotencyKey.isEmpty()) {
+        sender.closeStream();
+      }
       sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
       return false;
     }

@@ -16,6 +16,9 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.hrana.Nothing;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,14 @@ public final class Queries {
   /** An object's encoded answer, and the id of the database that gave it. */
   public record Result(String databaseId, Buffer answer) {}
 
+  /** For what an edge sends of its own accord. */
+  static final Caller THE_EDGE = new Caller("", () -> true);
+
+  private static final PipelineRequest CLOSE =
+      PipelineRequest.newBuilder()
+          .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()))
+          .build();
+
   /** It outlasts a failover. */
   private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(30);
 
@@ -50,6 +61,16 @@ public final class Queries {
     this.locator = locator;
     this.accounts = accounts;
     this.deliveries = deliveries;
+  }
+
+  /** A pipeline that only closes its stream. */
+  static Buffer closeRequest() {
+    return Buffer.of(CLOSE);
+  }
+
+  static boolean isClose(Buffer requests) {
+    return requests.size() == CLOSE.getSerializedSize()
+        && requests.toByteString().equals(CLOSE.toByteString());
   }
 
   /**

@@ -117,6 +117,13 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
     }
   }
 
+  @Override
+  public void closeStream() {
+    Access owner = access();
+    String baton = delivery.baton;
+    loop.execute(() -> queries.run(owner, baton, Queries.closeRequest(), Queries.THE_EDGE));
+  }
+
   private void search() {
     Futures.on(
         loop,

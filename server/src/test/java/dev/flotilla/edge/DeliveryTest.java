@@ -7,8 +7,10 @@ import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.transport.Network;
+import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Settlement;
@@ -97,6 +99,38 @@ class DeliveryTest {
 
     assertThat(send().receive().status()).isEqualTo(200);
     assertThat(answers).containsExactly(Attempts.newBuilder().addAllVouchedFor(settled).build());
+  }
+
+  @Test
+  void aWriteOnAnOpenStreamGivesWayToACloseOnceItsClientHasHungUp() {
+    hangUpWhileSettling("baton", "{'type':'execute','stmt':{'sql':'DELETE FROM t'}}");
+    assertThat(peers.queries).hasSize(2);
+    assertThat(peers.queries.getLast().getRequestsList()).allMatch(StreamRequest::hasClose);
+  }
+
+  @Test
+  void aCloseIsSentAllTheSame() {
+    hangUpWhileSettling("baton", "{'type':'close'}");
+    assertThat(peers.queries).hasSize(2);
+  }
+
+  @Test
+  void aKeyedWriteLeavesItsStreamToItsRepeat() {
+    hangUpWhileSettling(
+        "w.baton", "{'type':'execute','stmt':{'sql':'COMMIT'}}", "Idempotency-Key: key");
+    assertThat(peers.queries).hasSize(1);
+  }
+
+  private void hangUpWhileSettling(String baton, String request, String... headers) {
+    peers.queryFailure = Optional.of(Code.OUTCOME_UNKNOWN.because("the connection broke"));
+    beforeSettling = _ -> Futures.delay(rig.world.context("host").loop(), Duration.ofSeconds(1));
+    String body = "{'baton':'%s','requests':[%s]}".formatted(baton, request);
+    Wire wire = rig.connect();
+    wire.send(
+        Wire.request("POST", "/db/acme/app/v3/pipeline", token, body.replace('\'', '"'), headers));
+    wire.runFor(Duration.ofMillis(500));
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(2));
   }
 
   private void hangUpBeforeTheAnswer(String... headers) {

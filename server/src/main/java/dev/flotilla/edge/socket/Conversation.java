@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one WebSocket has open: its token, streams, cursors and stored SQL. It knows no frames. */
-final class Conversation {
+final class Conversation implements SocketStream.Gate {
   private static final int MAX_STREAMS = 1_024;
 
   /**
@@ -59,6 +59,10 @@ final class Conversation {
   private final int maxPipelineBytes;
   private final StoredSql storedSql;
   private final Map<Integer, SocketStream> streams = new LinkedHashMap<>();
+
+  /** Those too that the client has asked to close, until that is done. */
+  private final Set<SocketStream> unclosed = new LinkedHashSet<>();
+
   private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
 
   /** Ids whose opening failed. They stay in use until the client closes them. */
@@ -69,7 +73,11 @@ final class Conversation {
   /** The streams that got requests since the last {@link #dispatch}. */
   private final Set<SocketStream> touched = new LinkedHashSet<>();
 
+  /** What its socket has written, and the client may not have read. */
+  final Unread unread;
+
   private @Nullable Access access;
+  private boolean frozen;
 
   /** Whether the client has so much to read that no more is asked of hosts. */
   private boolean backedUp;
@@ -85,6 +93,7 @@ final class Conversation {
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
     this.charge = new Charge(budget);
+    this.unread = new Unread(clientLoop.context().loop());
     this.storedSql = new StoredSql(charge, limits.requestBytes());
   }
 
@@ -148,17 +157,41 @@ final class Conversation {
       answeredBefore.clear();
       dispatch();
     } else if (pauses) {
-      // Their last answers may be behind the backlog, so they are kept from expiring.
-      streams.values().stream()
-          .filter(SocketStream::isIdle)
-          .toList()
-          .forEach(SocketStream::dispatch);
+      keepIdleStreams();
     }
   }
 
-  /** A stream that may not send yet comes again in a later {@link #dispatch}. */
-  private boolean maySend(SocketStream stream) {
-    boolean may = !backedUp || mayGoOnWithLock(stream);
+  /** Call it when the client falls behind, since their last answers may be in the backlog. */
+  void keepIdleStreams() {
+    streams.values().stream().filter(SocketStream::isIdle).toList().forEach(SocketStream::dispatch);
+  }
+
+  /** From now on no request is sent to a host, and a stream that has the write lock is ended. */
+  void freeze() {
+    if (!frozen) {
+      frozen = true;
+      List.copyOf(unclosed).forEach(SocketStream::dispatch);
+    }
+  }
+
+  /** Whether every request that is still unanswered has been kept from its host for good. */
+  boolean hasFrozenToRest() {
+    return frozen && unclosed.stream().noneMatch(SocketStream::isBusy);
+  }
+
+  @Override
+  public boolean isFrozen() {
+    return frozen;
+  }
+
+  @Override
+  public boolean isClientBehind() {
+    return backedUp || unread.mayBeMuch();
+  }
+
+  @Override
+  public boolean maySend(SocketStream stream) {
+    boolean may = !frozen && (!backedUp || mayGoOnWithLock(stream));
     if (!may) {
       touched.add(stream);
     }
@@ -181,7 +214,10 @@ final class Conversation {
   /** Drops what has not been sent, and rolls back what is open. It can be repeated. */
   void end() {
     backedUp = false;
-    List.copyOf(streams.values()).forEach(SocketStream::abandon);
+    frozen = false;
+    List<SocketStream> abandoned = List.copyOf(unclosed);
+    unclosed.clear();
+    abandoned.forEach(SocketStream::abandon);
     streams.clear();
     dispatch();
     cursors.values().forEach(Cursor::close);
@@ -251,10 +287,11 @@ final class Conversation {
       case Operation.OpenStream(int stream) -> {
         checkFree(streams, "stream", stream);
         // The token is checked for each pipeline, since it can expire or be replaced.
-        streams.put(
-            stream,
+        SocketStream opened =
             new SocketStream(
-                clientLoop, () -> requireNonNull(access), this::maySend, caller, maxPipelineBytes));
+                clientLoop, () -> requireNonNull(access), this, caller, maxPipelineBytes);
+        streams.put(stream, opened);
+        unclosed.add(opened);
       }
       case Operation.CloseStream(int stream) -> done = closeStream(stream);
       case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {
@@ -335,7 +372,7 @@ final class Conversation {
         open.remove();
       }
     }
-    return stream.close();
+    return stream.close().thenRun(() -> unclosed.remove(stream));
   }
 
   private static <T> T find(Map<Integer, T> open, String kind, int id) {

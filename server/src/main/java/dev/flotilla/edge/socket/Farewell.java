@@ -29,7 +29,7 @@ final class Farewell {
   private long lastCallNanos;
   private boolean holds;
 
-  /** {@code isQuiet} says that no message is arriving, and that each has its reply. */
+  /** {@code isQuiet} says that each message has its reply, or will never be run. */
   Farewell(
       Loop loop,
       Conversation conversation,
@@ -50,6 +50,10 @@ final class Farewell {
       lastCallNanos = loop.nanoTime();
     }
     isLastCall = lastCall;
+    if (!hasTime() && conversation.hasStreams()) {
+      // It may never be quiet by itself, and the exit would leave a COMMIT's outcome unknown.
+      conversation.freeze();
+    }
     if (lastCall) {
       hold();
       if (!holds) {
@@ -63,6 +67,10 @@ final class Farewell {
     if (isDue && mayEndStreams()) {
       hold();
     }
+  }
+
+  boolean isDue() {
+    return isDue;
   }
 
   /** Whether frames are to be written without a flush. */

@@ -102,7 +102,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         new Farewell(
             context.loop(),
             conversation,
-            () -> running == 0 && !inflow.isMidMessage(),
+            () -> (running == 0 && !inflow.isMidMessage()) || conversation.hasFrozenToRest(),
             this::sayGoodbye,
             channel::flush);
     this.activeNanos = context.loop().nanoTime();
@@ -131,6 +131,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
               .addListener(ChannelFutureListener.CLOSE);
       case PingWebSocketFrame _ when channel.isWritable() ->
           write(new PongWebSocketFrame(frame.content().retain()));
+      case PongWebSocketFrame _ -> conversation.unread.onPong(frame.content());
       case TextWebSocketFrame _ -> onMessage(frame, true);
       case BinaryWebSocketFrame _ -> onMessage(frame, false);
       default -> {}
@@ -279,12 +280,23 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     outbound =
         outbound
             .thenCompose(_ -> encoded)
-            .thenAccept(write -> write.get().addListener(_ -> taken.complete(null)))
+            .thenAccept(write -> {
+              write.get().addListener(_ -> taken.complete(null));
+              pingIfDue();
+            })
             .exceptionally(thrown -> {
               taken.completeExceptionally(thrown);
               return null;
             });
     return taken;
+  }
+
+  /** Not in a stop, where a pong that met the closed socket would reset the last answers away. */
+  private void pingIfDue() {
+    if (conversation.unread.isPingDue() && !closing && !farewell.isDue()) {
+      write(conversation.unread.nextPing());
+      conversation.keepIdleStreams();
+    }
   }
 
   private static boolean isData(WebSocketFrame frame) {
@@ -310,14 +322,16 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     long account = conversation.account();
     budget.holdAnswer(account, size);
     conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
-    return () ->
-        (farewell.holdsFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
-            .addListener(_ -> {
-              unwrittenBytes -= size;
-              budget.releaseAnswer(account, size);
-              progressed = true;
-              conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
-            });
+    return () -> {
+      conversation.unread.onWritten(size);
+      return (farewell.holdsFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
+          .addListener(_ -> {
+            unwrittenBytes -= size;
+            budget.releaseAnswer(account, size);
+            progressed = true;
+            conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
+          });
+    };
   }
 
   private @Nullable Void onFailure(Throwable thrown) {

@@ -24,15 +24,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One stream of a WebSocket. Its requests go to the object in order, one pipeline at a time.
  *
- * <p>Once a pipeline fails, for any reason, every later request fails too. The client sent them
- * without waiting, so on a new stream they would run outside the transaction that it had begun.
+ * <p>Once a pipeline of requests fails, for any reason, every later request fails too. The client
+ * sent them without waiting, so on a new stream they would run outside the transaction that it had
+ * begun.
  */
 final class SocketStream {
   /** A pipeline's requests share one limit on time and one on the answer, so it stays short. */
@@ -41,11 +41,26 @@ final class SocketStream {
   private static final StreamRequest CLOSE =
       StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
 
+  /** Between a keep-alive that failed and the next. */
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  /** What a stream asks of its socket. */
+  interface Gate {
+    /** If not, it is dispatched again once it may. */
+    boolean maySend(SocketStream stream);
+
+    /** Whether its last answer may be waiting behind others that the client has yet to read. */
+    boolean isClientBehind();
+
+    /** Whether the socket is about to be cut, and begins nothing more. */
+    boolean isFrozen();
+  }
+
   private record Pending(StreamRequest request, CompletableFuture<EncodedResult> result) {}
 
   private final ClientLoop clientLoop;
   private final Supplier<Access> access;
-  private final Predicate<SocketStream> maySend;
+  private final Gate gate;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
   private final Queue<Pending> waiting = new ArrayDeque<>();
@@ -53,9 +68,10 @@ final class SocketStream {
   private String baton = "";
   private boolean busy;
   private long answeredBytes;
-  private long answeredNanos;
+  private long keepAliveNanos;
   private boolean hasReminder;
   private @Nullable Failure lost;
+  private CompletableFuture<?> closed = completedFuture(null);
 
   /** Set once it takes no more requests, though those that wait still run. */
   private @Nullable Failure cutOff;
@@ -63,10 +79,10 @@ final class SocketStream {
   SocketStream(
       ClientLoop clientLoop,
       Supplier<Access> access,
-      Predicate<SocketStream> maySend,
+      Gate gate,
       Queries.Caller caller,
       int maxPipelineBytes) {
-    this.maySend = maySend;
+    this.gate = gate;
     this.caller = caller;
     this.clientLoop = clientLoop;
     this.access = access;
@@ -98,13 +114,20 @@ final class SocketStream {
     return answeredBytes;
   }
 
+  boolean isBusy() {
+    return busy;
+  }
+
   boolean isIdle() {
     return !busy && waiting.isEmpty();
   }
 
   /** It cannot fail: a host ends a stream that it hears no more of. */
   CompletableFuture<?> close() {
-    return submit(CLOSE).handle((_, _) -> true);
+    if (cutOff == null) {
+      closed = submit(CLOSE).handle((_, _) -> true);
+    }
+    return closed;
   }
 
   /** The client has gone. */
@@ -119,9 +142,12 @@ final class SocketStream {
     if (busy) {
       return;
     }
+    if (holdsLock() && gate.isFrozen()) {
+      // Its COMMIT would never be sent, and what waits for the lock must end before the exit.
+      lose("this edge is stopping");
+    }
     if (waiting.isEmpty()) {
-      // Its last answer may wait behind another stream's.
-      if (!baton.isEmpty() && !holdsLock() && !maySend.test(this)) {
+      if (!baton.isEmpty() && !holdsLock() && gate.isClientBehind()) {
         keepAlive();
       }
     } else if (lost != null) {
@@ -129,7 +155,7 @@ final class SocketStream {
     } else if (baton.isEmpty() && waiting.element().request().hasClose()) {
       // No host has heard of this stream.
       waiting.remove().result().complete(new EncodedResult(new byte[0], 0, 0));
-    } else if (maySend.test(this)) {
+    } else if (gate.maySend(this)) {
       send(nextPipeline());
     } else if (!baton.isEmpty() && !holdsLock()) {
       keepAlive();
@@ -143,11 +169,7 @@ final class SocketStream {
    */
   private void keepAlive() {
     NodeContext context = clientLoop.context();
-    Limits limits = context.limits();
-    Duration left =
-        Duration.ofMillis(Math.min(limits.idleTransactionMillis(), limits.idleStreamMillis()))
-            .dividedBy(2)
-            .minusNanos(context.loop().nanoTime() - answeredNanos);
+    Duration left = Duration.ofNanos(keepAliveNanos - context.loop().nanoTime());
     if (!left.isPositive()) {
       send(List.of());
     } else if (!hasReminder) {
@@ -161,6 +183,16 @@ final class SocketStream {
                 dispatch();
               });
     }
+  }
+
+  private Duration halfIdleLimit() {
+    Limits limits = clientLoop.context().limits();
+    return Duration.ofMillis(Math.min(limits.idleTransactionMillis(), limits.idleStreamMillis()))
+        .dividedBy(2);
+  }
+
+  private void putOffKeepAlive(Duration pause) {
+    keepAliveNanos = clientLoop.context().loop().nanoTime() + pause.toNanos();
   }
 
   private List<Pending> nextPipeline() {
@@ -189,7 +221,7 @@ final class SocketStream {
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
           answeredBytes += result.answer().size();
-          answeredNanos = clientLoop.context().loop().nanoTime();
+          putOffKeepAlive(halfIdleLimit());
           return results;
         })
         .whenComplete((results, thrown) -> {
@@ -198,9 +230,7 @@ final class SocketStream {
           if (thrown == null) {
             onAnswered(pipeline, results);
           } else {
-            Failure failure = Failure.of(thrown);
-            lose(failure.getMessage());
-            pipeline.forEach(pending -> pending.result().completeExceptionally(failure));
+            onFailed(pipeline, Failure.of(thrown));
           }
           dispatch();
         });
@@ -213,6 +243,19 @@ final class SocketStream {
     for (int i = 0; i < pipeline.size(); i++) {
       pipeline.get(i).result().complete(results.get(i));
     }
+  }
+
+  /**
+   * A keep-alive runs nothing, so its stream goes on with the baton that it had. If that was spent
+   * after all, the host says so at the next pipeline.
+   */
+  private void onFailed(List<Pending> pipeline, Failure failure) {
+    if (pipeline.isEmpty() && failure.code() != Code.STREAM_EXPIRED) {
+      putOffKeepAlive(RETRY);
+      return;
+    }
+    lose(failure.getMessage());
+    pipeline.forEach(pending -> pending.result().completeExceptionally(failure));
   }
 
   private void lose(String reason) {

@@ -31,11 +31,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SocketTest {
   private static final int TEXT = 0x81;
   private static final int BINARY = 0x82;
   private static final int CLOSE = 0x88;
+  private static final int PING = 0x89;
+  private static final int PONG = 0x8a;
   private static final String OPEN = "{'type':'open_stream','stream_id':1}";
   private static final String CLOSE_STREAM = "{'type':'close_stream','stream_id':1}";
 
@@ -405,6 +409,89 @@ class SocketTest {
     receive(5);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "UNAUTHORIZED"})
+  void aKeepAliveThatIsRefusedEndsNoStream(Code refusal) {
+    beginBehindALargeAnswer();
+    rig.peers.queryFailure = Optional.of(refusal.because("not now"));
+    wire.runFor(Duration.ofSeconds(6));
+    assertThat(queries).hasSizeBetween(1, 8);
+
+    rig.peers.queryFailure = Optional.empty();
+    queries.clear();
+    wire.runFor(Duration.ofSeconds(2));
+    assertThat(queries).as("the next keep-alive").hasSize(1);
+    wire.setReading(true);
+    send(execute("COMMIT"));
+    assertThat(receive(3)).noneMatch(reply -> reply.has("error"));
+    assertThat(queries.getLast().getBaton()).isNotEmpty();
+  }
+
+  @Test
+  void butOneThatFindsItExpiredIsTheLast() {
+    beginBehindALargeAnswer();
+    rig.peers.queryFailure = Optional.of(Code.STREAM_EXPIRED.because("gone"));
+    wire.runFor(Duration.ofSeconds(20));
+    rig.peers.queryFailure = Optional.empty();
+    wire.setReading(true);
+    send(execute("COMMIT"));
+
+    assertThat(receive(3).getLast().at("/error/code").asText()).isEqualTo("STREAM_EXPIRED");
+    assertThat(queries).hasSize(1);
+  }
+
+  @Test
+  void aStreamIsKeptUntilItsClientHasReadWhatTheNetworkTook() {
+    beginBehindALargeAnswer();
+    wire.setReading(true);
+    for (int i = 0; i < 3; i++) {
+      queries.clear();
+      wire.runFor(Duration.ofSeconds(6));
+      assertThat(queries).hasSizeBetween(1, 2).allMatch(it -> it.getRequestsCount() == 0);
+    }
+
+    receive(2);
+    send(on(3, OPEN));
+    receive();
+    queries.clear();
+    wire.runFor(Duration.ofSeconds(20));
+    assertThat(queries).isEmpty();
+  }
+
+  @Test
+  void butNotForEverIfItAnswersNoPing() {
+    beginBehindALargeAnswer();
+    wire.setReading(true);
+    wire.runFor(Duration.ofSeconds(61));
+
+    queries.clear();
+    wire.runFor(Duration.ofSeconds(20));
+    assertThat(queries).isEmpty();
+  }
+
+  @Test
+  void aDisconnectAlsoDropsWhatWaitsAheadOfAStreamsClose() {
+    beginBehindALargeAnswer();
+    send(execute("INSERT"), execute("COMMIT"), CLOSE_STREAM);
+    wire.runFor(Duration.ofSeconds(1));
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(1));
+
+    assertThat(statements()).isEmpty();
+    assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
+  }
+
+  /** Leaves stream 1 open and idle, and two replies unread. */
+  private void beginBehindALargeAnswer() {
+    greet();
+    send(OPEN, execute("BEGIN"), on(2, OPEN));
+    receive(3);
+    wire.setReading(false);
+    send(on(2, execute("x".repeat(2_000_000))), on(2, CLOSE_STREAM));
+    wire.runFor(Duration.ofSeconds(1));
+    queries.clear();
+  }
+
   @Test
   @ExpectedToFail("the query that follows the first answer")
   void aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye() {
@@ -425,7 +512,6 @@ class SocketTest {
   }
 
   @Test
-  @ExpectedToFail("what was begun too late to be answered")
   void aStopBeginsNothingThatItsExitWillCutOff() {
     greet();
     send(OPEN, execute("BEGIN"));
@@ -443,6 +529,34 @@ class SocketTest {
     wire.runFor(Duration.ofSeconds(15));
 
     assertThat(begun).as("what was begun too late to be answered").doesNotContain("COMMIT");
+  }
+
+  @Test
+  void soASocketThatIsNeverQuietGivesUpTheLockAndHearsWhatWasNotRun() {
+    greet();
+    rig.peers.batonMark = BatonMarks.WRITING;
+    send(OPEN, execute("BEGIN IMMEDIATE"));
+    receive(2);
+    var stopped = rig.stop();
+    rig.peers.queryTime = Duration.ofMillis(8_500);
+    send(on(2, OPEN), on(2, execute("waits for the lock")));
+    send(on(2, execute("COMMIT")), on(2, CLOSE_STREAM));
+    wire.runFor(Duration.ofSeconds(1));
+    rig.peers.queryTime = Duration.ofSeconds(2);
+    wire.runFor(Duration.ofMillis(7_200));
+    assertThat(queries.getLast().getBaton()).isEqualTo("w.baton-1");
+    assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
+
+    send(on(3, OPEN), on(3, execute("too late")), on(3, CLOSE_STREAM));
+    wire.runFor(Duration.ofMillis(600));
+
+    assertThat(stopped).isCompleted();
+    assertThat(receive(5))
+        .extracting(reply -> reply.get("request_id") + " " + reply.at("/error/code").asText())
+        .containsExactly("3 ", "7 ", "4 ", "5 STREAM_EXPIRED", "6 ");
+    assertGoodbye();
+    assertThat(statements()).containsExactly("BEGIN IMMEDIATE", "waits for the lock");
+    wire.runFor(Duration.ofSeconds(3));
   }
 
   private void assertGoodbye() {
@@ -630,8 +744,13 @@ class SocketTest {
     return Json.parse(takeFrame(TEXT));
   }
 
+  /** It answers the pings that come first, as any client does. */
   private ByteString takeFrame(int type) {
     byte[] start = wire.take(2);
+    while (start[0] == (byte) PING) {
+      wire.send(Wire.frame(PONG, wire.take(start[1])));
+      start = wire.take(2);
+    }
     assertThat(start[0]).isEqualTo((byte) type);
     int length =
         start[1] < 126
