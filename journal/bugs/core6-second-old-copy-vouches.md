@@ -1,9 +1,9 @@
 # A second old copy on the same machine is not known to be old
 
 - **Promise:** B8, B9
-- **State:** partly fixed
-- **Test:** `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`; for what is left, `OldDiskTest.aDiskThatWasSwappedOutWholeIsKnownToBeOld`, expected to fail
-- **Cost:** 16 bytes of shared memory for each disk that a node tries in one boot.
+- **State:** fixed
+- **Test:** `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`, `OldDiskTest.aDiskThatWasSwappedOutWholeIsKnownToBeOld`, `RecoveryTest.diskThatWasSwappedOutIsOldForTheShardsThatWentOnWithoutIt`
+- **Cost:** 16 bytes of shared memory for each disk that a node tries in one boot, and for each replica that begins or recovers after that. A disk that comes back after its shard has gone on from another vouches for nobody, even if nothing was written meanwhile.
 
 An independent test of this round's fixes found it. Two members, a and b, get old copies of their disks, and the shard waits, as it should.
 The operator then gives a a later copy, which is still from before a write. No machine has rebooted or lost its mark.
@@ -19,7 +19,10 @@ The right disk reaches its incarnation's point, so it still passes. Keeping only
 
 Both tests and the script failed before the fix, and pass now.
 
-**Not covered.** A disk that was swapped out whole reaches its point too, so it passes even if the node has since acknowledged writes from another disk.
-The mark cannot tell that from the right disk's return. It is treated as after a reboot, so it takes [a second old disk](two-old-disks.md) to lose a write.
+**A disk that was swapped out whole** reaches its point too, so it passed even if the node had since acknowledged writes from another disk. This file first said that the mark cannot tell that from the right disk's return.
+A review showed that it can: no replica recovers while old copies are only tried and its shard waits.
 
-**To try,** from a [review](../changed-tests.md): the mark could note that a replica has recovered on a later disk. That never happens while old copies are only tried and the shard waits.
+So a replica that begins or recovers adds its shard to the mark's history (`EarlierDisks`), and an earlier disk is old for the shards that were added after it.
+One flag for the whole disk was not chosen: while copies are tried, shards with two sound members recover, and the right disk would then no longer free the others.
+
+On real processes, a read gave the value from before an acknowledged write. It now gets no answer, and with the right disk it gives the new value. The unit test had been expected to fail.

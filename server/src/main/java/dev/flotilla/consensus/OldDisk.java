@@ -13,17 +13,20 @@ final class OldDisk {
   private OldDisk() {}
 
   static void tellReplicas(Store store) {
-    if (!KnownOld.isNoted(store)) {
+    KnownOld notes = KnownOld.of(store);
+    if (notes.isEmpty()) {
       return;
     }
-    Batch batch = new Batch();
+    Batch batch = notes.clearing();
     try (View.Scan scan = store.scanPrefix(Space.LOG, Keys.records())) {
       while (scan.next()) {
-        ReplicaRecord record = Records.parse(ReplicaRecord.parser(), scan.value());
-        batch.put(
-            Space.LOG, scan.key(), record.toBuilder().setKnownOld(true).build().toByteArray());
+        if (notes.includes(Keys.shardOfRecord(scan.key()))) {
+          ReplicaRecord record = Records.parse(ReplicaRecord.parser(), scan.value());
+          batch.put(
+              Space.LOG, scan.key(), record.toBuilder().setKnownOld(true).build().toByteArray());
+        }
       }
     }
-    store.write(KnownOld.clear(batch));
+    store.write(batch);
   }
 }

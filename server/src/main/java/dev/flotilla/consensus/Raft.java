@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ final class Raft {
   record Node(
       String name,
       long incarnation,
+      IntConsumer outdateEarlierDisks,
       Tuning tuning,
       RandomGenerator random,
       Supplier<Optional<List<String>>> hosts,
@@ -190,10 +192,16 @@ final class Raft {
     return condition == Condition.ABSENT && role.leader().isEmpty();
   }
 
+  /** From here on it makes promises, and only this disk holds them. */
+  void trustDisk(long term, Position floor) {
+    node.outdateEarlierDisks().accept(shard);
+    hardState.restore(node.incarnation(), term, node.name(), floor);
+  }
+
   private void begin(Membership founders, Position origin, List<LogEntry> entries) {
     log.reset(origin, founders.toBuilder().setPosition(origin).build());
     entries.forEach(entry -> log.append(new Entry(entry.toByteString())));
-    hardState.restore(node.incarnation(), origin.getTerm(), node.name(), origin);
+    trustDisk(origin.getTerm(), origin);
     setCondition(Condition.SOUND);
     votesHeldUntil = now;
     role = new Follower(this, "");

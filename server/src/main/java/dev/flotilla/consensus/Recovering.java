@@ -239,7 +239,7 @@ final class Recovering implements Role {
     if (raft.hardState.isBlank()) {
       raft.log.reset(Positions.NONE, committed);
     }
-    raft.hardState.restore(raft.node.incarnation(), term, self, floor);
+    raft.trustDisk(term, floor);
     raft.become(new Follower(raft, ""));
   }
 

@@ -80,6 +80,7 @@ public final class Replicas {
         new Raft.Node(
             context.name(),
             context.store().incarnation(),
+            context.store()::outdateEarlierDisks,
             tuning,
             context.random(),
             new FleetHosts(context),

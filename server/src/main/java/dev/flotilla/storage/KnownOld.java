@@ -2,26 +2,64 @@ package dev.flotilla.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+
 /**
- * A store's note that it was found behind its {@link Mark}, and so lacks writes that it had synced.
- * The mark shows that at one start only, so the note stays until its reader has stored what follows
- * from it.
+ * A store's notes that its {@link Mark} showed it to lack writes that the node had synced, of all
+ * shards or of some. The mark shows that at one start only, so a note stays until its reader has
+ * stored what follows from it.
+ *
+ * <p>Each start's note has its own key, since the log that is replayed after it may clear an
+ * earlier one.
  */
 public final class KnownOld {
-  private static final byte[] KEY = "known-old".getBytes(UTF_8);
+  private static final byte[] PREFIX = "known-old".getBytes(UTF_8);
+  private static final int EVERY_SHARD = -1;
+
+  private final Set<Integer> shards = new HashSet<>();
+  private final Batch clearing = new Batch();
 
   private KnownOld() {}
 
-  static void note(Tables tables) {
-    tables.write(new Batch().put(Space.STORE, KEY, new byte[] {1}));
+  static void note(Tables tables, long incarnation) {
+    note(tables, incarnation, Set.of(EVERY_SHARD));
+  }
+
+  static void note(Tables tables, long incarnation, Set<Integer> shards) {
+    ByteBuffer value = ByteBuffer.allocate(shards.size() * Integer.BYTES);
+    shards.forEach(value::putInt);
+    byte[] key = Bytes.concat(PREFIX, Longs.toByteArray(incarnation));
+    tables.write(new Batch().put(Space.STORE, key, value.array()));
     tables.flush();
   }
 
-  public static boolean isNoted(View store) {
-    return store.get(Space.STORE, KEY) != null;
+  public static KnownOld of(View store) {
+    KnownOld notes = new KnownOld();
+    try (View.Scan scan = store.scanPrefix(Space.STORE, PREFIX)) {
+      while (scan.next()) {
+        for (ByteBuffer value = ByteBuffer.wrap(scan.value()); value.hasRemaining(); ) {
+          notes.shards.add(value.getInt());
+        }
+        notes.clearing.delete(Space.STORE, scan.key());
+      }
+    }
+    return notes;
   }
 
-  public static Batch clear(Batch batch) {
-    return batch.delete(Space.STORE, KEY);
+  public boolean isEmpty() {
+    return shards.isEmpty();
+  }
+
+  public boolean includes(int shard) {
+    return shards.contains(EVERY_SHARD) || shards.contains(shard);
+  }
+
+  /** A batch that deletes these notes, for the reader to add to. */
+  public Batch clearing() {
+    return clearing;
   }
 }

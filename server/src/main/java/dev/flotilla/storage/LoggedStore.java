@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Loop;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,7 @@ public abstract class LoggedStore implements Store, EntryLog {
   private final Overlay overlay;
   private final LogWriter log;
   private final Checkpointer checkpointer;
+  private final EarlierDisks earlierDisks;
   private final long incarnation;
   private Map<Integer, Tail> tails = Map.of();
 
@@ -80,11 +82,17 @@ public abstract class LoggedStore implements Store, EntryLog {
       tails = recovery.tails;
       end = recovery.end();
     }
-    if (reached.isBehind(mark) || parts.mark.replaced().stream().anyMatch(reached::isBehind)) {
-      LOG.warn("The store is an old copy: this machine had synced more of it");
-      KnownOld.note(parts.tables); // The new incarnation's first frame ends the evidence.
-    }
     SyncPoint first = firstPoint(reached, mark, parts.loop.nanoTime(), random);
+    this.earlierDisks = new EarlierDisks(parts.mark);
+    Set<Integer> outdated =
+        reached.covers(mark) ? Set.of() : earlierDisks.outdated(reached.incarnation());
+    if (reached.isBehind(mark) || earlierDisks.hasPassed(reached)) {
+      LOG.warn("The store is an old copy: this machine had synced more of it");
+      KnownOld.note(parts.tables, first.incarnation()); // The first frame ends the evidence.
+    } else if (!outdated.isEmpty()) {
+      LOG.warn("The store is old: {} shards have gone on from another disk", outdated.size());
+      KnownOld.note(parts.tables, first.incarnation(), outdated);
+    }
     long logId = stored == null ? random.nextLong() | 1 : stored.logId();
     Segments segments = new Segments(parts.files, sizes, parts.checkpointThread);
     this.log = new LogWriter(parts, segments, logId, end, first);
@@ -96,7 +104,7 @@ public abstract class LoggedStore implements Store, EntryLog {
       parts.tables.flush();
     }
     if (mark.incarnation() != first.incarnation() && !mark.equals(SyncPoint.NONE)) {
-      parts.mark.keepReplaced(mark); // This disk may be only the first of several that are tried.
+      earlierDisks.add(mark); // This disk may be only the first of several that are tried.
     }
     parts.mark.write(first);
     this.incarnation = first.incarnation();
@@ -159,6 +167,11 @@ public abstract class LoggedStore implements Store, EntryLog {
   @Override
   public long incarnation() {
     return incarnation;
+  }
+
+  @Override
+  public void outdateEarlierDisks(int shard) {
+    earlierDisks.outdate(shard);
   }
 
   @Override

@@ -11,9 +11,8 @@ public interface Mark {
 
   void write(SyncPoint point);
 
-  /** The last point of each incarnation that another has replaced on this machine. */
-  List<SyncPoint> replaced();
+  /** What {@link EarlierDisks} has added, in order. */
+  List<SyncPoint> history();
 
-  /** Adds to {@link #replaced}. Call it before the next incarnation's first write. */
-  void keepReplaced(SyncPoint last);
+  void addToHistory(SyncPoint point);
 }

@@ -32,8 +32,7 @@ import org.slf4j.LoggerFactory;
  * A mark in shared memory, mapped so that writing it is no system call.
  *
  * <p>It is named after the node and not the folder: whatever disk the node runs on next overwrites
- * it, so an earlier disk is never vouched for again. The points that were replaced follow it in the
- * file.
+ * it, so an earlier disk is never vouched for again. Its history follows it in the file.
  */
 final class SharedMark implements Mark, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedMark.class);
@@ -85,7 +84,7 @@ final class SharedMark implements Mark, AutoCloseable {
   }
 
   @Override
-  public List<SyncPoint> replaced() {
+  public List<SyncPoint> history() {
     List<SyncPoint> points = new ArrayList<>();
     ByteBuffer point = ByteBuffer.allocate(SyncPoint.BYTES);
     try {
@@ -100,10 +99,10 @@ final class SharedMark implements Mark, AutoCloseable {
   }
 
   @Override
-  public void keepReplaced(SyncPoint last) {
+  public void addToHistory(SyncPoint point) {
     try {
       if (file != null) {
-        file.write(ByteBuffer.wrap(last.bytes()), file.size());
+        file.write(ByteBuffer.wrap(point.bytes()), file.size());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

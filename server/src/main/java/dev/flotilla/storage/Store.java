@@ -83,4 +83,10 @@ public interface Store extends View {
    * incarnation may be missing promises that this node has made.
    */
   long incarnation();
+
+  /**
+   * Call it before a shard's replica first promises anything under this incarnation. A disk that
+   * the node ran on earlier is then {@link KnownOld} for that shard, should it come back.
+   */
+  void outdateEarlierDisks(int shard);
 }

@@ -3,7 +3,6 @@ package dev.flotilla.consensus;
 import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
@@ -57,7 +56,6 @@ final class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail("a leader lacks an acknowledged write")
   void aDiskThatWasSwappedOutWholeIsKnownToBeOld() {
     Image spare = machine("b").disk().copy();
     rig.write(1);

@@ -163,6 +163,7 @@ final class RaftTest {
         new Raft.Node(
             "a",
             incarnation,
+            _ -> {},
             Tuning.DEFAULT,
             new SplittableRandom(1),
             () -> Optional.of(VOTERS),

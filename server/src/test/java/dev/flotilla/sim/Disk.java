@@ -33,7 +33,7 @@ public final class Disk {
   private final LogSizes sizes;
   private MemoryStore store;
   private SyncPoint mark = SyncPoint.NONE;
-  private final List<SyncPoint> replacedMarks = new ArrayList<>();
+  private final List<SyncPoint> markHistory = new ArrayList<>();
   private Image visible = Image.EMPTY;
   private Image synced = Image.EMPTY;
   private Consumer<Batch> observer = _ -> {};
@@ -96,12 +96,12 @@ public final class Disk {
   public Runnable moveElsewhere() {
     Image left = synced();
     SyncPoint markLeft = mark;
-    List<SyncPoint> replacedLeft = List.copyOf(replacedMarks);
+    List<SyncPoint> historyLeft = List.copyOf(markHistory);
     forgetIncarnation();
     return () -> {
       restore(left);
       mark = markLeft;
-      replacedMarks.addAll(replacedLeft);
+      markHistory.addAll(historyLeft);
     };
   }
 
@@ -175,13 +175,13 @@ public final class Disk {
           }
 
           @Override
-          public List<SyncPoint> replaced() {
-            return replacedMarks;
+          public List<SyncPoint> history() {
+            return markHistory;
           }
 
           @Override
-          public void keepReplaced(SyncPoint last) {
-            replacedMarks.add(last);
+          public void addToHistory(SyncPoint point) {
+            markHistory.add(point);
           }
         };
     return new LoggedStore.Parts(
@@ -240,6 +240,6 @@ public final class Disk {
 
   void forgetIncarnation() {
     mark = SyncPoint.NONE;
-    replacedMarks.clear();
+    markHistory.clear();
   }
 }

@@ -93,11 +93,39 @@ class RecoveryTest {
     copy("disk", "later");
     writeAndSync(WRITES + 1);
 
-    assertThat(KnownOld.isNoted(open("empty"))).isFalse();
+    assertThat(KnownOld.of(open("empty")).isEmpty()).isTrue();
     for (String copy : List.of("old", "same", "later")) {
-      assertThat(KnownOld.isNoted(open(copy))).as(copy).isTrue();
+      assertThat(KnownOld.of(open(copy)).isEmpty()).as(copy).isFalse();
     }
-    assertThat(KnownOld.isNoted(open("disk"))).isFalse();
+    assertThat(KnownOld.of(open("disk")).isEmpty()).isTrue();
+  }
+
+  @Test
+  void oldCopyWhoseLogClearsAnEarlierNoteIsKnownToBeOld() throws IOException {
+    copy("disk", "old");
+    writeAndSync(WRITES);
+    Store store = open("old");
+    rig.onLoop(() -> {
+      store.write(KnownOld.of(store).clearing());
+      return store.sync();
+    });
+    copy("old", "old again");
+    writeAndSync(WRITES);
+
+    assertThat(KnownOld.of(open("old again")).includes(7)).isTrue();
+  }
+
+  @Test
+  void diskThatWasSwappedOutIsOldForTheShardsThatWentOnWithoutIt() throws IOException {
+    open("spare").outdateEarlierDisks(7);
+
+    for (int start = 0; start < 2; start++) {
+      Store store = open("disk");
+      assertThat(KnownOld.of(store).includes(7)).isTrue();
+      assertThat(KnownOld.of(store).includes(8)).isFalse();
+    }
+    assertThat(KnownOld.of(open("spare")).isEmpty()).isTrue();
+    assertThat(KnownOld.of(open("empty")).isEmpty()).isTrue();
   }
 
   @Test
