@@ -14,4 +14,4 @@ That also covers clocks that all go back and return with no restart, a lone host
 
 `WrongClocksTest.anyWrongClocksExpireNothingEarly` guards it too, but its 25 seeds also pass without the fix.
 
-**Its limit.** What a host knows of its slow time stays with it. If most of a shard's clocks were slow, and the database moves to other hosts within the period, those [go by the dates that its commits have](slow-clocks-then-new-hosts.md).
+What a host knew of its slow time [stayed with it](slow-clocks-then-new-hosts.md), until a later fix.

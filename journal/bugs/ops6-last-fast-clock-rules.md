@@ -2,8 +2,8 @@
 
 - **Promise:** C16, C17
 - **State:** partly fixed
-- **Test:** `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`; expected to fail: `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`
-- **Cost:** While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn.
+- **Test:** `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast`
+- **Cost:** While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too.
 
 An independent test of clocks found it. Two clocks were 10 minutes fast, and one was put right. A branch from 3 s after a write got 200, and lacked the write.
 
@@ -18,6 +18,10 @@ one of the two cases would get a wrong past. That test now expects 400 within th
 **A second fix, for a silent member.** One clock that went back beside a silent member was always taken for wrong. A host now remembers how far back it has seen each clock.
 If one goes back to where another has been, the span is in doubt. That covers clocks that were seen to jump ahead, and a member that was put right before it fell silent. Its three cases failed without it.
 
-**What cannot be told.** If the clocks were fast when their hosts started, and only one of those that answer is put right, every reading is the same as when one right clock goes wrong beside a silent member.
-There C17 wants the exact answer, and `CommitTimeTest` asks for it. A 400 for both would take hours of history out of reach after one wrong clock, to guard against three.
-It is a case of [most clocks being wrong alike](fast-leader-beside-silent-member.md), which no comparison of them can show.
+**A third fix, for clocks that were wrong from their hosts' start.** If only one of those that answer is put right, every reading is the same as when one right clock goes wrong beside a silent member.
+So the leader now refuses a time that the two clocks could answer differently: one with a commit as near as they are apart. Nothing is stored, so the refusal ends once most clocks agree,
+and one wrong clock takes no history out of reach for good. It needs two readings over 1 s apart, which right clocks do not give. A clock that was outvoted before the third fell silent does not count.
+Four cases failed without it.
+
+**What cannot be told.** While most clocks agree on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
+also those from while one clock disagreed, and a restore from the backup goes by the dates alone. Only a clock outside the fleet could show it.

@@ -81,6 +81,7 @@ public final class Host {
       Quotas quotas) {
     this.context = context;
     AwakeDatabases awake = new AwakeDatabases(context, sessions, sqlWorkers, objectMemoryBytes);
+    CommitClock commitClock = new CommitClock(context);
     this.services =
         new Services(
             context,
@@ -90,8 +91,8 @@ public final class Host {
             quotas,
             meter,
             new Retention(context.loop(), routing),
-            new HistoryClock(context),
-            new CommitClock(context),
+            new HistoryClock(context, commitClock),
+            commitClock,
             new DiskWatch(context, this::diskShares),
             new Quarantine(context),
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),

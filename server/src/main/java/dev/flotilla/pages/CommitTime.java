@@ -2,14 +2,19 @@ package dev.flotilla.pages;
 
 /**
  * What is known of the time. A commit is dated by the latest, so that its history never expires
- * early. If the earliest is well before that, the time between them is in doubt.
+ * early. If the earliest is well before that, the time between them is in doubt. While no majority
+ * bears the time out, {@code disputedMillis} is how far the clocks are apart, and otherwise 0.
  */
-public record CommitTime(long earliestMillis, long latestMillis) {
+public record CommitTime(long earliestMillis, long latestMillis, long disputedMillis) {
+  public CommitTime(long earliestMillis, long latestMillis) {
+    this(earliestMillis, latestMillis, 0);
+  }
+
   public static CommitTime at(long millis) {
     return new CommitTime(millis, millis);
   }
 
   public CommitTime plusMillis(long millis) {
-    return new CommitTime(earliestMillis + millis, latestMillis + millis);
+    return new CommitTime(earliestMillis + millis, latestMillis + millis, disputedMillis);
   }
 }

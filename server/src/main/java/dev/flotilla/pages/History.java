@@ -2,6 +2,7 @@ package dev.flotilla.pages;
 
 import static dev.flotilla.storage.Space.STATE;
 
+import com.google.common.math.LongMath;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.ClockJump;
@@ -105,6 +106,16 @@ public final class History {
             >= (jump.getIsBounded()
                 ? jump.getFromMillis()
                 : at(jump.getFromMillis()).orElse(volume.getFloor()).getTimeMillis());
+  }
+
+  /** Whether a commit is dated within {@code millis} of a time, on either side. */
+  public boolean hasCommitNear(long timeMillis, long millis) {
+    long until = LongMath.saturatedAdd(timeMillis, millis);
+    return at(until)
+        .filter(it ->
+            it.getVersion() > volume.getFloor().getVersion()
+                && it.getTimeMillis() > timeMillis - millis)
+        .isPresent();
   }
 
   /**

@@ -3,8 +3,10 @@ package dev.flotilla.pages;
 import com.google.protobuf.ByteString;
 import dev.flotilla.wire.pages.ClockJump;
 import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.pages.Volume;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class VolumeState {
   private final boolean isBranch;
   private final boolean isLeased;
   private @Nullable ClockJump clockJump;
+  private final List<SlowSpell> slowSpells;
   private int stagedParts;
   private long stagedHistoryBytes;
 
@@ -48,6 +51,7 @@ public final class VolumeState {
     this.isBranch = volume.getIsBranch();
     this.isLeased = volume.getLeased();
     this.clockJump = volume.hasClockJump() ? volume.getClockJump() : null;
+    this.slowSpells = volume.getSlowSpellsList();
     this.stagedParts = volume.getStagedParts();
     this.stagedHistoryBytes = volume.getStagedHistoryBytes();
     this.recent = volume.getRecent().toByteArray();
@@ -61,6 +65,7 @@ public final class VolumeState {
             .setFloor(floor)
             .setIsBranch(isBranch)
             .setLeased(isLeased)
+            .addAllSlowSpells(slowSpells)
             .setStagedParts(stagedParts)
             .setStagedHistoryBytes(stagedHistoryBytes)
             .setRecent(ByteString.copyFrom(recent, 0, recentLength));

@@ -10,11 +10,12 @@ import dev.flotilla.pages.CommitTime;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class AgreedClock {
   }
 
   /** What a check found, and what this node's wall clock read then. */
-  private record Verdict(Reading earliest, Reading latest, Reading own) {
+  private record Verdict(Reading earliest, Reading latest, Reading own, long disputedMillis) {
     boolean allows(long millis, long nowNanos) {
       return !isBehind(millis, earliest.leastAt(nowNanos))
           && !isBehind(latest.mostAt(nowNanos), millis);
@@ -62,6 +63,9 @@ public final class AgreedClock {
 
   /** The furthest back that each host's clock has been seen, against the monotonic clock. */
   private final Map<String, Reading> slowest = new HashMap<>();
+
+  /** The hosts whose clocks differed from most when they were last compared. */
+  private final Set<String> outvoted = new HashSet<>();
 
   /** {@code reachedMillis} is from {@link #reachedMillis} before a restart, or 0. */
   public AgreedClock(NodeContext context, long reachedMillis) {
@@ -98,11 +102,12 @@ public final class AgreedClock {
     long earliest = last.earliest.expectedAt(now);
     long latest = last.latest.expectedAt(now);
     if (agree(own, earliest) && agree(own, latest)) {
-      return CommitTime.at(own);
+      return new CommitTime(own, own, last.disputedMillis);
     }
     // A jump ahead is right if the machine has slept, which only the next check can tell.
     boolean hasJumpedAhead = isBehind(last.own.expectedAt(now), own);
-    return new CommitTime(earliest, hasJumpedAhead ? Math.max(latest, own) : latest);
+    return new CommitTime(
+        earliest, hasJumpedAhead ? Math.max(latest, own) : latest, last.disputedMillis);
   }
 
   /** It ends as soon as most of the hosts agree, or else when the rest have had their time. */
@@ -131,7 +136,7 @@ public final class AgreedClock {
     final CompletableFuture<Void> judged = new CompletableFuture<>();
     private final List<String> hosts;
     private final int majority;
-    private final List<Reading> answers = new ArrayList<>();
+    private final Map<String, Reading> answers = new HashMap<>();
 
     Check(List<String> hosts) {
       this.hosts = hosts;
@@ -147,7 +152,7 @@ public final class AgreedClock {
             long took = context.loop().nanoTime() - asked;
             // After a pause of this node, an answer can come before its timeout is seen.
             if (took <= TIMEOUT.toNanos()) {
-              answers.add(noted(host, new Reading(answer.getWallMillis(), asked + took / 2)));
+              answers.put(host, noted(host, new Reading(answer.getWallMillis(), asked + took / 2)));
               judge(/* isOver= */ false);
             }
           })
@@ -157,18 +162,20 @@ public final class AgreedClock {
     void judge(boolean isOver) {
       long now = context.loop().nanoTime();
       Reading own = noted(context.name(), new Reading(context.loop().wallMillis(), now));
-      List<Long> all = new ArrayList<>(answers.stream().map(it -> it.expectedAt(now)).toList());
+      Map<String, Long> times = new HashMap<>();
+      answers.forEach((host, reading) -> times.put(host, reading.expectedAt(now)));
       if (hosts.contains(context.name())) {
-        all.add(own.millis);
+        times.put(context.name(), own.millis);
       }
-      all.sort(null);
+      List<Long> all = times.values().stream().sorted().toList();
       long least = reached.leastAt(now);
       List<Long> onward = all.stream().filter(it -> !isBehind(it, least)).toList();
       // If every clock has gone back, they had been wrong.
       List<Long> credible = onward.isEmpty() && all.size() == hosts.size() ? all : onward;
       Optional<CommitTime> agreed = agreedAmong(credible);
       if (agreed.isPresent()) {
-        settle(agreed.get(), own);
+        settle(agreed.get(), own, 0);
+        noteOutvoted(times, agreed.get());
         if (majority > 1 && isOver) {
           reached = new Reading(credible.getFirst(), now);
         }
@@ -177,11 +184,34 @@ public final class AgreedClock {
             credible.isEmpty()
                 ? new CommitTime(all.getFirst(), least)
                 : spanOfSplit(all, credible, now),
-            own);
+            own,
+            disputedAmong(times));
       }
       if (isOver || agreed.isPresent()) {
         judged.complete(null);
       }
+    }
+
+    private void noteOutvoted(Map<String, Long> times, CommitTime agreed) {
+      outvoted.removeAll(times.keySet());
+      times.forEach((host, millis) -> {
+        if (!agree(millis, agreed.earliestMillis()) && !agree(millis, agreed.latestMillis())) {
+          outvoted.add(host);
+        }
+      });
+    }
+
+    /** A clock that has jumped with no third to outvote it may be the one that was put right. */
+    private long disputedAmong(Map<String, Long> times) {
+      List<Long> standing =
+          times.entrySet().stream()
+              .filter(it -> !outvoted.contains(it.getKey()))
+              .map(Map.Entry::getValue)
+              .sorted()
+              .toList();
+      return standing.isEmpty() || agree(standing.getFirst(), standing.getLast())
+          ? 0
+          : standing.getLast() - standing.getFirst();
     }
 
     private Optional<CommitTime> agreedAmong(List<Long> sorted) {
@@ -224,12 +254,13 @@ public final class AgreedClock {
       return spanOf(steady.isEmpty() ? sorted : steady);
     }
 
-    private void settle(CommitTime time, Reading own) {
+    private void settle(CommitTime time, Reading own, long disputedMillis) {
       verdict =
           new Verdict(
               new Reading(time.earliestMillis(), own.nanos),
               new Reading(time.latestMillis(), own.nanos),
-              own);
+              own,
+              disputedMillis);
     }
   }
 }

@@ -92,6 +92,7 @@ final class HostRig {
 
   private final Map<Integer, Long> cursors = new HashMap<>();
   private final Map<String, Host> hosts = new HashMap<>();
+  private final List<String> hostsOfOtherShard;
   private long sequence;
   private long attempts;
   private final Deque<Runnable> heldTurns = new ArrayDeque<>();
@@ -106,15 +107,22 @@ final class HostRig {
   }
 
   HostRig(Path temporary, long objectMemoryBytes, Limits limits) {
+    this(temporary, objectMemoryBytes, limits, HOSTS);
+  }
+
+  HostRig(Path temporary, long objectMemoryBytes, Limits limits, List<String> hostsOfOtherShard) {
+    this.hostsOfOtherShard = hostsOfOtherShard;
     scratch = Scratch.in(temporary);
-    Stream<Topology.Node> nodes = HOSTS.stream().map(name -> node(name, Role.HOST));
+    List<String> names =
+        Stream.concat(HOSTS.stream(), hostsOfOtherShard.stream()).distinct().toList();
+    Stream<Topology.Node> nodes = names.stream().map(name -> node(name, Role.HOST));
     world =
         new World(
             1,
             new Topology(
                 Stream.concat(nodes, Stream.of(node("test", Role.ROUTING, Role.CONTROL))).toList()),
             limits);
-    for (String name : HOSTS) {
+    for (String name : names) {
       world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
     }
     NodeContext test = world.context("test");
@@ -362,15 +370,20 @@ final class HostRig {
     return database.build();
   }
 
+  private List<String> hostsOf(int shard) {
+    return shard == OTHER_SHARD ? hostsOfOtherShard : HOSTS;
+  }
+
   private void found(int shard) {
-    Found.Builder found = Found.newBuilder().setShard(shard).setPreferredLeader("a");
-    for (String host : HOSTS) {
+    Found.Builder found =
+        Found.newBuilder().setShard(shard).setPreferredLeader(hostsOf(shard).getFirst());
+    for (String host : hostsOf(shard)) {
       found.addFounders(
           Founder.newBuilder()
               .setNode(host)
               .setIncarnation(world.context(host).store().incarnation()));
     }
-    for (String host : HOSTS) {
+    for (String host : hostsOf(shard)) {
       world.await(
           world
               .context("test")
@@ -421,10 +434,11 @@ final class HostRig {
     return new Topology.Node(name, name, "region", Set.of(roles));
   }
 
-  private static final class Everywhere implements ShardClient.Directory {
+  private final class Everywhere implements ShardClient.Directory {
     @Override
     public CompletableFuture<Placement> placement(int shard) {
-      return completedFuture(Placement.newBuilder().setShard(shard).addAllMembers(HOSTS).build());
+      return completedFuture(
+          Placement.newBuilder().setShard(shard).addAllMembers(hostsOf(shard)).build());
     }
 
     @Override

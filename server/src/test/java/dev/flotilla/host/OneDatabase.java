@@ -7,6 +7,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,7 +22,7 @@ abstract class OneDatabase {
 
   @BeforeEach
   void start(@TempDir Path temporary) {
-    rig = new HostRig(temporary, objectMemoryBytes(), limits());
+    rig = new HostRig(temporary, objectMemoryBytes(), limits(), hostsOfOtherShard());
     world = rig.world;
     database = rig.create();
     rig.run(database, "CREATE TABLE t(v)");
@@ -29,6 +30,10 @@ abstract class OneDatabase {
 
   long objectMemoryBytes() {
     return 1 << 20;
+  }
+
+  List<String> hostsOfOtherShard() {
+    return HostRig.HOSTS;
   }
 
   Limits limits() {

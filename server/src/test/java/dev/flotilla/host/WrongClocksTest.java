@@ -132,14 +132,81 @@ class WrongClocksTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("on the wrong side")
   void clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast() {
     beginWithFastClocks();
     checkPastsWithoutC("a");
   }
 
+  /** Every reading is that of right clocks, ten minutes later. */
   @Test
-  @ExpectedToFail("writes before the history's start")
+  @ExpectedToFail("on the wrong side")
+  void clocksThatAreAllFastAlikeGiveNoWrongPast() {
+    beginWithFastClocks();
+    for (int step = 0; step < 6; step++) {
+      write();
+      world.runFor(Duration.ofSeconds(6));
+      checkPast(writes.getLast());
+    }
+  }
+
+  @Test
+  void clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast() {
+    begin(1);
+    world.runFor(Duration.ofMinutes(11));
+    HOSTS.forEach(host -> world.machine(host).jumpWallClock(Duration.ofMinutes(-10)));
+    HOSTS.forEach(host -> world.machine(host).restart());
+    world.runFor(Duration.ofSeconds(16));
+    world.machine("c").crash();
+    world.machine("b").jumpWallClock(Duration.ofMinutes(10));
+    world.runFor(Duration.ofSeconds(6));
+    long before = trueMillis();
+    world.runFor(Duration.ofSeconds(6));
+    write();
+
+    assertThat(
+            world.awaitFailure(
+                rig.snapshot(database, TakeSnapshot.newBuilder().setAtMillis(before))))
+        .hasMessageContaining("apart");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalForClocksThatDisagreeEndsOnceMostAgree(boolean isPutRight) {
+    begin(1);
+    world.machine("c").crash();
+    world.machine("a").jumpWallClock(Duration.ofMinutes(-10));
+    world.runFor(Duration.ofSeconds(6));
+    write();
+    world.runFor(Duration.ofSeconds(3));
+    var take = TakeSnapshot.newBuilder().setAtMillis(trueMillis());
+    world.runFor(Duration.ofSeconds(3));
+    write();
+    assertThat(world.awaitFailure(rig.snapshot(database, take))).hasMessageContaining("apart");
+
+    if (isPutRight) {
+      world.machine("a").jumpWallClock(Duration.ofMinutes(10));
+    } else {
+      world.machine("c").restart();
+    }
+    world.runFor(Duration.ofSeconds(6));
+    assertThat(answerOf(() -> rig.snapshot(database, take)).getRevision().getVersion())
+        .isEqualTo(writes.getLast().version - 1);
+  }
+
+  @Test
+  void rightClocksBesideASilentMemberRefuseNoTime() {
+    begin(1);
+    world.machine("c").crash();
+    answered = 0;
+    for (int step = 0; step < STEPS; step++) {
+      world.runFor(Duration.ofSeconds(1));
+      write();
+      checkPast(writes.getLast());
+    }
+    assertThat(answered).isEqualTo(STEPS);
+  }
+
+  @Test
   void newHostsExpireNothingEarlyThatSlowClocksHaveDated() {
     begin(1);
     Duration error = HostRig.HISTORY.multipliedBy(2);

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
@@ -180,12 +181,20 @@ public final class Snapshots {
 
   private Revision revisionAt(ObjectRecord record, long atMillis) {
     Volume volume = record.getVolume();
-    long now = leader.commitTime().latestMillis();
+    CommitTime now = leader.commitTime();
     History history = leader.state().volumes.history(sequenceOf(record), volume);
-    if (history.isInDoubt(atMillis, now)) {
+    if (history.isInDoubt(atMillis, now.latestMillis())) {
       throw Code.BAD_REQUEST.because(
           "a clock jumped, so it is not known which writes to %s came before %s"
               .formatted(record.getDatabase().getName(), Instant.ofEpochMilli(atMillis)));
+    }
+    if (now.disputedMillis() > 0 && history.hasCommitNear(atMillis, now.disputedMillis())) {
+      throw Code.BAD_REQUEST.because(
+          "a clock jumped, and its hosts' clocks are %s ms apart, so until most of them agree it is not known which writes to %s came before %s"
+              .formatted(
+                  now.disputedMillis(),
+                  record.getDatabase().getName(),
+                  Instant.ofEpochMilli(atMillis)));
     }
     return history
         .at(atMillis)

@@ -7,16 +7,19 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.SlowSpells;
 import dev.flotilla.pages.VolumeState;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.placer.ClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -54,29 +57,57 @@ public final class HistoryClock {
     /**
      * The time by which history of that period expires. A host may have started with a fast clock,
      * or have dated commits by a slow one that was then put right. So what its clock has gained
-     * counts only once all that came before its start, or its last jump ahead, is that old.
+     * counts only once all that came before its start, or its last jump ahead, is that old. So it
+     * is with the spells that other hosts have seen.
      */
-    long expiringAfter(long periodMillis) {
-      return latest(
-              it -> it.getSteadyMillis() < periodMillis ? it.getProvenMillis() : it.getMillis())
-          .getLast();
+    long expiringAfter(long periodMillis, List<SlowSpell> spells) {
+      long now =
+          latest(it -> it.getSteadyMillis() < periodMillis ? it.getProvenMillis() : it.getMillis())
+              .getLast();
+      long wall = latest(ClockReading::getWallMillis).getLast();
+      return Math.min(now, wall - SlowSpells.lagSince(spells, now - periodMillis, wall));
+    }
+
+    /** What most of the clocks have gained by leaps, and by when, unless that is known. */
+    Optional<SlowSpell> slowSpellBeyond(List<SlowSpell> known) {
+      int majority = members / 2 + 1;
+      long wall = latest(ClockReading::getWallMillis).getLast();
+      List<Long> leaps =
+          answers.stream()
+              .filter(it -> VolumeState.isBehind(it.getProvenMillis(), wall))
+              .map(it -> it.getWallMillis() - it.getSteadyMillis())
+              .sorted()
+              .toList();
+      if (leaps.size() < majority) {
+        return Optional.empty();
+      }
+      long until = Math.min(wall, leaps.get(majority - 1));
+      long lag = latest(it -> wall - it.getProvenMillis()).getLast();
+      long knownLag = SlowSpells.lagSince(known, until - TIMEOUT.toMillis(), wall);
+      return VolumeState.isBehind(knownLag, lag)
+          ? Optional.of(SlowSpells.of(until, lag))
+          : Optional.empty();
     }
   }
 
   private final NodeContext context;
+  private final CommitClock commits;
   private double ceilingMillis;
   private double provenMillis;
   private long lastNanos;
   private long lastWallMillis;
+  private long lastDatedMillis;
   private long steadySinceNanos;
 
-  public HistoryClock(NodeContext context) {
+  public HistoryClock(NodeContext context, CommitClock commits) {
     byte[] saved = context.store().get(Space.STORE, KEY);
     long now = context.loop().wallMillis();
     this.context = context;
     this.ceilingMillis = (double) now;
     this.provenMillis = (double) (saved == null ? now : Math.min(now, Longs.fromByteArray(saved)));
+    this.commits = commits;
     this.lastWallMillis = now;
+    this.lastDatedMillis = now;
     this.lastNanos = context.loop().nanoTime();
     this.steadySinceNanos = lastNanos;
   }
@@ -92,11 +123,15 @@ public final class HistoryClock {
     double elapsedMillis = (now - lastNanos) / 1e6;
     long wall = context.loop().wallMillis();
     long expected = lastWallMillis + (long) elapsedMillis;
+    // Among slow members, a host whose own clock is right dates commits early too.
+    long dated = Math.min(wall, commits.now().latestMillis());
+    boolean hasDatingLeapt = VolumeState.isBehind(lastDatedMillis + (long) elapsedMillis, dated);
     lastNanos = now;
     lastWallMillis = wall;
+    lastDatedMillis = dated;
     ceilingMillis = advanced(ceilingMillis, elapsedMillis);
-    provenMillis = Math.min((double) wall, advanced(provenMillis, elapsedMillis));
-    if (VolumeState.isBehind(expected, wall)) {
+    provenMillis = Math.min((double) dated, advanced(provenMillis, elapsedMillis));
+    if (VolumeState.isBehind(expected, wall) || hasDatingLeapt) {
       steadySinceNanos = now;
     } else if (VolumeState.isBehind(wall, expected)) {
       save(); // Before any commit that is dated by this clock.
@@ -115,6 +150,10 @@ public final class HistoryClock {
           long wall = it.earliestWall();
           return wall > slow && wall - slow <= longestJump.toMillis() ? wall : slow;
         });
+  }
+
+  boolean hasBeenSteadyFor(Duration time) {
+    return lastNanos - steadySinceNanos >= time.toNanos();
   }
 
   CompletableFuture<Readings> ask(List<String> members) {

@@ -7,8 +7,10 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.History;
+import dev.flotilla.pages.SlowSpells;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongBiFunction;
 
 /** Goes round a leader's databases, a few at a time, for history that has outlived its period. */
 final class HistorySweeper {
@@ -94,7 +96,7 @@ final class HistorySweeper {
         .recent(records)
         .thenCompose(periods -> {
           periods.values().forEach(it -> restMillis = Math.min(restMillis, it / SLACK_DIVISOR));
-          return context.offload(() -> newFloors(records, periods, _ -> now));
+          return context.offload(() -> newFloors(records, periods, (_, _) -> now));
         })
         .thenApply(due -> records.stream().filter(it -> due.containsKey(sequenceOf(it))).toList());
   }
@@ -105,20 +107,29 @@ final class HistorySweeper {
         .thenCompose(times ->
             retention
                 .current(due)
-                .thenCompose(periods ->
-                    context.offload(() -> newFloors(due, periods, times::expiringAfter))));
+                .thenCompose(periods -> {
+                  List<SlowSpell> spells =
+                      List.copyOf(leader.state().summary().getSlowSpellsList());
+                  ToLongBiFunction<Volume, Long> now =
+                      (volume, period) ->
+                          times.expiringAfter(
+                              period, SlowSpells.joined(spells, volume.getSlowSpellsList()));
+                  return context.offload(() -> newFloors(due, periods, now));
+                }));
   }
 
   private Map<Long, Revision> newFloors(
-      List<ObjectRecord> records, Map<Long, Long> periods, LongUnaryOperator nowForPeriod) {
+      List<ObjectRecord> records,
+      Map<Long, Long> periods,
+      ToLongBiFunction<Volume, Long> nowForPeriod) {
     Map<Long, Revision> found = new HashMap<>();
     for (ObjectRecord record : records) {
       Long period = periods.get(record.getDatabase().getAccount());
       if (period == null) {
         continue;
       }
-      long now = nowForPeriod.applyAsLong(period);
       Volume volume = record.getVolume();
+      long now = nowForPeriod.applyAsLong(volume, period);
       History history = leader.state().volumes.history(sequenceOf(record), volume);
       if (history
           .at(now - period - period / SLACK_DIVISOR)

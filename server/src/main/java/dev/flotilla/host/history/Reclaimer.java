@@ -67,7 +67,13 @@ public final class Reclaimer {
     HistoryFloors floors = new HistoryFloors(leader);
     HistorySweeper sweeper = new HistorySweeper(context, leader, retention, clock, floors, onSwept);
     this.trimmer = new HistoryTrimmer(context, leader, floors);
-    this.jobs = List.of(new Job(this::collectIfDue), new Job(sweeper::run), new Job(trimmer::run));
+    SlowSpellWatch spells = new SlowSpellWatch(context.loop(), leader, clock);
+    this.jobs =
+        List.of(
+            new Job(spells::run),
+            new Job(this::collectIfDue),
+            new Job(sweeper::run),
+            new Job(trimmer::run));
   }
 
   public void onGarbage() {

@@ -11,6 +11,8 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.pages.SlowSpells;
+import dev.flotilla.pages.VolumeState;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -27,6 +29,8 @@ import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.move.Unpack;
+import dev.flotilla.wire.pages.SlowSpell;
+import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,6 +141,23 @@ public final class IncomingMoves {
         .forEach(Move::start);
   }
 
+  /** If the source's clocks are still slow, no host of this shard will see them leap. */
+  private Parcel withSourcesLag(Parcel parcel) {
+    if (!parcel.hasHandover()) {
+      return parcel;
+    }
+    Volume sent = parcel.getHandover().getVolume();
+    long now = leader.commitTime().latestMillis();
+    List<SlowSpell> lag =
+        VolumeState.isBehind(sent.getSentMillis(), now)
+            ? List.of(SlowSpells.of(now, now - sent.getSentMillis()))
+            : List.of();
+    Volume volume = SlowSpells.addedTo(sent.toBuilder().clearSentMillis().build(), lag);
+    return parcel.toBuilder()
+        .setHandover(parcel.getHandover().toBuilder().setVolume(volume))
+        .build();
+  }
+
   private final class Move {
     private final long sequence;
     private final Database database;
@@ -237,7 +258,7 @@ public final class IncomingMoves {
         pull();
         return;
       }
-      Parcel parcel = pulled.getParcel();
+      Parcel parcel = withSourcesLag(pulled.getParcel());
       progress = parcel.getNext();
       DataCommand.Builder unpack =
           DataCommand.newBuilder()

@@ -10,6 +10,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.SlowSpells;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -22,11 +23,13 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.Depart;
 import dev.flotilla.wire.move.Departure;
 import dev.flotilla.wire.move.Departure.Stage;
+import dev.flotilla.wire.move.Handover;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
+import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -241,6 +244,9 @@ public final class OutgoingMoves {
         .readPages(packer::pack, () -> leavingRecordOf(depart))
         .thenApply(parcel -> {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
+          if (parcel.hasHandover()) {
+            addClocks(pulled.getParcelBuilder().getHandoverBuilder());
+          }
           List<List<IdleStream>> streams = StreamParts.of(database.cutOver().streams());
           if (parcel.hasHandover() && streamPart < streams.size()) {
             pulled
@@ -249,6 +255,13 @@ public final class OutgoingMoves {
           }
           return pulled.build();
         });
+  }
+
+  /** The target must not expire what this shard's clocks have dated early. */
+  private void addClocks(Handover.Builder handover) {
+    Volume volume =
+        SlowSpells.addedTo(handover.getVolume(), leader.state().summary().getSlowSpellsList());
+    handover.setVolume(volume.toBuilder().setSentMillis(leader.commitTime().earliestMillis()));
   }
 
   private ObjectRecord leavingRecordOf(Depart depart) {

@@ -262,6 +262,7 @@ public final class ShardState {
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
       case HOUR -> sums.advanceHour(command.getHour());
+      case SLOW_SPELL -> sums.addSlowSpell(command.getSlowSpell());
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);

@@ -3,6 +3,7 @@ package dev.flotilla.host.state;
 import static dev.flotilla.storage.Space.STATE;
 
 import dev.flotilla.catalog.Digests;
+import dev.flotilla.pages.SlowSpells;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
@@ -11,6 +12,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.Summary;
 import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.pages.SlowSpell;
 import java.util.List;
 
 /** A data shard's {@link Summary}, under the key {@code shard s}. Entries change it in place. */
@@ -51,6 +53,12 @@ final class ShardSums {
   /** The hour never goes back. */
   void advanceHour(int hour) {
     sums.setHour(Math.max(hour, sums.getHour()));
+    changed = true;
+  }
+
+  void addSlowSpell(SlowSpell spell) {
+    List<SlowSpell> all = SlowSpells.joined(sums.getSlowSpellsList(), List.of(spell));
+    sums.clearSlowSpells().addAllSlowSpells(all);
     changed = true;
   }
 
