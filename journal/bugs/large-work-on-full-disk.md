@@ -2,7 +2,7 @@
 
 - **Promise:** O20, F20
 - **State:** partly fixed
-- **Test:** `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` is expected to fail.
+- **Test:** `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` and `aSortThatNeedsOverHalfOfTheFreeRoomWorks` are expected to fail.
 - **Cost:** Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second.
 
 A reading of the manual found that two pages disagreed (X2), and tests showed it. With a replica's disk in its reserve, a `DELETE` whose commit was over 16 MiB got 503. With the leader's under half of it,
@@ -11,9 +11,9 @@ a sort that needed over 16 MiB of temporary files got `SQLITE_FULL`. Nothing was
 **Cause.** Three bounds inside the reserve were fixed sizes, whatever was free: 16 MiB of a commit, 16 MiB of temporary files, and 64 MiB of a transaction's files on its leader.
 
 **Fix.** Each may now take as much as it leaves free. That holds for a statement's temporary files, for the files of a transaction that only deletes and drops, and for a commit that is no growth.
-Hosts report their free bytes, so that the leader can judge a commit by the fullest replica before each part.
+Hosts report their free bytes, so that the leader can judge a commit by the fullest replica before each part. Commits that come at once [share that room](deletes-at-once-fill-disk.md).
 
-**Runs.** Both cases were expected to fail before. A script gave one host of three a disk of 2.5 GiB, whose reserve is 512 MiB, and deleted three quarters of the rows of tables of 90 MB. It ran once on the old code, and twice on the new.
+**Runs.** Both cases were seen to fail without the fix, as tests that were expected to. A script gave one host of three a disk of 2.5 GiB, whose reserve is 512 MiB, and deleted three quarters of the rows of tables of 90 MB. It ran once on the old code, and twice on the new.
 
 | Work | Free | Before | After |
 |---|---|---|---|

@@ -4,15 +4,16 @@ import com.google.common.collect.Comparators;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.object.ShardPort.DiskClaim;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.placer.DiskReport;
 import dev.flotilla.wire.placer.DiskReport.Pressure;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -43,11 +44,16 @@ final class DiskWatch {
 
   private record Report(Pressure pressure, long freeBytes, long atNanos) {}
 
+  private record Claim(List<String> hosts, long bytes) {}
+
   private final NodeContext context;
   private final Supplier<List<Share>> shards;
 
   /** By host, this one included. Any thread reads it. */
   private final Map<String, Report> pressed = new ConcurrentHashMap<>();
+
+  /** By sender, the room that this host's large commits need while they are on their way. */
+  private final Map<Object, Claim> claims = new HashMap<>();
 
   private Pressure own = Pressure.NONE;
   private long capacityBytes;
@@ -109,14 +115,24 @@ final class DiskWatch {
     return highest;
   }
 
-  /** The least among those of some hosts that are short of room. For any thread. */
-  long leastFreeBytes(List<String> hosts) {
-    return hosts.stream()
-        .map(pressed::get)
-        .filter(Objects::nonNull)
-        .mapToLong(Report::freeBytes)
-        .min()
-        .orElse(Long.MAX_VALUE);
+  /** It replaces the sender's earlier claim. Only hosts that are short of room can fail it. */
+  DiskClaim claim(Object sender, List<String> hosts, long bytes) {
+    claims.put(sender, new Claim(hosts, bytes));
+    boolean isCovered = true;
+    boolean isAlone = true;
+    for (String host : hosts) {
+      Report report = pressed.get(host);
+      if (report != null) {
+        List<Claim> all = claims.values().stream().filter(it -> it.hosts().contains(host)).toList();
+        isCovered &= all.stream().mapToLong(Claim::bytes).sum() <= report.freeBytes();
+        isAlone &= all.size() == 1;
+      }
+    }
+    return new DiskClaim(isCovered, isAlone);
+  }
+
+  void release(Object sender) {
+    claims.remove(sender);
   }
 
   /**

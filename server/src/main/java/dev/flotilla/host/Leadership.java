@@ -304,8 +304,13 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public long leastFreeDiskBytes() {
-    return restrictions.leastFreeBytes();
+  public DiskClaim claimDisk(Object sender, long bytes) {
+    return restrictions.claimDisk(sender, bytes);
+  }
+
+  @Override
+  public void releaseDisk(Object sender) {
+    services.disks().release(sender);
   }
 
   @Override

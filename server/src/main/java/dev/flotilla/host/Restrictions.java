@@ -1,6 +1,7 @@
 package dev.flotilla.host;
 
 import dev.flotilla.consensus.Replica;
+import dev.flotilla.object.ShardPort.DiskClaim;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.Restriction;
 import dev.flotilla.session.Restriction.Kind;
@@ -105,8 +106,8 @@ final class Restrictions {
     return disks.among(members).compareTo(Pressure.IN_RESERVE) >= 0;
   }
 
-  long leastFreeBytes() {
-    return disks.leastFreeBytes(members);
+  DiskClaim claimDisk(Object sender, long bytes) {
+    return disks.claim(sender, members, bytes);
   }
 
   void setHoldingHistory(Set<Long> accounts) {

@@ -44,7 +44,7 @@ final class OutputGate {
    */
   private static final int WINDOW_BYTES = 2 << 20;
 
-  /** A disk's reserve has room for this much of a commit, but may have none for the rest. */
+  /** A disk's reserve has room for this much of one commit, but may have none for the rest. */
   private static final long UNCHECKED_BYTES = 16 << 20;
 
   private sealed interface Unsent {
@@ -166,6 +166,7 @@ final class OutputGate {
       }
     }
     unsent.clear();
+    database.shard.releaseDisk(this);
   }
 
   /**
@@ -214,6 +215,9 @@ final class OutputGate {
       if (part.isLast) {
         part.request.permit.unsentCommits--;
         lastSentVersion = part.commit.version().number;
+        if (part.commit.version().spill != null) {
+          database.shard.releaseDisk(this);
+        }
       }
       bytesInLog += part.command().size();
       database
@@ -246,7 +250,7 @@ final class OutputGate {
     }
     if (command == null) {
       giveUp(part, Failure.of(requireNonNull(thrown)));
-    } else if (!hasRoomFor(part)) {
+    } else if (!claimRoomFor(part)) {
       giveUp(
           part,
           Code.UNAVAILABLE.because(
@@ -258,17 +262,23 @@ final class OutputGate {
     }
   }
 
-  /** A commit that is no growth, such as a delete, may take as much as it will leave free. */
-  private boolean hasRoomFor(OnDisk part) {
-    if (part.extent.offset() <= UNCHECKED_BYTES || !database.shard.isOutOfDisk()) {
-      return true;
-    }
+  /**
+   * Commits that are no growth, such as deletes, may together take as much as they will leave free.
+   */
+  private boolean claimRoomFor(OnDisk part) {
     long bytes = part.spill.parts.getLast().offset() + part.spill.parts.getLast().length();
     long unsentBytes = bytes - part.extent.offset();
-    return !part.commit.grows() && bytes <= database.shard.leastFreeDiskBytes() - unsentBytes;
+    ShardPort.DiskClaim claim = database.shard.claimDisk(this, bytes + unsentBytes);
+    if (!database.shard.isOutOfDisk()) {
+      return true;
+    }
+    return part.extent.offset() <= UNCHECKED_BYTES
+        ? claim.isAlone() || claim.isCovered()
+        : claim.isCovered() && !part.commit.grows();
   }
 
   private void giveUp(OnDisk part, Failure cause) {
+    database.shard.releaseDisk(this);
     dropOnceDrained(() -> listener.onUnsendable(part.request, part.commit.version(), cause));
   }
 

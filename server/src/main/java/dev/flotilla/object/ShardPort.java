@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What an object needs of the shard that holds it. It is called on the loop. */
 public interface ShardPort {
+  /**
+   * How a claim stands on the disks that are short of room.
+   *
+   * @param isCovered they have enough for it, beside this host's other claims
+   * @param isAlone there is no other claim on them
+   */
+  record DiskClaim(boolean isCovered, boolean isAlone) {}
+
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
   CompletableFuture<Void> replicate(ByteString entry);
 
@@ -47,8 +55,10 @@ public interface ShardPort {
   /** Whether some replica's disk is into its reserve. */
   boolean isOutOfDisk();
 
-  /** What the fullest replica's disk has free. It is known only for one that is short of room. */
-  long leastFreeDiskBytes();
+  /** Asks for room on each replica's disk, in place of what {@code sender} has asked for before. */
+  DiskClaim claimDisk(Object sender, long bytes);
+
+  void releaseDisk(Object sender);
 
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);

@@ -78,6 +78,29 @@ class DiskRoomTest extends OneDatabase {
   }
 
   @Test
+  void largeDeletesAtOnceShareTheRoomThatIsLeft() {
+    String delete = "DELETE FROM t WHERE rowid % 4 != 0";
+    rig.run(
+        database,
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 115000)"
+            + " INSERT INTO t SELECT randomblob(780) FROM n");
+    List<Database> all = List.of(database, rig.branch(rig.snapshot(database)));
+    setRoom("c", 50 * MIB, 1_000 * MIB); // Each commit has over 20 MiB.
+
+    var sent = all.stream().map(it -> rig.send(rig.query(it, delete))).toList();
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(sent).allMatch(it -> it.isDone());
+    List<Database> refused = all.stream().filter(it -> rig.number(it, COUNT) == 115_000).toList();
+    assertThat(refused).hasSize(1);
+    for (Database each : refused) {
+      assertThat(sent.get(all.indexOf(each)).exceptionNow()).hasMessageContaining("nearly full");
+      rig.run(each, delete);
+    }
+    assertThat(all).allMatch(it -> rig.number(it, COUNT) == 115_000 / 4);
+  }
+
+  @Test
   void aNewLeaderKnowsOfAFullFollower() {
     setRoom("c", 150 * MIB, 1_000 * MIB);
     world.machine("a").crash();
