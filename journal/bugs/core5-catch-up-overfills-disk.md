@@ -2,7 +2,7 @@
 
 - **Promise:** O20, F3, F1
 - **State:** partly fixed
-- **Test:** `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, expected to fail
+- **Test:** `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail
 - **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields.
 
 An independent test of the core found it. A host's pressure is forgotten while it is down, so its shards grow, and it takes all of that on its return. No data is lost.
@@ -28,4 +28,12 @@ and refuses until that fits, as it does after deletes. So a host with no room wr
 | Keep a dead host's pressure | Its shards are blocked for as long as it is down. |
 | Hold the backlog back only inside the reserve, and then always send a snapshot | The host deleted four sound states for snapshots that barely fitted, and its disk swung down to nothing. A flush then failed, and [the store never resumed](store-never-resumes.md). |
 
-Two cases of `CatchUpRoomTest` used to demand that a needed member with no free byte take 60% of its disk's size. Only a simulated disk can, so they now leave it a quarter of the reserve, and a new case has it wait at 0.
+**What is left.** A quorum that needs the held-back voter commits nothing, not even a delete, while under a quarter of that voter's reserve is free and no snapshot fits.
+A log has no holes, so the voter can store the delete only after the backlog, for which it has no room. The window is shorter where there is a spare host, since [the placer replaces such a member](core8-added-host-never-relieves.md).
+
+| Way | Why not |
+|---|---|
+| Send it the backlog all the same | That is the code before this fix. The three tests would pass, since a simulated disk takes any write, and a real host stops. |
+| Have it drop its state and log, and store only new entries (on paper) | The shard would acknowledge writes while only one running host can serve them, and give up an older copy just when another is missing. It needs a new kind of member, and there was no time left to test one. |
+
+Two of those three tests demand that a needed member with no free byte take 60% of its disk's size. The fix had changed them to leave it a quarter of the reserve. Both forms are now kept.

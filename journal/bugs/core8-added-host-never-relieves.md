@@ -1,16 +1,22 @@
-# An added host does not relieve one that lacks the room
+# An added host did not relieve one that lacked the room
 
 - **Promise:** O20, O4, F20
-- **State:** open
-- **Test:** `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`
+- **Cost:** A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field.
 
 An independent test of [the fix for a full disk's catch-up](core5-catch-up-overfills-disk.md) added a host while another was held back on six shards. Two minutes later those still had two voters.
-The placer had begun two moves that kept the full host and dropped a sound one, and neither ended. Draining the full host mended all within 15 s. Its script, run once more, showed the same. Before that fix, the host would have stopped.
+The placer had begun two moves that kept the full host and dropped a sound one, and neither ended. Draining the full host mended all within 15 s. Before that fix, the host would have stopped.
 
-**Cause, as read.** The placer repairs only draining and silent hosts, and takes a held-back one for steady. Why the newcomer got no vote is not known: in the consensus tests' rig, such a move gave it one.
+**Cause.** The placer repaired only draining and silent hosts, and took a held-back one for steady. And a nominee that was unfit kept every other learner from its vote, for as long as it answered.
+As read, the full host became one at its return: its first answer is compared with the commit from before it left.
 
-**Beside it,** in one run: when a second host then stopped, the shard needed the held-back voter, whose disk the backlog nearly filled. Deletes got 504, and reads worked.
-And twelve large deletes at once took a disk from 330 MiB free to none, since [each is checked by itself](large-work-on-full-disk.md). The node stayed up.
+**Fix.** A leader reports the members that have refused every snapshot for 15 s. The placer replaces them, after any member that is lost or draining, and begins no move for balance on such a shard.
+An unfit nominee gives way to a learner that is fit.
 
-**To try.** Report held-back replicas to the placer, and repair them as leavers. Begin no move for balance that keeps one. Clear a nominee that stays unfit. Nothing has been tried yet.
+**Runs.** The first three tests failed before the fix. A script had a host with 200 MiB free miss 900 MB, and added a fourth. It ran once on each side.
+Before, a shard was still a copy short after 120 s. After, none was after 35 s.
+
+The first test's fake leaders now name the member, and its fake host says that it is short of room, as real ones do. It looks at the data shards alone, since a ledger reports no load and is not moved for room.
+
+**Beside it,** the same test saw [a shard that needed the held-back voter](core5-catch-up-overfills-disk.md), and [large deletes that filled a disk together](deletes-at-once-fill-disk.md).

@@ -322,7 +322,9 @@ final class Leader implements Role {
   /** The followers keep as much, so the next leader's backup goes on where this one's ends. */
   long keptForBackup() {
     long needed = Math.max(released, log.base().getIndex());
-    return raft.keepsLogUntilReleased && log.segmentsAfter(needed) <= raft.absentSegments()
+    // The last leader's disk may have allowed more than this one's, which has it already.
+    long counted = ticks < Timing.BACKUP_TICKS ? Math.max(needed, firstIndex) : needed;
+    return raft.keepsLogUntilReleased && log.segmentsAfter(counted) <= raft.absentSegments()
         ? needed
         : Long.MAX_VALUE;
   }

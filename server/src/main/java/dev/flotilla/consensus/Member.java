@@ -88,6 +88,13 @@ final class Member implements Replica {
   }
 
   @Override
+  public List<String> membersWithoutRoom() {
+    return raft.role() instanceof Leader leader
+        ? leader.followers().stream().filter(Progress::lacksRoom).map(Progress::follower).toList()
+        : List.of();
+  }
+
+  @Override
   public Failure notLeader() {
     String leader = raft.role().leader();
     return Failure.notLeader(

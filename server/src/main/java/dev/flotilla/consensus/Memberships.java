@@ -169,7 +169,8 @@ final class Memberships {
           .map(node -> now.toBuilder().setNominee(node).build());
     }
     if (!isFit.test(now.getNominee())) {
-      return Optional.empty();
+      // It may never catch up, as on a full disk, and must not keep the others from their votes.
+      return learners(now).filter(isFit).findAny().map(_ -> now.toBuilder().clearNominee().build());
     }
     Optional<String> silentLeaver = leavers(now).filter(isSilent).findFirst();
     if (silentLeaver.isPresent() && now.getVotersCount() > 2) {

@@ -25,14 +25,14 @@ final class Progress {
   /** A follower that stores nothing for this long is not catching up, though it may answer. */
   private static final int STALL_TICKS = 50;
 
-  /** How long a follower counts as unfit for lacking entries that the backup has yet to take. */
-  private static final int BACKUP_TICKS = 100;
-
   /** A follower that keeps up may lack this much, and always gets it: it may hold deletes. */
   private static final int USUAL_LAG_SEGMENTS = 2;
 
   /** The wait for room on a follower's disk, before each try of a snapshot. */
   private static final int ROOM_TICKS = 30;
+
+  /** Room that is lacking for less than this may only have been taken by a compaction. */
+  private static final int LONG_REFUSAL_TICKS = 150;
 
   private record Flight(long lastIndex, int bytes) {}
 
@@ -81,6 +81,9 @@ final class Progress {
 
   /** Since it last had no room for a snapshot. */
   private int refusedTicks = 2 * ROOM_TICKS;
+
+  /** For how long it has refused one snapshot after the other. */
+  private int refusingTicks;
 
   Progress(Raft raft, String follower) {
     this.raft = raft;
@@ -168,12 +171,22 @@ final class Progress {
   }
 
   boolean waitsForRoom() {
-    return isHeldBack() || refusedTicks < 2 * ROOM_TICKS;
+    return isHeldBack() || isRefusing();
   }
 
-  /** Whether it would be sent the entries after {@code index}, whatever the room on its disk. */
+  /** Whether neither the log nor a snapshot has fitted on its disk for a while. */
+  boolean lacksRoom() {
+    return refusingTicks > LONG_REFUSAL_TICKS;
+  }
+
+  private boolean isRefusing() {
+    return refusedTicks < 2 * ROOM_TICKS;
+  }
+
+  /** Whether it would be sent the entries after {@code index}, and not be held back. */
   boolean takesLogAfter(long index) {
-    return room == null || log.segmentsAfter(index) <= USUAL_LAG_SEGMENTS;
+    int segments = log.segmentsAfter(index);
+    return room == null || segments <= USUAL_LAG_SEGMENTS || leavesHalfOfReserve(segments, room);
   }
 
   void setNeeded(boolean now) {
@@ -182,8 +195,7 @@ final class Progress {
 
   /**
    * Whether it gets no entries, because they would fill its disk. The limits on growth do not see
-   * to that, since they leave out a host that is down or has no vote. An entry takes room twice, in
-   * the log and in the state.
+   * to that, since they leave out a host that is down or has no vote.
    */
   private boolean isHeldBack() {
     if (room == null && !wantsSnapshot) {
@@ -198,10 +210,19 @@ final class Progress {
     if (room == null || !lags) {
       return false;
     }
-    long bytes = 2L * missed * raft.node.tuning().segmentBytes();
     return isNeeded
-        ? bytes > room.getFreeBytes() && room.getFreeBytes() < room.getReserveBytes() / 4
-        : bytes > room.getFreeBytes() - room.getReserveBytes() / 2;
+        ? diskBytes(missed) > room.getFreeBytes()
+            && room.getFreeBytes() < room.getReserveBytes() / 4
+        : !leavesHalfOfReserve(missed, room);
+  }
+
+  private boolean leavesHalfOfReserve(int segments, DiskRoom room) {
+    return diskBytes(segments) <= room.getFreeBytes() - room.getReserveBytes() / 2;
+  }
+
+  /** An entry takes room twice, in the log and in the state. */
+  private long diskBytes(int segments) {
+    return 2L * segments * raft.node.tuning().segmentBytes();
   }
 
   /** The index after which the log should be kept for this follower, if it is worth keeping. */
@@ -223,6 +244,7 @@ final class Progress {
     unfitTicks++;
     heldBackTicks = !isSilent() && isHeldBack() ? heldBackTicks + 1 : 0;
     refusedTicks = Math.min(refusedTicks + 1, 2 * ROOM_TICKS);
+    refusingTicks = isRefusing() ? refusingTicks + 1 : 0;
   }
 
   /** Sends one message of entries, if there are any and the window has room. */
@@ -292,7 +314,7 @@ final class Progress {
     boolean isFit = reply.getFit() && keepsUp;
     unfitTicks = isFit ? 0 : unfitTicks;
     pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
-    boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < BACKUP_TICKS;
+    boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
     fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;

@@ -30,6 +30,9 @@ public interface Replica {
   /** The names of the voting members. */
   List<String> members();
 
+  /** The members that stay behind for lack of room on their disks. Only a leader knows of any. */
+  List<String> membersWithoutRoom();
+
   /** A {@code NOT_LEADER} failure that hints at the leader, if this member knows one. */
   Failure notLeader();
 

@@ -41,14 +41,17 @@ final class SnapshotReceiver {
   }
 
   CompletableFuture<SnapshotReply> receive(Member member, SnapshotChunk chunk) {
-    if (chunk.hasHeader() ? !mayBegin(member, chunk.getHeader()) : !room.takesChunks()) {
+    boolean hasState = member.raft.condition() != Condition.ABSENT;
+    if (chunk.hasHeader()
+        ? !mayBegin(member, chunk.getHeader(), hasState)
+        : !room.takesChunks(member.shard())) {
       return NO_ROOM;
     }
     if (chunk.hasHeader()
         && member.raft.role() instanceof Follower follower
         && follower.acceptSnapshot(chunk.getHeader())) {
       member.beyondRepair.clear();
-      room.onBegun(member.shard());
+      room.onBegun(member.shard(), chunk.getHeader(), hasState);
       transfers.put(member.shard(), new Transfer(member, follower, chunk));
     }
     member.settle();
@@ -57,9 +60,8 @@ final class SnapshotReceiver {
   }
 
   /** Half a snapshot hears of no deletes, so it may not keep the room that it waits for. */
-  private boolean mayBegin(Member member, SnapshotChunk.Header header) {
+  private boolean mayBegin(Member member, SnapshotChunk.Header header, boolean hasState) {
     int shard = member.shard();
-    boolean hasState = member.raft.condition() != Condition.ABSENT;
     long promisedBytes =
         transfers.values().stream()
             .filter(other -> other.member != member && other.member.raft.role() == other.role)

@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * Decides whether this node's disk has room for a snapshot. One may take half of the reserve, since
- * the peers' copies reach up to theirs.
+ * the peers' copies reach up to theirs. One that replaces a state of at least its size may take
+ * another quarter, or a full disk would never hear of the deletes that make room on it.
  */
 final class SnapshotRoom {
   /** A compaction takes room for a while, which should not cost a transfer what it has. */
@@ -24,6 +25,9 @@ final class SnapshotRoom {
   private final Map<Integer, Long> refusedSinceNanos = new HashMap<>();
 
   private final Set<Integer> givenUp = new HashSet<>();
+
+  /** The shards whose state was last deleted for a snapshot that was no larger. */
+  private final Set<Integer> shrinking = new HashSet<>();
 
   SnapshotRoom(NodeContext context) {
     this.context = context;
@@ -38,22 +42,25 @@ final class SnapshotRoom {
     return header.getBytes() - stateBytes(context.store(), shard);
   }
 
-  boolean takesChunks() {
-    return spareBytes() >= 0 && !context.store().isCrowdedByCorruptCopy();
+  boolean takesChunks(int shard) {
+    return spareBytes(shrinking.contains(shard)) >= 0 && !context.store().isCrowdedByCorruptCopy();
   }
 
   /**
-   * A state is deleted only for a snapshot that fits, or that makes room. A replica that has none
-   * tries once whatever the size, which is only an estimate. A corrupt store that was set aside
-   * gives way only when it is crowded, so nothing can be said to lack room until then.
+   * A state is deleted only for a snapshot whose last chunk will be taken too. A replica that has
+   * none tries once whatever the size, which is only an estimate. A corrupt store that was set
+   * aside gives way only when it is crowded, so nothing can be said to lack room until then.
    *
    * @param promisedBytes what the other shards' transfers are still to bring
    */
   boolean admits(int shard, SnapshotChunk.Header header, boolean hasState, long promisedBytes) {
+    long growth = growth(shard, header);
+    boolean shrinks = hasState ? growth <= 0 : shrinking.contains(shard);
+    // Transfers that grow leave the room under half of the reserve alone.
     boolean fits =
-        growth(shard, header) <= Math.max(0, spareBytes() - promisedBytes)
-            || (takesChunks() && context.store().hasCorruptCopy());
-    return hasState ? fits : takesChunks() && (fits || !givenUp.contains(shard));
+        growth <= spareBytes(shrinks) - (growth <= 0 ? 0 : promisedBytes)
+            || (takesChunks(shard) && context.store().hasCorruptCopy());
+    return hasState ? fits : takesChunks(shard) && (fits || !givenUp.contains(shard));
   }
 
   /** Call it when a replica with no state is refused. It is true once, when that has lasted. */
@@ -63,13 +70,19 @@ final class SnapshotRoom {
         && givenUp.add(shard);
   }
 
-  void onBegun(int shard) {
+  /** Call it before the state is deleted from the store. */
+  void onBegun(int shard, SnapshotChunk.Header header, boolean hadState) {
+    if (hadState && growth(shard, header) <= 0) {
+      shrinking.add(shard);
+    } else if (hadState) {
+      shrinking.remove(shard);
+    }
     refusedSinceNanos.remove(shard);
     givenUp.remove(shard);
   }
 
-  private long spareBytes() {
+  private long spareBytes(boolean shrinks) {
     Store.Room room = context.store().room();
-    return room.freeBytes() - room.reserveBytes() / 2;
+    return room.freeBytes() - room.reserveBytes() / (shrinks ? 4 : 2);
   }
 }

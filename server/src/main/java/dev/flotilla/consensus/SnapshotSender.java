@@ -88,6 +88,7 @@ final class SnapshotSender {
     private int unanswered;
     private boolean followerHoldsMore = true;
     private boolean ended;
+    private int backupTicks;
 
     /** It has been read, and waits for room in the window. */
     private @Nullable Piece waiting;
@@ -164,6 +165,12 @@ final class SnapshotSender {
           || unanswered >= (followerHoldsMore || piece.step.isLast() ? 1 : WINDOW_CHUNKS)) {
         return;
       }
+      if (piece.step.isLast() && awaitsBackup()) {
+        backupTicks++;
+        progress.onStored();
+        context.loop().schedule(Timing.TICK, this::advanceOrEnd);
+        return;
+      }
       waiting = null;
       if (!piece.step.isLast()) {
         read();
@@ -173,6 +180,29 @@ final class SnapshotSender {
       } else {
         sendKeys(piece);
       }
+    }
+
+    private void advanceOrEnd() {
+      if (isCurrent()) {
+        advance();
+      } else {
+        end();
+      }
+    }
+
+    /** A voter with no room for the log that the backup lacks would leave a gap, if elected. */
+    private boolean awaitsBackup() {
+      return backupTicks < Timing.BACKUP_TICKS
+          && owesBackup()
+          && !progress.takesLogAfter(leader.keptForBackup());
+    }
+
+    /**
+     * A voter may be elected at once, and the backup must then go on from its log. A learner waits
+     * for its vote instead.
+     */
+    private boolean owesBackup() {
+      return isForVoter && isCurrent() && leader.keptForBackup() < index;
     }
 
     private void sendSummary(Piece piece) {
@@ -200,14 +230,8 @@ final class SnapshotSender {
           SnapshotChunk.newBuilder()
               .addAllBeyondRepair(piece.step.damaged())
               .setLast(piece.step.isLast());
-      // A voter may be elected at once, and the backup must then go on from its log. A learner
-      // waits for its vote instead.
       long end = leader.keptForBackup();
-      if (chunk.getLast()
-          && isForVoter
-          && isCurrent()
-          && end < index
-          && progress.takesLogAfter(end)) {
+      if (chunk.getLast() && owesBackup() && progress.takesLogAfter(end)) {
         Log log = member.raft.log;
         chunk.setBackupEnd(
             LogStart.newBuilder()

@@ -49,6 +49,9 @@ final class Timing {
   /** A lone voter that may have an old disk listens this long for members that it does not know. */
   static final int LONE_TICKS = 30;
 
+  /** A backup that is in order has an entry after this long. Nothing waits longer for one. */
+  static final int BACKUP_TICKS = 100;
+
   /** A wait is reported to the operator once it has lasted this long. */
   static final int STUCK_TICKS = 30;
 

@@ -83,6 +83,7 @@ final class DataShard extends Shard implements ShardState.Listener {
         .setHistoryBytes(state.summary().getHistoryBytes())
         .setShortOfDisk(restrictions.isShortOfDisk())
         .setOutOfDisk(restrictions.isOutOfDisk())
+        .addAllMembersWithoutRoom(replica.membersWithoutRoom())
         .build();
   }
 

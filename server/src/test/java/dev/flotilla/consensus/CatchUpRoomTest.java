@@ -8,6 +8,7 @@ import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Member c has missed entries, and its disk, whose reserve is 20,000 bytes, is nearly full. */
@@ -27,7 +28,6 @@ final class CatchUpRoomTest {
     assertThat(applied() - before).as("the entries that it took").isLessThan(10);
 
     assertThat(rig.state("c", SHARD)).isEmpty();
-    setRoom(20_000); // The old state's is free now.
     rig.loseNoMessages();
     rig.awaitAgreement("a", "b", "c");
     assertThat(snapshots()).isEqualTo(1);
@@ -44,10 +44,29 @@ final class CatchUpRoomTest {
     assertThat(applied() - before).isLessThan(10);
     assertThat(rig.state("c", SHARD)).isNotEmpty();
     assertThat(rig.status("a").getStuckList().toString()).contains("c, whose disk lacks the room");
+    assertThat(withoutRoom()).containsExactly("c");
 
     setStateBytes("a", 20_000);
     rig.awaitAgreement("a", "b", "c");
     assertThat(snapshots()).isEqualTo(1);
+    rig.runSeconds(6);
+    assertThat(withoutRoom()).isEmpty();
+  }
+
+  @Test
+  void itKeepsItsStateThoughTheSnapshotIsSmallerIfThatCouldNotFinish() {
+    setStateBytes("a", 9_000);
+    setStateBytes("c", 10_000);
+    miss(60, /* freeBytes= */ 1_000);
+    rig.runSeconds(60);
+    assertThat(rig.state("c", SHARD)).isNotEmpty();
+
+    setStateBytes("a", 5_000);
+    rig.runSeconds(5);
+    assertThat(rig.state("c", SHARD)).isEmpty();
+    setStateBytes("c", 0);
+    setRoom(11_000); // The old state's is free now.
+    rig.awaitAgreement("a", "b", "c");
   }
 
   @Test
@@ -91,7 +110,17 @@ final class CatchUpRoomTest {
   }
 
   @Test
+  @ExpectedToFail("still waiting")
   void aMemberThatTheQuorumNeedsTakesItAll() {
+    miss(60, /* freeBytes= */ 0);
+    rig.machine("b").crash();
+    rig.write(1);
+    rig.awaitAgreement("a", "c");
+    assertThat(snapshots()).isZero();
+  }
+
+  @Test
+  void aMemberThatTheQuorumNeedsTakesItAllWithAQuarterOfItsReserve() {
     miss(60, /* freeBytes= */ 5_000);
     rig.machine("b").crash();
     rig.write(1);
@@ -147,6 +176,18 @@ final class CatchUpRoomTest {
     rig.write(1);
   }
 
+  @Test
+  @ExpectedToFail("still waiting")
+  void andDoesSoWithNoFreeByte() {
+    miss(60, /* freeBytes= */ 0);
+    loseChunks();
+    rig.runSeconds(5);
+    rig.machine("a").crash();
+
+    assertThat(rig.awaitLeaderOtherThan("a")).isEqualTo("b");
+    rig.write(1);
+  }
+
   private void miss(int kilobytes, long freeBytes) {
     setRoom(freeBytes);
     rig.runSeconds(1);
@@ -172,6 +213,10 @@ final class CatchUpRoomTest {
     rig.world
         .network()
         .dropIf(message -> message.body() instanceof SnapshotChunk chunk && !chunk.hasHeader());
+  }
+
+  private List<String> withoutRoom() {
+    return rig.tally("a").member.membersWithoutRoom();
   }
 
   private long applied() {

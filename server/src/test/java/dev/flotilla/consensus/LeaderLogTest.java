@@ -116,12 +116,53 @@ class LeaderLogTest {
   }
 
   @Test
-  @ExpectedToFail("whether its log goes on from the backup")
   void refilledMemberThatIsShortOfRoomLeavesNoGapEither() {
+    Position uploaded = refillWithBackupBehind(/* freeBytes= */ 25_000_000);
+
+    assertNoGapOnceItLeads(uploaded);
+    rig.runSeconds(5);
+    assertThat(log("b").continues(uploaded)).as("the same, once its backup is under way").isTrue();
+    rig.runSeconds(10);
+    assertThat(log("b").continues(uploaded)).as("whether it keeps that log for good").isFalse();
+  }
+
+  @Test
+  void refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks() {
+    refillWithBackupBehind(/* freeBytes= */ 10_001_000);
+    Position later = log("a").applied();
+    rig.runSeconds(5);
+    assertThat(rig.counter("b", "snapshots.installed")).isZero();
+
+    log("a").release(later.getIndex());
+    rig.runSeconds(1);
+    assertThat(rig.counter("b", "snapshots.installed")).isEqualTo(1);
+    assertNoGapOnceItLeads(later);
+  }
+
+  @Test
+  void backupThatNeverComesHoldsUpNoRefillForLong() {
+    refillWithBackupBehind(/* freeBytes= */ 10_001_000);
+    rig.runSeconds(13);
+
+    assertThat(rig.tally("b", SHARD)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("whether its log goes on from the backup")
+  void refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway() {
+    assertNoGapOnceItLeads(refillWithBackupBehind(/* freeBytes= */ 10_001_000));
+  }
+
+  /** Half of the reserve of b's disk is 10,000,000 bytes. */
+  private Position refillWithBackupBehind(long freeBytes) {
     Position uploaded = fallBehindWithBackup();
     rig.write(50);
-    rig.machine("b").disk().setRoom(25_000_000, 100_000_000);
+    rig.machine("b").disk().setRoom(freeBytes, 100_000_000);
     rig.restartEmpty("b");
+    return uploaded;
+  }
+
+  private void assertNoGapOnceItLeads(Position uploaded) {
     rig.awaitAgreement("a", "b", "c");
     rig.loseMessagesOf("c");
     rig.write(1);

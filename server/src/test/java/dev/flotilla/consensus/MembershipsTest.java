@@ -59,6 +59,20 @@ final class MembershipsTest {
     }
   }
 
+  @Test
+  void aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote() {
+    now = Membership.newBuilder().addAllVoters(List.of("a1", "b1")).setNominee("c1").build();
+    retarget(List.of("d1", "b1", "c1"));
+    for (int i = 0; i < 5; i++) {
+      now =
+          Memberships.nextStep(
+                  now, "a1", it -> !it.equals("c1"), _ -> false, _ -> false, (_, _) -> false)
+              .orElse(now);
+    }
+
+    assertThat(now.getVotersList()).containsExactly("a1", "b1", "d1");
+  }
+
   private void retarget(List<String> target) {
     now = Memberships.retargeted(now, ChangeMembers.newBuilder().addAllMembers(target).build());
   }

@@ -101,6 +101,7 @@ final class FakeShards {
         context,
         () ->
             HostSummary.newBuilder()
+                .setShortOfDisk(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE) == 0)
                 .setSpareBytes(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE))
                 .addAllShards(loads(context.name()))
                 .build());

@@ -2,9 +2,9 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
@@ -12,6 +12,7 @@ import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.move.ShardLoad;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +96,6 @@ class FullDisksTest {
   }
 
   @Test
-  @ExpectedToFail("shards on the full host")
   void anAddedHostRelievesOneThatHasNoRoom() {
     Node spare = ElasticRig.site("new-1", "region-1");
     ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));
@@ -103,15 +103,41 @@ class FullDisksTest {
     shards.spareBytes.put("site-3-a", 0L);
     shards.load =
         shard ->
-            ShardLoad.newBuilder().setShard(shard).setShortOfDisk(true).setOutOfDisk(true).build();
-    List<Integer> founded = List.copyOf(shards.shards.keySet());
+            ShardLoad.newBuilder()
+                .setShard(shard)
+                .setShortOfDisk(true)
+                .setOutOfDisk(true)
+                .addMembersWithoutRoom("site-3-a")
+                .build();
+    List<Integer> founded = List.copyOf(shards.shards.tailMap(1_000).keySet());
 
     fleet.add(List.of(spare));
     fleet.rig.runSeconds(600);
 
     assertThat(founded)
         .as("shards on the full host")
+        .isNotEmpty()
         .noneMatch(shard -> shards.shards.get(shard).members.contains("site-3-a"));
+  }
+
+  @Test
+  void noMoveForBalanceKeepsAMemberThatHasNoRoom() {
+    Node spare = new Node("site-1-z", "site-1", "region-1", Set.of(Role.HOST));
+    ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));
+    FakeShards shards = fleet.rig.shards;
+    shards.spareBytes.put("site-3-a", 0L);
+    shards.load =
+        shard -> ShardLoad.newBuilder().setShard(shard).addMembersWithoutRoom("site-3-a").build();
+    fleet.rig.runSeconds(5);
+    List<FakeShards.Shard> data = List.copyOf(shards.shards.tailMap(1_000).values());
+
+    fleet.add(List.of(spare));
+    fleet.rig.runSeconds(600);
+    assertThat(data).isNotEmpty().noneMatch(it -> it.members.contains(spare.name()));
+
+    shards.load = shard -> ShardLoad.newBuilder().setShard(shard).build();
+    fleet.rig.runSeconds(600);
+    assertThat(data).anyMatch(it -> it.members.contains(spare.name()));
   }
 
   @Test

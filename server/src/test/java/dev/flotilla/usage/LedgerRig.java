@@ -139,6 +139,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
+  public List<String> membersWithoutRoom() {
+    return List.of();
+  }
+
+  @Override
   public Failure notLeader() {
     return Failure.Code.NOT_LEADER.because("not the leader");
   }

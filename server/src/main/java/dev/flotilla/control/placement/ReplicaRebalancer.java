@@ -31,9 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves replicas off the hosts that are lost or draining, then out of the sites that hold two of a
- * shard, and then evens out the hosts. The {@link Balancer} says where to. This class says when,
- * and how many at a time.
+ * Moves replicas off the hosts that are lost, draining or too full to catch up, then out of the
+ * sites that hold two of a shard, and then evens out the hosts. The {@link Balancer} says where to.
+ * This class says when, and how many at a time.
  */
 final class ReplicaRebalancer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRebalancer.class);
@@ -166,13 +166,14 @@ final class ReplicaRebalancer {
     }
     unplaced.clear();
     Review review = new Review();
-    if (!review.leaving.isEmpty()) {
+    boolean hasLeavers = review.placements.stream().anyMatch(it -> !review.leavers(it).isEmpty());
+    if (hasLeavers) {
       review.repair();
     }
     if (review.begun.isEmpty()) {
       review.widen();
     }
-    isRepairing = !review.leaving.isEmpty() || !review.begun.isEmpty();
+    isRepairing = hasLeavers || !review.begun.isEmpty();
     if (review.begun.isEmpty() && epoch.nanoTime() - nextBalanceNanos >= 0) {
       review.improve();
       if (review.begun.isEmpty() && review.underWay == 0) {
@@ -210,6 +211,14 @@ final class ReplicaRebalancer {
       }
     }
 
+    /** A member that lacks the room still has a copy, so it is the last to get a spare host. */
+    List<String> leavers(Placement placement) {
+      List<String> members = Spread.target(placement);
+      List<String> gone = members.stream().filter(leaving::contains).toList();
+      List<String> full = hostReports.load(placement.getShard()).getMembersWithoutRoomList();
+      return gone.isEmpty() ? members.stream().filter(full::contains).toList() : gone;
+    }
+
     void repair() {
       Spread spread = spread(hostReports::isPresent);
       Balancer balancer = new Balancer(spread, policy.replicaBytes());
@@ -227,14 +236,14 @@ final class ReplicaRebalancer {
       for (Placement placement : placements) {
         String home = placement.getHomeSite();
         spread.require(host -> fits(placement, host.name()));
+        List<String> leavers = leavers(placement);
         Optional<List<Node>> repaired =
             balancer.repair(
                 members(placement),
                 home,
-                node -> leaving.contains(node.name()),
+                node -> leavers.contains(node.name()),
                 leaver -> hostReports.isPresent(leaver.name()) ? expectedOrPresent : expected);
-        if (Spread.target(placement).stream().anyMatch(leaving::contains)
-            && repaired.filter(next -> isAllowed(placement, next)).isEmpty()) {
+        if (!leavers.isEmpty() && repaired.filter(next -> isAllowed(placement, next)).isEmpty()) {
           unplaced.add(placement.getShard());
         }
         repaired.ifPresent(next ->
@@ -284,6 +293,7 @@ final class ReplicaRebalancer {
 
     private boolean isCalm(Placement placement) {
       return !Relocations.isUnderWay(placement)
+          && leavers(placement).isEmpty()
           && placement.getMembersList().stream()
               .allMatch(member -> topology.isActive(member) && hostReports.isSteady(member));
     }
