@@ -235,6 +235,7 @@ final class Follower implements Role {
     if (isSound) {
       log.truncate(heartbeat.getKeepAfter());
     }
+    boolean isReady = isSound && !raft.isLeaving() && log.applied() >= earlierCommit;
     HeartbeatReply.Builder reply =
         HeartbeatReply.newBuilder()
             .setRound(heartbeat.getRound())
@@ -242,7 +243,8 @@ final class Follower implements Role {
             .setBaseIndex(log.base().getIndex())
             .setWantsSnapshot(!hasWholeState())
             .addAllSources(raft.sources())
-            .setFit(isSound && raft.wantsToLead() && log.applied() >= earlierCommit);
+            .setFit(isReady && raft.wantsToLead())
+            .setReluctant(isReady && !raft.wantsToLead());
     Store.Room room = log.room();
     if (room.freeBytes() < room.shortBelowBytes()) {
       reply.setRoom(

@@ -141,7 +141,7 @@ final class Handover {
   }
 
   private boolean isFit(Progress follower, int ticks) {
-    return follower.fitTicks() >= ticks
+    return follower.fitToLeadTicks() >= ticks
         && Memberships.isVoter(raft.log.membership(), follower.follower());
   }
 

@@ -57,6 +57,9 @@ final class Progress {
   /** For how many heartbeats in a row the follower has kept up. */
   private int fitTicks;
 
+  /** For how many in a row it has been willing to lead as well. */
+  private int willingTicks;
+
   private int unfitTicks;
   private int stalledTicks;
 
@@ -138,6 +141,10 @@ final class Progress {
 
   int fitTicks() {
     return fitTicks;
+  }
+
+  int fitToLeadTicks() {
+    return Math.min(fitTicks, willingTicks);
   }
 
   boolean isLongUnfit() {
@@ -311,7 +318,8 @@ final class Progress {
     sources = reply.getSourcesList();
     room = reply.hasRoom() ? reply.getRoom() : null;
     boolean keepsUp = match > 0 && match >= earlierCommit;
-    boolean isFit = reply.getFit() && keepsUp;
+    boolean isFit = (reply.getFit() || reply.getReluctant()) && keepsUp;
+    willingTicks = reply.getFit() ? willingTicks + 1 : 0;
     unfitTicks = isFit ? 0 : unfitTicks;
     pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
     boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;

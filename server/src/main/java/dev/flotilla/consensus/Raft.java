@@ -278,6 +278,10 @@ final class Raft {
     return hardState.lives.of(node.name());
   }
 
+  boolean isLeaving() {
+    return leaving;
+  }
+
   boolean wantsToLead() {
     return !leaving && !isReluctant();
   }

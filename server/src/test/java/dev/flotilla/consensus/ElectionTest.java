@@ -261,6 +261,24 @@ final class ElectionTest {
   }
 
   @Test
+  void aMemberThatAvoidsLeadingGetsItsVoteBackButNotTheLead() {
+    rig.tally("a").member.avoidLeading();
+    String leader = rig.awaitLeaderOtherThan("a");
+    rig.loseMessagesOf("a");
+    rig.runSeconds(20);
+    assertThat(rig.replica(leader).getMembersList()).doesNotContain("a");
+
+    rig.loseNoMessages();
+    rig.runSeconds(3);
+    assertThat(rig.replica(leader).getMembersList()).contains("a");
+    rig.runSeconds(30);
+    assertThat(rig.leader()).contains(leader);
+
+    rig.machine(leader).crash();
+    rig.write(1);
+  }
+
+  @Test
   void aNodeThatStopsCleanlyLeavesALeaderBehind() {
     rig.runSeconds(1);
     rig.world.await(rig.driver("a").handOver());
