@@ -23,9 +23,9 @@ Six `@libsql/client`s with 20 callers in all, each sending one insert after anot
 
 **What is left, and why no fix is possible.**
 
-- The script that is expected to fail has no second edge, and queries until the process is gone. Its last query has nobody to answer it.
 - A request can cross the close of a connection that was idle, over HTTP or WebSocket. A process that exits must close it at some moment, and the client learns of that one trip later.
   Neither HTTP/1.1 nor Hrana lets a server tell an idle client to send no more, so a request sent within that trip is lost whichever moment is chosen. It has not been run.
+  The script shows this with idle clients that are 100 ms away, behind a balancer. A later close would pass it, and move the race.
 - A stream that a WebSocket keeps open belongs to that socket in Hrana, and ends with it.
 
 Only a proxy in front, or handing the sockets to the next process, keeps connections through a restart.
