@@ -20,9 +20,11 @@ import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.placer.HandedStreams;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -102,6 +104,9 @@ final class StreamHandoff {
   /** The successor, from when the streams are packed for it until the hand-over is given up. */
   private @Nullable String recipient;
 
+  /** The batons of the streams that it has been sent. */
+  private final Set<String> sentBatons = new HashSet<>();
+
   StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake, Moves moves) {
     this.context = context;
     this.shard = shard;
@@ -170,6 +175,7 @@ final class StreamHandoff {
 
   void stop() {
     recipient = null;
+    sentBatons.clear();
     slow.clear();
     isShardOverdue = false;
     gate.openAll();
@@ -215,7 +221,8 @@ final class StreamHandoff {
                 () -> mayCutOffAfter(DatabaseObject::endTransactions)))
         .thenCompose(
             _ -> poll(timeLeft.get(), () -> mayCutOffAfter(DatabaseObject::cutShortHalfDone)))
-        .thenRun(() -> {});
+        // The requests that have ended since have left streams too.
+        .thenCompose(_ -> sendStreams(successor));
   }
 
   private boolean mayCutOffAfter(Consumer<DatabaseObject> step) {
@@ -339,7 +346,10 @@ final class StreamHandoff {
     List<HandedStreams.Streams> streams = new ArrayList<>();
     byRoute.forEach((route, idle) -> {
       for (IdleStream stream : idle) {
-        streams.add(HandedStreams.Streams.newBuilder().setRoute(route).addStreams(stream).build());
+        if (sentBatons.add(stream.getBaton())) {
+          streams.add(
+              HandedStreams.Streams.newBuilder().setRoute(route).addStreams(stream).build());
+        }
       }
     });
     streams.sort(comparingInt(HandedStreams.Streams::getSerializedSize));

@@ -283,6 +283,25 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
+  void andItsStoredSqlStillGoesAlong() {
+    Query.Builder store = rig.open(database, "BEGIN IMMEDIATE", INSERT);
+    store.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    String baton = rig.run(store).getBaton();
+    var _ = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(100));
+    var chained = rig.send(rig.open(database, "COMMIT", INSERT).setBaton(baton));
+    world.runFor(Duration.ofMillis(100));
+    assertThat(chained).isNotDone();
+
+    world.await(rig.handOver("a"));
+
+    assertThat(rig.leads("a")).isFalse();
+    Query.Builder next = rig.open(database).setBaton(world.await(chained).getBaton());
+    next.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    assertThat(HostRig.number(rig.run(next))).isEqualTo(2);
+  }
+
+  @Test
   void thoseThatHaveNoTimeToFinishStillTellOfTheirCommits() {
     List<Answer> answers = answersOfALongQueueAtAStop();
 
