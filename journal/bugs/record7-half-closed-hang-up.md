@@ -1,15 +1,21 @@
 # A client that shut down its sending side, and hangs up later, still has its queued write applied
 
 - **Promise:** D30, for a client that P10 allows
-- **State:** open
-- **Test:** `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail
-- **Cost:** none
+- **State:** partly fixed
+- **Test:** `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail
+- **Cost:** a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes
 
 **Found by** an independent record of clients. A client sent an `INSERT` that waited for the lock, shut down its sending side, and closed 4 s later. The row was written 4 s after that.
-The script fails. The finder also saw two such writes after a plain close, with over 100 KB of pipelined requests behind them. That was not reproduced or looked into.
+The finder also saw two such writes after a plain close, with over 100 KB of pipelined requests behind them. That repeated with 300 KB and 2 MB, and not with 100 KB.
 
 **Cause.** A socket that has sent its FIN sends nothing when it is closed. Only the reset that answers new bytes shows it, and `HangUpProbe` has nine to send, those of `HTTP/1.1 `.
-Their gaps pass 100 ms after 0.15 s, and they are used up after 2.55 s.
+They were used up after 2.55 s. Behind pipelined requests that the edge does not read yet, the FIN itself is stuck, and no byte was sent at all.
+
+**Fix.** The probe keeps its last byte. The edge tells the host which clients could hang up unnoticed. When such a write gets the lock, it passes the lock on, and has the edge send that byte.
+If a reset answers, the write is dropped. Otherwise it goes to the front of the queue. So no writer waits for another's client.
+
+On real processes, 13 clients hung up behind a lock, 0.1 to 4 s after sending, half closed or with up to 2 MB pipelined. Five of their writes were applied before the fix, and none after.
+Three such clients that stayed got all their answers.
 
 **What cannot be had.** To notice within 100 ms all through a wait of 30 s takes 300 bytes. The tenth byte of an answer is its status, which is not known yet.
 So the 100 ms cannot be kept while the client's first status line is its answer's.
@@ -22,5 +28,5 @@ So the 100 ms cannot be kept while the client's first status line is its answer'
 - TCP keepalive, on a pair of plain sockets: the closed end acknowledges the probes, and no error had shown after 5 s.
 - Urgent bytes, which a reader does not see, likewise: they enter the stream when anything before them is unread. The client read `H!!!!TTP/1.1 200`.
 
-**Not tried.** Keeping a byte for the moment that the write gets the lock would stop this write, though not within 100 ms, and not one that is running. The leader would have to hold
-the database's write lock, idle, for a round trip to the client, or 2 s if that is silent, so each such client would stall the other writers.
+**What is left.** The client is looked for once, so these are still applied after a hang-up: a write that is running, and one that then waits for another holder of the lock.
+So is one that waits for something else than the lock, such as a leader, or has under 2 s left. A reset that takes over 0.5 s to arrive is missed.

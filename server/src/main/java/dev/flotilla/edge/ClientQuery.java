@@ -2,6 +2,7 @@ package dev.flotilla.edge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
@@ -69,6 +70,11 @@ public final class ClientQuery {
     @Override
     public boolean isAwaited() {
       return client.isAwaited();
+    }
+
+    @Override
+    public HangUpCheck hangUpCheck() {
+      return client.hangUpCheck();
     }
 
     @Override
@@ -163,6 +169,11 @@ public final class ClientQuery {
     @Override
     public boolean isAwaited() {
       return client.isAwaited();
+    }
+
+    @Override
+    public HangUpCheck hangUpCheck() {
+      return client.hangUpCheck();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.flotilla.edge;
 
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.NumberedTable;
 import dev.flotilla.shard.EdgeInquiries;
@@ -8,6 +9,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.Attempt;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,21 @@ final class Deliveries implements EdgeInquiries.Edge {
   public boolean awaits(Attempt attempt) {
     Delivery delivery = deliveryOf(attempt);
     return delivery != null && delivery.isAwaited();
+  }
+
+  @Override
+  public boolean isUnsure(Attempt attempt) {
+    return hangUpCheckOf(attempt).isNeeded();
+  }
+
+  @Override
+  public CompletableFuture<?> checkClient(Attempt attempt) {
+    return hangUpCheckOf(attempt).run().whenCompleteAsync((_, _) -> {}, context.loop());
+  }
+
+  private HangUpCheck hangUpCheckOf(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    return delivery == null ? HangUpCheck.NONE : delivery.hangUpCheck();
   }
 
   @Override

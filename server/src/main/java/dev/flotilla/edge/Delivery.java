@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
@@ -44,6 +45,8 @@ final class Delivery extends QueryCall implements Call {
   interface Sender {
     /** Whether anyone would still get the answer. */
     boolean isAwaited();
+
+    HangUpCheck hangUpCheck();
 
     /** Why its token is no longer good, or null. */
     @Nullable Failure revocation();
@@ -136,6 +139,10 @@ final class Delivery extends QueryCall implements Call {
 
   boolean isAwaited() {
     return holder != Holder.NOBODY && sender.isAwaited() && !isRevoked();
+  }
+
+  HangUpCheck hangUpCheck() {
+    return sender.hangUpCheck();
   }
 
   boolean isRevoked() {

@@ -1,5 +1,6 @@
 package dev.flotilla.edge;
 
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
@@ -19,6 +20,11 @@ final class FutureAnswer implements QueryListener {
   @Override
   public boolean isAwaited() {
     return caller.waits().getAsBoolean();
+  }
+
+  @Override
+  public HangUpCheck hangUpCheck() {
+    return caller.hangUpCheck();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
@@ -35,7 +36,11 @@ public final class Queries {
    * @param idempotencyKey empty if it gave none
    * @param waits false once it has hung up, so that a write that is still queued may be dropped
    */
-  public record Caller(String idempotencyKey, BooleanSupplier waits) {}
+  public record Caller(String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck) {
+    public Caller(String idempotencyKey, BooleanSupplier waits) {
+      this(idempotencyKey, waits, HangUpCheck.NONE);
+    }
+  }
 
   /** An object's encoded answer, and the id of the database that gave it. */
   public record Result(String databaseId, Buffer answer) {}

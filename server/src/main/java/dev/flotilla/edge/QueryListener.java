@@ -1,5 +1,6 @@
 package dev.flotilla.edge;
 
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 
@@ -10,6 +11,9 @@ import dev.flotilla.runtime.Failure;
 public interface QueryListener {
   /** False once the client has hung up, so that its work may be dropped. Any thread may ask. */
   boolean isAwaited();
+
+  /** Any thread may ask. */
+  HangUpCheck hangUpCheck();
 
   /** Whoever needs the answer's bytes after this returns calls {@link Buffer#take}. */
   void onAnswer(String databaseId, Buffer answer);

@@ -3,6 +3,7 @@ package dev.flotilla.edge;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -88,6 +89,11 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   @Override
   public boolean isAwaited() {
     return client.isAwaited();
+  }
+
+  @Override
+  public HangUpCheck hangUpCheck() {
+    return client.hangUpCheck();
   }
 
   @Override

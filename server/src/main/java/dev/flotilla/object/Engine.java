@@ -6,6 +6,7 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.session.Session.Progress;
@@ -64,6 +65,7 @@ final class Engine {
   private final WorkingCopy pages;
   private final WriteLock lock;
   private final RequestShares shares;
+  private final Watchdog watchdog;
   private final Listener listener;
   private final LockQueue parked = new LockQueue();
 
@@ -73,7 +75,13 @@ final class Engine {
   private boolean grantsDue;
   private boolean stopped;
 
-  Engine(Resources node, RequestShares shares, OpenDatabase database, Listener listener) {
+  Engine(
+      Resources node,
+      RequestShares shares,
+      Watchdog watchdog,
+      OpenDatabase database,
+      Listener listener) {
+    this.watchdog = watchdog;
     this.shares = shares;
     this.node = node;
     this.database = database;
@@ -466,7 +474,9 @@ final class Engine {
     for (int turns = 0; grantee != null && turns < MAX_GRANTS_IN_A_ROW; turns++) {
       Request next = grantee;
       grantee = null;
-      if (next.dropped == null) {
+      if (next.dropped == null && next.needsClientCheck(node.loop.nanoTime())) {
+        checkClient(next);
+      } else if (next.dropped == null) {
         run(next);
       }
     }
@@ -475,6 +485,21 @@ final class Engine {
       // Unlike a task, a timer waits until the sockets have been read.
       node.loop.schedule(Duration.ZERO, this::runGrantees);
     }
+  }
+
+  /** Others have the lock meanwhile. If its client is there, it then goes first. */
+  private void checkClient(Request request) {
+    request.wasClientChecked = true;
+    request.state = State.PARKED;
+    unlock(request.connection);
+    Futures.on(
+        node.loop,
+        watchdog.checkClient(request),
+        refusal -> {
+          if (request.dropped == null) {
+            refusal.ifPresentOrElse(cause -> drop(request, cause), () -> park(request));
+          }
+        });
   }
 
   /** Its failure waits for what it has committed, so that a repeat finds the receipts. */

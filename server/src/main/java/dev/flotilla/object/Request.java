@@ -20,6 +20,9 @@ final class Request {
   /** Reads that took longer are not run again under the write lock. */
   private static final long MAX_RERUN_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A hang-up need not be noticed sooner. */
+  private static final long UNCHECKED_NANOS = Duration.ofMillis(100).toNanos();
+
   enum State {
     /** The loop has it in hand, or will in a moment. */
     READY,
@@ -65,6 +68,11 @@ final class Request {
   boolean staysWhole;
 
   boolean started;
+
+  /** Whether its edge has said that its client could hang up unnoticed. */
+  boolean isClientUnsure;
+
+  boolean wasClientChecked;
 
   /** Whether a repeat waits for its answer too. */
   boolean hasTwin;
@@ -164,6 +172,15 @@ final class Request {
 
   void onUnparked(long nowNanos) {
     wasKeptWaiting |= nowNanos - parkedNanos > deadlineNanos - nowNanos;
+  }
+
+  /** Whether its edge should look for its client before it uses the lock. */
+  boolean needsClientCheck(long nowNanos) {
+    return isClientUnsure
+        && !wasClientChecked
+        && firstCommit == NO_COMMIT
+        && nowNanos - admittedNanos > UNCHECKED_NANOS
+        && deadlineNanos - nowNanos > Watchdog.ASK_TIMEOUT.toNanos();
   }
 
   /**

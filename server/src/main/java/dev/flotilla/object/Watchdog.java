@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Watches the requests that wait for the write lock or keep a worker. It belongs to the loop, and
@@ -43,7 +45,7 @@ final class Watchdog {
   /** 8 s, which outlasts a pause of the edge, and ends within the 10 s that a fault excuses. */
   private static final int UNVOUCHED_TICKS = 400;
 
-  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final class Watched {
     final Request request;
@@ -91,6 +93,26 @@ final class Watchdog {
       context.loop().schedule(TICK, this::tick);
     }
     watched.add(new Watched(request, engine, abandon));
+  }
+
+  /**
+   * Has a request's edge look for a hang-up that does not show by itself. It gives why the request
+   * is to be dropped, if it is. An edge's silence is left to the regular questions.
+   */
+  CompletableFuture<Optional<Failure>> checkClient(Request request) {
+    Attempts question =
+        Attempts.newBuilder().addAttempts(request.call.toAttempt()).setCheckClients(true).build();
+    return context
+        .network()
+        .call(request.call.edgeNode, EdgeCalls.AWAITED, question, ASK_TIMEOUT)
+        .handle((answer, _) ->
+            answer != null && answer.getAttemptsCount() == 0
+                ? Optional.of(lostTouch())
+                : Optional.empty());
+  }
+
+  private static Failure lostTouch() {
+    return Code.UNAVAILABLE.because("a slow request lost touch with its client");
   }
 
   private void tick() {
@@ -163,7 +185,8 @@ final class Watchdog {
     Set<Attempt> awaited = new HashSet<>(answer.getAttemptsList());
     Set<Attempt> revoked = new HashSet<>(answer.getRevokedList());
     Set<Attempt> vouchedFor = new HashSet<>(answer.getVouchedForList());
-    Failure cause = Code.UNAVAILABLE.because("a slow request lost touch with its client");
+    Set<Attempt> unsure = new HashSet<>(answer.getUnsureList());
+    Failure cause = lostTouch();
     for (Watched it : requests) {
       Request request = it.request;
       if (it.isOver()) {
@@ -174,6 +197,7 @@ final class Watchdog {
         it.vouchedTick = it.ticks;
       }
       if (awaited.contains(attempt)) {
+        request.isClientUnsure = unsure.contains(attempt);
         continue;
       }
       boolean isRevoked = revoked.contains(attempt) || it.ticks - it.vouchedTick > UNVOUCHED_TICKS;

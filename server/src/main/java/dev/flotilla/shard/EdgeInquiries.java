@@ -1,6 +1,5 @@
 package dev.flotilla.shard;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -27,6 +26,12 @@ public final class EdgeInquiries {
   public interface Edge {
     /** Whether the attempt's client still waits. */
     boolean awaits(Attempt attempt);
+
+    /** Whether its client could have hung up unnoticed. */
+    boolean isUnsure(Attempt attempt);
+
+    /** Looks if that has happened. It completes on the node's loop. */
+    CompletableFuture<?> checkClient(Attempt attempt);
 
     /** Whether the attempt's token has been rotated or has expired. */
     boolean isRevoked(Attempt attempt);
@@ -68,28 +73,42 @@ public final class EdgeInquiries {
     Attempts.Builder awaited = Attempts.newBuilder();
     List<CompletableFuture<?>> answers = new ArrayList<>();
     byNode(asked)
-        .forEach((node, some) -> answers.add(ask(node, some).thenAccept(awaited::mergeFrom)));
+        .forEach((node, some) ->
+            answers.add(ask(node, some, asked.getCheckClients()).thenAccept(awaited::mergeFrom)));
     return Futures.all(answers).thenApply(_ -> awaited.build());
   }
 
   /** An edge that does not answer could not pass a reply on either. */
-  private CompletableFuture<Attempts> ask(String node, List<Attempt> attempts) {
-    if (node.equals(HERE)) {
-      Attempts.Builder answer = Attempts.newBuilder();
-      for (Attempt attempt : attempts) {
-        if (own.stream().anyMatch(edge -> edge.awaits(attempt))) {
-          answer.addAttempts(attempt);
-        } else if (own.stream().anyMatch(edge -> edge.isRevoked(attempt))) {
-          answer.addRevoked(attempt);
-        } else if (own.stream().anyMatch(edge -> edge.knows(attempt))) {
-          answer.addVouchedFor(attempt);
-        }
-      }
-      return completedFuture(answer.build());
+  private CompletableFuture<Attempts> ask(
+      String node, List<Attempt> attempts, boolean checkClients) {
+    if (!node.equals(HERE)) {
+      Attempts question = of(attempts).toBuilder().setCheckClients(checkClients).build();
+      return network
+          .call(node, EdgeCalls.AWAITED, question, TIMEOUT)
+          .exceptionally(_ -> Attempts.getDefaultInstance());
     }
-    return network
-        .call(node, EdgeCalls.AWAITED, of(attempts), TIMEOUT)
-        .exceptionally(_ -> Attempts.getDefaultInstance());
+    List<CompletableFuture<?>> checks = new ArrayList<>();
+    if (checkClients) {
+      own.forEach(edge -> attempts.forEach(attempt -> checks.add(edge.checkClient(attempt))));
+    }
+    return Futures.all(checks).thenApply(_ -> answerHere(attempts));
+  }
+
+  private Attempts answerHere(List<Attempt> attempts) {
+    Attempts.Builder answer = Attempts.newBuilder();
+    for (Attempt attempt : attempts) {
+      if (own.stream().anyMatch(edge -> edge.awaits(attempt))) {
+        answer.addAttempts(attempt);
+        if (own.stream().anyMatch(edge -> edge.isUnsure(attempt))) {
+          answer.addUnsure(attempt);
+        }
+      } else if (own.stream().anyMatch(edge -> edge.isRevoked(attempt))) {
+        answer.addRevoked(attempt);
+      } else if (own.stream().anyMatch(edge -> edge.knows(attempt))) {
+        answer.addVouchedFor(attempt);
+      }
+    }
+    return answer.build();
   }
 
   private void tellHeavy(String node, List<Attempt> attempts) {

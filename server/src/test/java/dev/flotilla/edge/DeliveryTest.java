@@ -14,6 +14,7 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Settlement;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an edge does about an attempt whose answer does not reach its client. */
 class DeliveryTest {
@@ -119,6 +122,35 @@ class DeliveryTest {
     hangUpWhileSettling(
         "w.baton", "{'type':'execute','stmt':{'sql':'COMMIT'}}", "Idempotency-Key: key");
     assertThat(peers.queries).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow(boolean isHalfClosed, boolean hangsUp) {
+    peers.queryTime = Duration.ofSeconds(8);
+    Wire wire = send();
+    if (isHalfClosed) {
+      wire.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    } else {
+      wire.send("GET /health HTTP/1.1\r\n\r\n");
+    }
+    wire.runFor(Duration.ofSeconds(4));
+    if (hangsUp) {
+      wire.closeInSilence();
+    }
+    Attempts.Builder question =
+        Attempts.newBuilder().addAttempts(peers.queries.getFirst().getAttempt());
+    assertThat(ask(question).getUnsureList()).isEqualTo(question.getAttemptsList());
+
+    assertThat(ask(question.setCheckClients(true)).getAttemptsCount()).isEqualTo(hangsUp ? 0 : 1);
+    if (!hangsUp) {
+      assertThat(wire.receive().head()).startsWith("HTTP/1.1 200 OK");
+    }
+  }
+
+  private Attempts ask(Attempts.Builder question) {
+    return rig.world.await(
+        host.call("edge", EdgeCalls.AWAITED, question.build(), Duration.ofSeconds(1)));
   }
 
   private void hangUpWhileSettling(String baton, String request, String... headers) {

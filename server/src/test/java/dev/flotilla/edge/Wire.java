@@ -19,6 +19,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,6 +56,7 @@ public final class Wire {
   private final StringBuilder unflushed = new StringBuilder();
 
   private boolean reading = true;
+  private boolean isClosed;
 
   Wire(World world, HttpServer server) {
     this.world = world;
@@ -66,6 +68,11 @@ public final class Wire {
               public void write(
                   ChannelHandlerContext context, Object message, ChannelPromise promise) {
                 ByteBuf bytes = (ByteBuf) message;
+                if (isClosed) {
+                  bytes.release();
+                  promise.setFailure(new IOException("Broken pipe"));
+                  return;
+                }
                 unflushed.append(bytes.toString(ISO_8859_1));
                 bytes.release();
                 unread.add(promise);
@@ -125,6 +132,11 @@ public final class Wire {
   /** While it is off, the server's writes do not complete. */
   public void setReading(boolean on) {
     reading = on;
+  }
+
+  /** As a client whose FIN has been sent, or is stuck: only a write to it shows that. */
+  public void closeInSilence() {
+    isClosed = true;
   }
 
   public Received receive() {

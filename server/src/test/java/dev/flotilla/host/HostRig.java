@@ -76,6 +76,12 @@ final class HostRig {
   /** Whether the clients of queued requests are still there. */
   boolean clientsWait = true;
 
+  /** Whether all clients could hang up unnoticed. */
+  boolean isEdgeUnsure;
+
+  /** Its client has done so, which shows only once the edge is asked to look. */
+  Attempt silentlyGone = Attempt.getDefaultInstance();
+
   /** One whose client has gone, or whose token is dead. */
   boolean edgeHasRestarted;
 
@@ -345,7 +351,11 @@ final class HostRig {
     if (edgeHasRestarted) {
       return Attempts.getDefaultInstance();
     }
+    if (asked.getCheckClients() && asked.getAttemptsList().contains(silentlyGone)) {
+      unawaited = silentlyGone;
+    }
     return Attempts.newBuilder()
+        .addAllUnsure(isEdgeUnsure ? asked.getAttemptsList() : List.of())
         .addAllVouchedFor(asked.getAttemptsList())
         .addAllAttempts(
             asked.getAttemptsList().stream()

@@ -170,7 +170,8 @@ final class HranaEndpoints {
       return Routes.wrongMethod(request, "POST");
     }
     QueryEndpoint endpoint = authorize(request, target);
-    Queries.Caller caller = new Queries.Caller(request.idempotencyKey(), request::isAwaited);
+    Queries.Caller caller =
+        new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,

@@ -8,6 +8,7 @@ import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.ClientQuery;
 import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.QueryListener;
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.edge.http.Head;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Shortcut;
@@ -59,7 +60,8 @@ final class QueryShortcut implements Shortcut {
       bodies
           .run(
               endpoint,
-              new Queries.Caller(head.idempotencyKey(), responder::isAwaited),
+              new Queries.Caller(
+                  head.idempotencyKey(), responder::isAwaited, responder.hangUpCheck()),
               whole,
               () -> {})
           .exceptionally(
@@ -93,6 +95,11 @@ final class QueryShortcut implements Shortcut {
     @Override
     public boolean isAwaited() {
       return requireNonNull(responder).isAwaited();
+    }
+
+    @Override
+    public HangUpCheck hangUpCheck() {
+      return requireNonNull(responder).hangUpCheck();
     }
 
     @Override

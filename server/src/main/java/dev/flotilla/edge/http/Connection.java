@@ -1,5 +1,7 @@
 package dev.flotilla.edge.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -16,6 +18,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
     EXCHANGE
   }
 
+  final HangUpCheck hangUpCheck =
+      new HangUpCheck() {
+        @Override
+        public boolean isNeeded() {
+          return inputEnded || readingPaused;
+        }
+
+        @Override
+        public CompletableFuture<?> run() {
+          return completedFuture(null).thenComposeAsync(_ -> checkIfOwed(), server.loop());
+        }
+      };
+
   private final HttpServer server;
   private final Channel channel;
   private final @Nullable Socket plain;
@@ -58,9 +74,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
 
   private int position;
   private boolean consuming;
-  private boolean readingPaused;
+  private volatile boolean readingPaused;
   private long backlogSinceNanos;
-  private boolean inputEnded;
+  private volatile boolean inputEnded;
   private @Nullable HangUpProbe probe;
 
   private boolean resetOnClose;
@@ -401,8 +417,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements Occupant 
         current.sendDeferred();
       }
       close();
-    } else if (probe == null && (current == null ? !holdsMemory() : current.awaitsAnswer())) {
+    } else if (probe == null && owesAnswer()) {
       reserveProbe().repeat();
     }
+  }
+
+  /** Whether a request has been read, and its answer has not begun. */
+  private boolean owesAnswer() {
+    return current == null ? state == State.SHORTCUT && !holdsMemory() : current.awaitsAnswer();
+  }
+
+  private CompletableFuture<?> checkIfOwed() {
+    return owesAnswer() ? reserveProbe().check() : completedFuture(null);
   }
 }

@@ -1,13 +1,17 @@
 package dev.flotilla.edge.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +23,14 @@ final class HangUpProbe {
   private static final byte[] START_OF_RESPONSE = "HTTP/1.1 ".getBytes(US_ASCII);
 
   /** It doubles each time, because a reset may take any round trip, and shows at the next write. */
-  private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
+
+  private static final Duration POLL = Duration.ofMillis(2);
+
+  /** For a byte to be acknowledged or refused. A client that does neither may still be there. */
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private static final int TCP_CLOSE = 7;
 
   private final Loop loop;
   private final Channel channel;
@@ -37,12 +48,34 @@ final class HangUpProbe {
     return sentBytes;
   }
 
-  /** Sends bytes until the channel closes, or there are none left. */
+  /** Sends bytes until the channel closes, but keeps the last for {@link #check}. */
   void repeat() {
     Duration pause = FIRST_PAUSE.multipliedBy(1L << sentBytes);
-    if (sendNext() != null) {
+    if (sentBytes < START_OF_RESPONSE.length - 1 && sendNext() != null) {
       timer = loop.schedule(pause, this::repeat);
     }
+  }
+
+  /** Sends a byte, and closes the channel if that is answered with a reset. */
+  CompletableFuture<?> check() {
+    ChannelFuture write = sendNext();
+    if (write == null || !(channel instanceof EpollSocketChannel socket)) {
+      return completedFuture(null);
+    }
+    return Futures.poll(loop, POLL, PATIENCE, () -> isReset(socket) || isTaken(write, socket))
+        .thenRun(() -> {
+          if (isReset(socket)) {
+            socket.close();
+          }
+        });
+  }
+
+  static boolean isTaken(ChannelFuture write, EpollSocketChannel socket) {
+    return write.isSuccess() && SocketQueues.isAllAcknowledged(socket);
+  }
+
+  private static boolean isReset(EpollSocketChannel socket) {
+    return !socket.isOpen() || socket.tcpInfo().state() == TCP_CLOSE;
   }
 
   /** Null if no byte can be sent. */

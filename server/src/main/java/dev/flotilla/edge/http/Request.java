@@ -51,6 +51,10 @@ public final class Request {
     return channel.isActive();
   }
 
+  public HangUpCheck hangUpCheck() {
+    return connection.hangUpCheck;
+  }
+
   public Sender sender() {
     return connection.senderOf(this);
   }

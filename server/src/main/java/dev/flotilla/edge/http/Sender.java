@@ -106,11 +106,8 @@ public final class Sender {
     // The delay also lets the connection take what was read along with the request.
     return Futures.delay(loop, POLL)
         .thenCompose(_ ->
-            Futures.poll(loop, POLL, PATIENCE, () -> !socket.isOpen() || isTaken(write, socket)))
+            Futures.poll(
+                loop, POLL, PATIENCE, () -> !socket.isOpen() || HangUpProbe.isTaken(write, socket)))
         .thenApply(ended -> ended && socket.isOpen());
-  }
-
-  private static boolean isTaken(ChannelFuture write, EpollSocketChannel socket) {
-    return write.isSuccess() && SocketQueues.isAllAcknowledged(socket);
   }
 }

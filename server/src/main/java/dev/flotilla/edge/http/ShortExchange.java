@@ -90,6 +90,11 @@ final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
   }
 
   @Override
+  public HangUpCheck hangUpCheck() {
+    return connection.hangUpCheck;
+  }
+
+  @Override
   public void send(Buffer fields, Buffer body) {
     send(200, server.responseHead().clear().put(OK).put(fields.array(), 0, fields.size()), body);
   }

@@ -16,6 +16,8 @@ public interface Shortcut {
     /** False once the client has hung up. */
     boolean isAwaited();
 
+    HangUpCheck hangUpCheck();
+
     /**
      * Sends a 200, and is done with both buffers when it returns.
      *

@@ -5,12 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.known.ExpectedToFail;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.util.ReferenceCountUtil;
-import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -29,22 +24,9 @@ class KnownBugsTest {
     wire.runFor(Duration.ofSeconds(4));
     assertThat(wire.channel.isActive()).isTrue();
 
-    wire.channel.pipeline().addBefore(lastHandlerOf(wire), null, new ClosedPeer());
+    wire.closeInSilence();
     wire.runFor(Duration.ofMillis(100));
 
     assertThat(wire.channel.isActive()).as("the request still counts as awaited").isFalse();
-  }
-
-  private static String lastHandlerOf(Wire wire) {
-    return wire.channel.pipeline().lastContext().name();
-  }
-
-  /** A peer that has sent its FIN already closes in silence, and resets whatever comes then. */
-  private static final class ClosedPeer extends ChannelOutboundHandlerAdapter {
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-      ReferenceCountUtil.release(message);
-      promise.setFailure(new IOException("Broken pipe"));
-    }
   }
 }

@@ -1,0 +1,55 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Query;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes that wait for the lock, from an edge that would not see their clients hang up. */
+class UnsureClientsTest extends OneDatabase {
+  @BeforeEach
+  void beUnsureOfAll() {
+    rig.isEdgeUnsure = true;
+  }
+
+  @Test
+  void aWriteWhoseClientLeftUnnoticedIsDroppedAsItGetsTheLock() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    Query.Builder ghost = rig.query(database, INSERT);
+    rig.silentlyGone = ghost.getAttempt();
+    var dropped = rig.send(ghost);
+    var awaited = Stream.generate(() -> rig.send(rig.query(database, INSERT))).limit(3).toList();
+    world.runFor(Duration.ofSeconds(8));
+
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    world.runFor(Duration.ofMillis(500));
+
+    assertThat(awaited).allSatisfy(it -> assertThat(it).isCompleted());
+    assertThat(rig.number(database, COUNT)).isEqualTo(3);
+    assertThat(world.awaitFailure(dropped).code()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void nobodyWaitsWhileItsEdgeLooksAndItThenGoesFirst() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var checked = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofSeconds(1));
+    var second = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(10));
+    var third = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(10));
+
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    world.runFor(Duration.ofMillis(200));
+    assertThat(second).isCompleted();
+    rig.run(rig.query(database, "ROLLBACK").setBaton(second.join().getBaton()));
+    world.runFor(Duration.ofMillis(200));
+
+    assertThat(checked).isCompleted();
+    assertThat(third).isNotDone();
+  }
+}
