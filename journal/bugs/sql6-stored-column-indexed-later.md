@@ -18,7 +18,7 @@ Tried on real nodes with 14 shapes of table, with and without an index, by upgra
 The first fix also computed the other tables again. That was taken out: it [broke a `CHECK`](ops7-stored-column-breaks-check.md) and [a full-text index](ops7-stored-column-breaks-view-fts.md) in sound databases,
 would change values that an app computed with its own `lower()`, and still left the tables that a trigger names to be corrupted, as a real upgrade from 0.1.0 showed.
 
-Now `CREATE INDEX` itself looks at the stored columns that its index rests on, through other generated columns too. If one is stale, it adds our trigger under the same savepoint (`CreateIndex`).
+Now `CREATE INDEX` itself looks at the stored columns that its index rests on, through other generated columns too. If one is stale, it adds our trigger under the same savepoint (`LaterDefinition`).
 The harmful `UPDATE` is then [refused, with its remedy](streams-stored-column-upgrade.md), as it is where the index came first. A schema with no `STORED` takes the old path.
 
 | Weighed | Why not |

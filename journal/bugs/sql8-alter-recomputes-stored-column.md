@@ -13,4 +13,6 @@
 
 **Set aside, by reasoning.** Keeping the old values in the twin: a column that rests on the retyped one has to be computed again.
 
+Later, the twin [kept the other columns' values](last8-dump-import-recomputes.md), so only retyping an input is [refused](last8-stored-column-refusals.md).
+
 The tester saw the script fail. The test fails without the fix.

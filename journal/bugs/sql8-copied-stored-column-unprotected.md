@@ -2,8 +2,8 @@
 
 - **Promise:** D4, O19
 - **State:** partly fixed
-- **Test:** `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`; for what is left, `session.KnownBugsTest.aCopyOfAnOlderStoredColumnStaysInAnIndexThatIsOlderThanItsSources`, expected to fail
-- **Cost:** a table with the layout of a protected one gets the trigger with its index, even if it never gets an old value
+- **Test:** `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`, `StoredColumnsTest.aCopyIsProtectedThoughItsIndexIsOlderThanItsSources`, `aCopyWithOnlyACheckIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; for what is left, `session.KnownBugsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, expected to fail
+- **Cost:** a table with the layout of a protected one gets the trigger if anything rests on its stored columns, even if it never gets an old value
 
 **Found by** an independent test of [that fix](sql6-stored-column-indexed-later.md). After `INSERT INTO items2 SELECT * FROM items`, an `UPDATE` left a row missing from its index. So did one of a renamed table.
 
@@ -12,8 +12,11 @@ And our trigger keeps its name at a rename, so protecting the new table of that 
 
 **Fix.** Only a table's own trigger is replaced, and the new one takes a free name. `CREATE INDEX` on a stored column also adds the trigger if a table of the same layout has it.
 
-**Open.** That try covers a migration's order. It misses a target that had its index before the source had its trigger, and one with only a `CHECK` on the column.
-Covering those means looking at every `INSERT ... SELECT *`, which was not tried for lack of time.
-The trigger also stays after `DROP INDEX`, and has to be dropped before a column that it names.
+That missed a target that had its index before the source had its trigger, and one with only a `CHECK`. Now all tables that are alike are protected at the upgrade, at an upload, and after `CREATE TABLE`, `CREATE INDEX` and `ALTER TABLE ... ADD`.
+SQLite copies only if the source has the target's indexes and `CHECK`s, so a stale source has our trigger. The three tests in `StoredColumnsTest` fail without this.
+
+**Open.** A target's full-text index or foreign key asks nothing of the source, which may then have no trigger. Nor is a temporary table protected, or one that becomes alike by `DROP COLUMN`.
+
+**Set aside.** Switching SQLite's copying off. Where it does not apply, the statement fails with "table has 2 columns but 3 values were supplied", as a try with a `UNIQUE` column showed. So such migrations would fail in every new database too.
 
 The tester saw the script fail. The first test fails without the fix.

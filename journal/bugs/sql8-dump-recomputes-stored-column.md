@@ -9,6 +9,6 @@
 
 **Cause.** The dump left generated columns out of its `INSERT`s.
 
-**Fix.** A stale stored column is created as an ordinary one, which has the same place in a row, and gets its definition back before the indexes are made. The import then treats it as it does in a file.
+**Fix.** A stale stored column is created as an ordinary one, which has the same place in a row, and gets its definition back before the indexes are made. The import [keeps its values](last8-dump-import-recomputes.md).
 
 The tester saw the script fail. The tests fail without the fix.

@@ -16,4 +16,6 @@ This work never keeps a database from opening. A scan that runs out of time coun
 
 **Set aside, by reasoning.** The trigger wherever `StoredValueCopies.mayExist`: it would refuse harmless updates of apps that work, such as any whose audit trigger names the column.
 
+It missed [what comes later, and two kinds of full-text setup](last8-stored-column-rested-on-later.md).
+
 The tester saw the script fail. The tests fail without the fix, but for the third, which guards against a fault of the fix itself.

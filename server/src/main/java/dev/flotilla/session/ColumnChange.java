@@ -59,21 +59,22 @@ final class ColumnChange {
     checkCompiles("UPDATE main.%s SET %s = %<s".formatted(name(table), name(column)));
     checkCompiles("INSERT INTO main.%s DEFAULT VALUES".formatted(name(table)));
     List<Affinity> affinities = affinities();
+    boolean isRetyped =
+        !affinities.equals(oldAffinities) || !after.collation().equals(before.collation());
     // The last finds a new constraint that is broken, and values that an earlier release left.
-    if (!affinities.equals(oldAffinities)
-        || !after.collation().equals(before.collation())
+    if (isRetyped
         || (!defaultValue().equals(oldDefault) && hasRowsWithoutValue(rows, after))
         || !finding().equals("ok")) {
       define(before);
       refuseLoss(rows, affinities);
-      refuseStaleCopies();
-      copyRows(rows, after);
+      copyRows(rows, after, keptStoredColumns(isRetyped));
       String finding = finding();
       if (!finding.equals("ok")) {
         throw SQLITE_CONSTRAINT.because(finding);
       }
     }
     BrokenReferences.around(sql, table).refuseMoreThan(oldBroken);
+    new LaterStops(sql.upkeep()).afterAlter(table, statement.definition());
   }
 
   private void checkCompiles(String write) {
@@ -225,26 +226,45 @@ final class ColumnChange {
     }
   }
 
-  /** Copying computes stored columns again, and no trigger would tell what holds their values. */
-  private void refuseStaleCopies() {
+  private GeneratedColumns generated() {
     String exact =
         sql.column("SELECT name FROM main.sqlite_schema WHERE " + rowOf(table)).getFirst();
-    UpkeepSql upkeep = sql.upkeep();
-    GeneratedColumns generated = new GeneratedColumns(upkeep, exact);
+    return new GeneratedColumns(sql.upkeep(), exact);
+  }
+
+  /**
+   * The positions of the stored columns whose values are copied, as an older SQLite may have
+   * computed them. The others rest on a value that the copy may convert, or are inputs of those,
+   * which are JSON only while they are computed. No trigger tells what holds their values.
+   */
+  private List<Integer> keptStoredColumns(boolean isRetyped) {
+    GeneratedColumns generated = generated();
     List<Integer> stored = generated.stored();
-    if (!stored.isEmpty()
-        && new StoredValueCopies(upkeep, exact).mayExist()
-        && generated.hasStale(stored)) {
+    if (stored.isEmpty()) {
+      return stored;
+    }
+    List<Integer> computed =
+        mayHaveMisfits() ? stored : isRetyped ? generated.storedWith(column) : List.of();
+    if (!computed.isEmpty()
+        && new StoredValueCopies(generated.sql()).mayExist(generated)
+        && generated.hasStale(computed)) {
       throw SQLITE_CONSTRAINT.because(
           "ALTER COLUMN would change a stored column of %s that is as an older SQLite computed it. %s"
-              .formatted(exact, new WriteStops(upkeep, exact).remedy()));
+              .formatted(
+                  generated.table(), new WriteStops(generated.sql(), generated.table()).remedy()));
     }
+    return stored.stream().filter(position -> !computed.contains(position)).toList();
+  }
+
+  private boolean mayHaveMisfits() {
+    List<String> findings = new ArrayList<>();
+    return !sql.upkeep().succeeds(() -> findings.add(finding())) || !findings.contains("ok");
   }
 
   /** Reads the rows by the old definition, and leaves the table with the new one. */
-  private void copyRows(StoredTable rows, TableText after) {
+  private void copyRows(StoredTable rows, TableText after, List<Integer> kept) {
     try {
-      fillTwin(rows, after);
+      fillTwin(rows, after, kept);
     } catch (SqlFailure failure) {
       throw failure.replacing(TWIN, table);
     }
@@ -258,20 +278,22 @@ final class ColumnChange {
     sql.run("REINDEX main." + name(table));
   }
 
-  private void fillTwin(StoredTable rows, TableText after) {
+  private void fillTwin(StoredTable rows, TableText after, List<Integer> kept) {
     List<String> columns = new ArrayList<>(Lists.transform(rows.columns(), Quote::name));
+    List<String> names = generated().names();
+    kept.forEach(position -> columns.add(name(names.get(position))));
     if (!rows.hiddenRowid().isEmpty()) {
       columns.add(rows.hiddenRowid());
     }
     if (fitInAQuery(columns, rows)) {
-      runner.runUnchecked(after.twin(TWIN));
+      runner.runUnchecked(after.twin(TWIN, kept));
       insertIntoTwin(columns, rows);
       return;
     }
     // The widest table leaves a query no room for the rowid, so one column follows by itself.
     columns.removeIf(each -> Ascii.equalsIgnoreCase(each, name(column)));
     TableText loose = after.nullable();
-    runner.runUnchecked(loose.withColumn(loose.column() + " DEFAULT NULL").twin(TWIN));
+    runner.runUnchecked(loose.withColumn(loose.column() + " DEFAULT NULL").twin(TWIN, kept));
     insertIntoTwin(columns, rows);
     runner.runUnchecked(
         "UPDATE OR ABORT main.%1$s SET %2$s = (SELECT %2$s FROM main.%3$s WHERE %4$s = %1$s.%4$s)"

@@ -3,8 +3,14 @@ package dev.flotilla.session;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.flotilla.sqlite.Quote;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The indexes that hold what SQLite has computed: those on expressions or on generated columns, and
@@ -49,30 +55,52 @@ public final class ComputedIndexes {
    */
   void rebuildAlone(String index) {
     for (String table : sql.apply(LIST.formatted("s.tbl_name", "s.name = " + Quote.text(index)))) {
-      WriteStops.protectIndex(sql, index);
+      new LaterStops(sql).afterIndex(index);
       rebuild(table, index);
     }
   }
 
   /** False if something is left for the database's owner to mend. */
   public boolean rebuildStale() {
+    Supplier<StoredValueCopies> copies = Suppliers.memoize(() -> new StoredValueCopies(sql));
+    return rebuildStale(generated ->
+        !copies.get().mayExist(generated)
+            && mayStoreAnew(generated.table())
+            && (storeAnew(generated.table()) || storeAnewAroundConflicts(generated.table())));
+  }
+
+  private boolean rebuildStale(Predicate<GeneratedColumns> storesAnew) {
+    Map<String, GeneratedColumns> withStored =
+        Maps.uniqueIndex(GeneratedColumns.withStored(sql), GeneratedColumns::table);
+    Set<String> withPartial = Set.copyOf(sql.apply(LIST.formatted("s.tbl_name", "i.partial")));
     for (String table : tables()) {
-      mayBeStale(table).forEach(index -> rebuild(table, index));
-      boolean isStoredAnew =
-          mayStoreAnew(table) && (storeAnew(table) || storeAnewAroundConflicts(table));
-      if (!isStoredAnew && new WriteStops(sql, table).protectStoredColumns()) {
+      // Listing a table's indexes searches the whole schema.
+      boolean isSound = passes("integrity_check", table);
+      if (!isSound || withPartial.contains(table)) {
+        mayBeStale(table, isSound).forEach(index -> rebuild(table, index));
+      }
+      GeneratedColumns generated = withStored.get(table);
+      if (generated != null
+          && generated.hasStale(generated.stored())
+          && !storesAnew.test(generated)
+          && new WriteStops(sql, table).protectStoredColumns()) {
         isWhole = false;
       }
     }
     return isWhole;
   }
 
+  /** As {@link #rebuildStale()}, but a stale stored column is only protected. */
+  public boolean rebuildStaleKeepingValues() {
+    return rebuildStale(_ -> false);
+  }
+
   /**
    * A rebuild rewrites every page, so it is for tables that fail their check. But that does not
    * notice the rows that a partial index should no longer have.
    */
-  private List<String> mayBeStale(String table) {
-    String which = passes("integrity_check", table) ? " AND i.partial" : "";
+  private List<String> mayBeStale(String table, boolean isSound) {
+    String which = isSound ? " AND i.partial" : "";
     return sql.apply(LIST.formatted("s.name", "s.tbl_name = " + Quote.text(table) + which));
   }
 
@@ -127,12 +155,7 @@ public final class ComputedIndexes {
 
   /** Not where an UPDATE would fail, or convert values of the wrong type. */
   private boolean mayStoreAnew(String table) {
-    String name = Quote.text(table);
-    return !sql.apply(
-                "SELECT '' FROM temp.pragma_table_xinfo(" + name + ", 'main') WHERE hidden = 3")
-            .isEmpty()
-        && !new StoredValueCopies(sql, table).mayExist()
-        && passes("quick_check", table)
+    return passes("quick_check", table)
         && sql.failingColumns(table).isEmpty()
         // It may need a function of the app's, so that nobody can update the table here.
         && sql.succeeds(
@@ -172,7 +195,7 @@ public final class ComputedIndexes {
 
   private void rebuildAfterUpdate(String table) {
     if (passes("integrity_check", table)) {
-      mayBeStale(table).forEach(this::reindex);
+      mayBeStale(table, /* isSound= */ true).forEach(this::reindex);
     } else {
       // Any index may have suffered, since the UPDATE also rounds a large integer in a REAL column.
       reindex(table);

@@ -3,19 +3,64 @@ package dev.flotilla.session;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Streams;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.StoredTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** What a table's generated columns rest on, and definitions under which they do not fail. */
-public record GeneratedColumns(UpkeepSql sql, String table) {
+/**
+ * What a table's generated columns rest on, and definitions under which they do not fail.
+ *
+ * @param known the table's definition, which spares a search of the whole schema
+ */
+public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String known) {
+  public GeneratedColumns(UpkeepSql sql, String table) {
+    this(sql, table, null);
+  }
+
+  /** Of every table that has a stored column. */
+  static List<GeneratedColumns> withStored(UpkeepSql sql) {
+    return withStoredWhere(sql, "1");
+  }
+
+  /** Of this table, if it has one. */
+  static List<GeneratedColumns> withStored(UpkeepSql sql, String table) {
+    return withStoredWhere(sql, "name COLLATE NOCASE = " + Quote.text(table));
+  }
+
+  private static List<GeneratedColumns> withStoredWhere(UpkeepSql sql, String condition) {
+    String query =
+        """
+        SELECT %s FROM main.sqlite_schema s
+        WHERE CASE WHEN type = 'table' AND rootpage AND %s AND instr(lower(sql), 'stored') THEN
+          EXISTS (SELECT 1 FROM temp.pragma_table_xinfo(s.name, 'main') WHERE hidden = 3) END
+        ORDER BY rowid
+        """;
+    List<String> tables = sql.apply(query.formatted("name", condition));
+    return tables.isEmpty()
+        ? List.of()
+        : Streams.zip(
+                tables.stream(),
+                sql.apply(query.formatted("sql", condition)).stream(),
+                (table, definition) -> new GeneratedColumns(sql, table, definition))
+            .toList();
+  }
+
   public String definition() {
+    if (known != null) {
+      return known;
+    }
     return ask("SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = %s").getFirst();
   }
 
@@ -73,35 +118,53 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
     return loose;
   }
 
-  List<Integer> stored() {
+  public List<Integer> stored() {
     return positions("hidden = 3");
   }
 
   /** The stored columns in which some row holds what this SQLite would not compute. */
-  public List<Integer> stale() {
+  List<Integer> stale() {
     return stored().stream().filter(this::isStale).toList();
   }
 
-  boolean hasStale(List<Integer> positions) {
+  public boolean hasStale(List<Integer> positions) {
     return positions.stream().anyMatch(this::isStale);
   }
 
   /** Not if it needs a function of the app's, since nobody can then update the table here. */
   private boolean isStale(int position) {
-    // A REAL column rounds a large integer, which a comparison does not.
+    String definition = definition();
+    List<String> names = names();
+    String column = Quote.name(names.get(position));
+    String expression = TableText.of(definition, position).expression();
     String query =
-        """
-        SELECT '' FROM %1$s WHERE %2$s COLLATE BINARY IS NOT +%3$s
-          AND NOT (typeof(%2$s) = 'real' AND abs(%2$s) >= 1 << 53 AND %2$s IS CAST(%3$s AS REAL))
-        LIMIT
-        """
-            .formatted(
-                StoredTable.of(sql.query(), table).source(),
-                Quote.name(names().get(position)),
-                TableText.of(definition(), position).expression());
+        "SELECT '' FROM %s WHERE %s"
+            .formatted(StoredTable.of(sql.query(), table).source(), differs(column, expression));
+    if (!compiles(query) || findsNothing(query)) {
+      return false;
+    }
+    String keepingJson =
+        new JsonInputs(definition, names, positions("hidden")).spelledOutIn(expression);
+    return keepingJson.equals(expression)
+        || !findsNothing(query + " AND " + differs(column, keepingJson));
+  }
+
+  /** A REAL column rounds a large integer, which a comparison does not. */
+  private static String differs(String column, String expression) {
+    return """
+    %1$s COLLATE BINARY IS NOT +%2$s
+    AND NOT (typeof(%1$s) = 'real' AND abs(%1$s) >= 1 << 53 AND %1$s IS CAST(%2$s AS REAL))
+    """
+        .formatted(column, expression);
+  }
+
+  private boolean compiles(String query) {
+    return sql.succeeds(() -> sql.run(query + " LIMIT 0"));
+  }
+
+  private boolean findsNothing(String query) {
     List<String> rows = new ArrayList<>();
-    return sql.succeeds(() -> sql.run(query + 0))
-        && !(sql.succeeds(() -> rows.addAll(sql.apply(query + 1))) && rows.isEmpty());
+    return sql.succeeds(() -> rows.addAll(sql.apply(query + " LIMIT 1"))) && rows.isEmpty();
   }
 
   /** The columns that a generated column's expression names. */
@@ -138,6 +201,25 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
     return stored.stream().filter(at -> !unreached.containsValue(at)).toList();
   }
 
+  /** The positions of the stored columns that may rest on this one, and of those behind them. */
+  List<Integer> storedWith(String column) {
+    String definition = definition();
+    List<String> names = names();
+    Multimap<String, String> readers = ArrayListMultimap.create();
+    for (int at : positions("hidden")) {
+      for (String word : SqlTokens.words(TableText.of(definition, at).expression())) {
+        readers.put(word, names.get(at));
+      }
+    }
+    Set<String> found = new HashSet<>();
+    for (Queue<String> inputs = new ArrayDeque<>(List.of(column)); !inputs.isEmpty(); ) {
+      readers.get(Ascii.toLowerCase(inputs.remove())).stream()
+          .filter(found::add)
+          .forEach(inputs::add);
+    }
+    return storedBehind(stored().stream().map(names::get).filter(found::contains).toList(), "");
+  }
+
   /** Only SQLite can tell a column from a function, a type or a keyword of its name. */
   private boolean compilesWithout(String word, List<String> words, TableText column) {
     String others =
@@ -145,8 +227,7 @@ public record GeneratedColumns(UpkeepSql sql, String table) {
             .filter(other -> !other.equals(word))
             .map(other -> ", NULL AS " + Quote.name(other))
             .collect(joining());
-    return sql.succeeds(() ->
-        sql.run("SELECT %s FROM (SELECT NULL%s) LIMIT 0".formatted(column.expression(), others)));
+    return compiles("SELECT %s FROM (SELECT NULL%s)".formatted(column.expression(), others));
   }
 
   List<String> names() {

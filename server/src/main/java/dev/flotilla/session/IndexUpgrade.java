@@ -51,7 +51,7 @@ final class IndexUpgrade {
     terms.setUpkeep(true);
     try {
       boolean hasIndexes = computed.exist() || !fullText.tables().isEmpty();
-      if (!hasIndexes && !new UnindexedStoredColumns(sql.upkeep()).exist()) {
+      if (!hasIndexes && !hasStoredColumns()) {
         runner.schema().onNoIndexToUpgrade();
         return true;
       }
@@ -77,12 +77,16 @@ final class IndexUpgrade {
     }
   }
 
+  private boolean hasStoredColumns() {
+    return !GeneratedColumns.withStored(sql.upkeep()).isEmpty();
+  }
+
   private boolean upgrade() {
     List<Runnable> extras = new ArrayList<>();
     if (fullText.someAreTheApps()) {
       extras.add(this::respell);
     }
-    if (new UnindexedStoredColumns(sql.upkeep()).exist()) {
+    if (hasStoredColumns()) {
       extras.add(this::protectStoredColumns);
     }
     return upgrade(extras, terms.nowNanos());

@@ -191,7 +191,7 @@ final class Pipeline {
     if (!keepsWaiting()) {
       try {
         session.runner().start(statement);
-        compound = CreateIndex.inPlaceOfStarted(session.runner(), startAgain);
+        compound = LaterDefinition.inPlaceOfStarted(session.runner(), startAgain);
       } catch (SqlFailure failure) {
         compound = AlterColumn.inPlaceOf(failure, statement);
       }
@@ -289,7 +289,7 @@ final class Pipeline {
       if (!session.runner().startNext(text)) {
         return false;
       }
-      compound = CreateIndex.inPlaceOfStarted(session.runner(), startAgain);
+      compound = LaterDefinition.inPlaceOfStarted(session.runner(), startAgain);
     } catch (SqlFailure failure) {
       compound = AlterColumn.inPlaceOf(failure, text);
     }

@@ -150,11 +150,11 @@ final class Runner {
   }
 
   /**
-   * The index that the statement that has just started makes, if the database had stored columns
-   * before this transaction. Those that it made itself are this SQLite's.
+   * The statement that has just started, if the database had stored columns before this
+   * transaction. Those that it made itself are this SQLite's.
    */
-  @Nullable String newIndexBesideStoredColumns() {
-    return freshness.schema().mayStoreColumns() ? execution.prepared().traits().newIndex() : null;
+  @Nullable Prepared startedBesideStoredColumns() {
+    return freshness.schema().mayStoreColumns() ? execution.prepared() : null;
   }
 
   SchemaMemo schema() {

@@ -1,6 +1,8 @@
 package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -82,6 +84,10 @@ public final class SqlTokens {
     return Ascii.equalsIgnoreCase(token, word);
   }
 
+  boolean isAt(Pattern pattern) {
+    return pattern.matcher(token).matches();
+  }
+
   /** Moves past these keywords or signs, as far as they are there, and says if all were. */
   public boolean skip(String... words) {
     for (String word : words) {
@@ -112,6 +118,15 @@ public final class SqlTokens {
 
   public int previousEnd() {
     return previousEnd;
+  }
+
+  /** Every token of a text, unquoted and in lower case. */
+  static Set<String> words(String sql) {
+    Set<String> words = new HashSet<>();
+    for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
+      words.add(Ascii.toLowerCase(unquote(tokens.next())));
+    }
+    return words;
   }
 
   /** A name as it is meant, whichever way it was quoted. */

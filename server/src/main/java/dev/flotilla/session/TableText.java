@@ -2,6 +2,7 @@ package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Quote;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A CREATE TABLE as the schema holds it, around the definition of one column. */
@@ -74,8 +75,16 @@ public record TableText(String head, String column, String tail) {
     return withColumn(new SqlTokens(column).next() + " AS (NULL)");
   }
 
-  /** With a stored column as an ordinary one, which has the same place in a row. */
-  public TableText ordinary() {
+  /** With these stored columns as ordinary ones, which have the same places in a row. */
+  public static String withOrdinary(String createTable, List<Integer> positions) {
+    String plain = createTable;
+    for (int position : positions) {
+      plain = of(plain, position).ordinary().sql();
+    }
+    return plain;
+  }
+
+  private TableText ordinary() {
     SqlTokens tokens = new SqlTokens(column);
     int start = skipToExpression(tokens);
     tokens.next();
@@ -183,9 +192,12 @@ public record TableText(String head, String column, String tail) {
     return collation;
   }
 
-  /** Makes a table that stores rows alike. It has no CHECK, since one may name this table. */
-  String twin(String name) {
-    String sql = sql();
+  /**
+   * Makes a table that stores rows alike, and takes the values of the stored columns at the
+   * positions in {@code ordinary}. It has no CHECK, since one may name this table.
+   */
+  String twin(String name, List<Integer> ordinary) {
+    String sql = withOrdinary(sql(), ordinary);
     SqlTokens tokens = atFirstColumn(sql);
     StringBuilder twin = new StringBuilder("CREATE TABLE main." + Quote.name(name) + " (");
     int copied = tokens.start();

@@ -46,6 +46,7 @@ final class Traits {
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
   private @Nullable String newIndex;
+  private @Nullable String definedTable;
   private boolean hasPragma;
   private boolean inspects;
   private boolean checksIntegrity;
@@ -153,7 +154,13 @@ final class Traits {
         decide(Kind.DEFINE);
         createsTemporary = true;
       }
-      case MAINTAIN -> decide(Kind.DEFINE);
+      case MAINTAIN -> {
+        decide(Kind.DEFINE);
+        // ALTER TABLE has the schema as its subject. REINDEX and CREATE VIEW have no table.
+        if (!detail.isEmpty() && (schema.isEmpty() ? subject : schema).equals("main")) {
+          definedTable = detail;
+        }
+      }
       case ANALYZE -> {
         decide(Kind.DEFINE);
         analyzes = true;
@@ -161,6 +168,7 @@ final class Traits {
       case CREATE_TABLE -> {
         decide(Kind.DEFINE);
         namesNewTable |= schema.equals("main");
+        definedTable = namesNewTable ? subject : null;
       }
       case CREATE_INDEX -> {
         decide(Kind.DEFINE);
@@ -298,6 +306,11 @@ final class Traits {
   /** The index that a CREATE INDEX adds to the main database. */
   @Nullable String newIndex() {
     return newIndex;
+  }
+
+  /** The table of the main database that it creates, alters or gives a trigger. */
+  @Nullable String definedTable() {
+    return namesNewTable && !createsTableOrIndex ? null : definedTable;
   }
 
   boolean hasDeferredSetting() {

@@ -1,7 +1,9 @@
 package dev.flotilla.session;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * The stored columns of tables with no {@link ComputedIndexes}. They keep what an older SQLite
@@ -9,50 +11,42 @@ import java.util.List;
  */
 public final class UnindexedStoredColumns {
   private final UpkeepSql sql;
-  private final List<String> suspects = new ArrayList<>();
 
+  /** With the positions of the columns that something rests on. */
+  private final Map<GeneratedColumns, List<Integer>> suspects = new LinkedHashMap<>();
+
+  /** Reads the schema, and no rows. */
   public UnindexedStoredColumns(UpkeepSql sql) {
     this.sql = sql;
-  }
-
-  boolean exist() {
-    return !tables().isEmpty();
+    List<GeneratedColumns> tables = tables(sql);
+    if (!tables.isEmpty()) {
+      StoredValueCopies copies = new StoredValueCopies(sql);
+      tables.forEach(table -> suspects.put(table, copies.unfollowedByUpdates(table)));
+      suspects.values().removeIf(List::isEmpty);
+    }
   }
 
   /** Only reads. If it is cut short, the tables that it had yet to scan count as stale. */
   public void findStale() {
-    suspects.addAll(tables().stream().filter(table -> !atRisk(table).isEmpty()).toList());
-    for (String table : List.copyOf(suspects)) {
-      if (!new GeneratedColumns(sql, table).hasStale(atRisk(table))) {
-        suspects.remove(table);
-      }
-    }
+    suspects.entrySet().removeIf(suspect -> !suspect.getKey().hasStale(suspect.getValue()));
   }
 
-  /** Reads no rows. False if {@link #findStale} has left nothing to protect. */
+  /**
+   * Also protects the tables that may get old values. Reads no rows. False if {@link #findStale}
+   * has left nothing to protect.
+   */
   public boolean protect() {
-    for (String table : suspects) {
-      var _ = sql.succeedsOrIsUndone(() -> new WriteStops(sql, table).protect(atRisk(table)));
-    }
+    suspects.forEach((table, at) -> new WriteStops(sql, table.table()).tryToProtect(at));
+    new LaterStops(sql).protectCopies();
     return !suspects.isEmpty();
   }
 
-  private List<Integer> atRisk(String table) {
-    return new StoredValueCopies(sql, table).unfollowedByUpdates();
-  }
-
-  private List<String> tables() {
-    List<String> tables =
-        new ArrayList<>(
-            sql.apply(
-                """
-                SELECT name FROM main.sqlite_schema s
-                WHERE CASE WHEN type = 'table' AND rootpage AND instr(lower(sql), 'stored') THEN
-                  EXISTS (SELECT 1 FROM temp.pragma_table_xinfo(s.name, 'main') WHERE hidden = 3) END
-                """));
-    if (!tables.isEmpty()) {
-      tables.removeAll(new ComputedIndexes(sql, /* maySetAside= */ false).tables());
+  private static List<GeneratedColumns> tables(UpkeepSql sql) {
+    List<GeneratedColumns> tables = GeneratedColumns.withStored(sql);
+    if (tables.isEmpty()) {
+      return tables;
     }
-    return tables;
+    Set<String> indexed = Set.copyOf(new ComputedIndexes(sql, /* maySetAside= */ false).tables());
+    return tables.stream().filter(it -> !indexed.contains(it.table())).toList();
   }
 }

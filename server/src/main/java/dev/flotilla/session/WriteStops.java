@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.flotilla.sqlite.Quote;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Where only its owner can bring a table up to date, triggers refuse the writes that would do harm,
@@ -35,41 +36,9 @@ record WriteStops(UpkeepSql sql, String table) {
     stop(onUpdate, "BEFORE UPDATE", "1", message);
   }
 
-  /** Does {@link #protectStoredColumns} if this index may rest on one that is stale. */
-  static void protectIndex(UpkeepSql sql, String index) {
-    String row = " FROM main.sqlite_schema WHERE type = 'index' AND name = " + Quote.text(index);
-    for (String table : sql.apply("SELECT tbl_name" + row)) {
-      // That of a constraint has no definition.
-      String definition = sql.apply("SELECT coalesce(sql, '')" + row).getFirst();
-      List<String> columns =
-          sql.apply(
-              "SELECT name FROM temp.pragma_index_info(%s, 'main') WHERE name NOTNULL"
-                  .formatted(Quote.text(index)));
-      WriteStops stops = new WriteStops(sql, table);
-      GeneratedColumns generated = new GeneratedColumns(sql, table);
-      List<Integer> behind = generated.storedBehind(columns, definition);
-      if (!behind.isEmpty() && stops.mayGetOldValues()) {
-        stops.protect(generated.stored());
-      } else if (generated.hasStale(behind)) {
-        var _ = stops.protectStoredColumns();
-      }
-    }
-  }
-
-  /**
-   * Between tables that are alike, {@code INSERT ... SELECT *} copies stored values as they are.
-   * The source must have the target's indexes for that, so it has our trigger if it needs one.
-   */
-  private boolean mayGetOldValues() {
-    List<String> layout = layout(table);
-    return sql.apply("SELECT tbl_name" + ON_STORED + "!= " + Quote.text(table)).stream()
-        .anyMatch(other -> layout(other).equals(layout));
-  }
-
-  private List<String> layout(String of) {
-    return sql.apply(
-        "SELECT hidden || '' FROM temp.pragma_table_xinfo(%s, 'main') ORDER BY cid"
-            .formatted(Quote.text(of)));
+  /** Those that have the trigger for stored columns. */
+  static Set<String> protectedTables(UpkeepSql sql) {
+    return Set.copyOf(sql.apply("SELECT tbl_name" + ON_STORED + "NOTNULL"));
   }
 
   /**
@@ -86,7 +55,8 @@ record WriteStops(UpkeepSql sql, String table) {
 
   /** Refuses no UPDATE of a row in which these stored columns are up to date. */
   void protect(List<Integer> positions) {
-    GeneratedColumns generated = new GeneratedColumns(sql, table);
+    GeneratedColumns generated =
+        new GeneratedColumns(sql, table, new GeneratedColumns(sql, table).definition());
     List<String> names = generated.names();
     List<String> drifts = new ArrayList<>();
     for (int position : positions) {
@@ -105,7 +75,7 @@ record WriteStops(UpkeepSql sql, String table) {
             .distinct()
             .map(input -> " AND typeof(new.%s) != ''".formatted(Quote.name(input)))
             .collect(joining());
-    ownTriggers().forEach(old -> sql.run("DROP TRIGGER main." + Quote.name(old)));
+    release();
     String trigger = Quote.name(freeName());
     stop(
         trigger,
@@ -113,6 +83,15 @@ record WriteStops(UpkeepSql sql, String table) {
         "(" + String.join(" OR ", drifts) + ")" + naming,
         "a stored column of %s in this row is as an older SQLite computed it. %s"
             .formatted(table, remedy(List.of(trigger))));
+  }
+
+  /** Changes nothing if SQLite refuses the trigger, as it does a very long condition. */
+  void tryToProtect(List<Integer> positions) {
+    var _ = sql.succeedsOrIsUndone(() -> protect(positions));
+  }
+
+  void release() {
+    ownTriggers().forEach(old -> sql.run("DROP TRIGGER main." + Quote.name(old)));
   }
 
   /** How the owner brings the table's stored columns up to date. */

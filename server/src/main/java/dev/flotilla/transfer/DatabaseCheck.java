@@ -27,7 +27,7 @@ final class DatabaseCheck {
     String subject = isFile ? "the SQLite file" : "the database that the dump makes";
     // A dump's tables may have been filled behind SQLite's back, so its writer vouches for nothing.
     WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
-    Integrity integrity = new Integrity(scratch, file, subject, writer);
+    Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
     try {
       integrity.checkOrdinaryTables();
       integrity.tryExtras();

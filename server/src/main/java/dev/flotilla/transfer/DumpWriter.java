@@ -74,7 +74,7 @@ final class DumpWriter implements Closeable {
         planVirtualTable(table.get(0), table.get(1));
       } else {
         var loose = misfits.definitionsFor(table.get(0), table.get(1));
-        String forRows = keepingStale(table.get(0), creatable(table.get(0), loose.forRows()));
+        String forRows = creatable(table.get(0), keepingStale(table.get(0), loose.forRows()));
         planTable(table.get(0), forRows);
         forIndexes.append(redefinition(table.get(0), forRows, loose.forIndexes()));
         trueDefinitions.append(redefinition(table.get(0), loose.forIndexes(), table.get(1)));
@@ -112,15 +112,18 @@ final class DumpWriter implements Closeable {
     return plain.equals(definition) || database.number(resting, table) > 0 ? definition : plain;
   }
 
-  /** An INSERT would compute a stored column otherwise than an older SQLite did. */
+  /**
+   * An INSERT would compute a stored column otherwise than an older SQLite did. The table's other
+   * stored columns may rest on that one, so they are spelled out too.
+   */
   private String keepingStale(String table, String definition) {
-    List<Integer> stale = new GeneratedColumns(database.upkeep(), table).stale();
-    staleColumns.put(table, stale);
-    String keeping = definition;
-    for (int position : stale) {
-      keeping = TableText.of(keeping, position).ordinary().sql();
+    GeneratedColumns generated = new GeneratedColumns(database.upkeep(), table, definition);
+    List<Integer> stored = generated.stored();
+    if (!generated.hasStale(stored)) {
+      return definition;
     }
-    return keeping;
+    staleColumns.put(table, stored);
+    return TableText.withOrdinary(definition, stored);
   }
 
   private static String redefinition(String table, String from, String to) {

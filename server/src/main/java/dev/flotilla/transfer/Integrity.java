@@ -35,14 +35,16 @@ final class Integrity {
   private final Scratch scratch;
   private final DiskFile file;
   private final String subject;
+  private final boolean isDump;
   private final boolean isAFleets;
   private final boolean isUpToDate;
   private boolean needsReindex;
 
-  Integrity(Scratch scratch, DiskFile file, String subject, WriterMark writer) {
+  Integrity(Scratch scratch, DiskFile file, String subject, WriterMark writer, boolean isDump) {
     this.scratch = scratch;
     this.file = file;
     this.subject = subject;
+    this.isDump = isDump;
     this.isAFleets = writer.mayBeAFleets();
     this.isUpToDate = writer.equals(WriterMark.of(scratch.library()));
   }
@@ -57,7 +59,9 @@ final class Integrity {
         throw corrupt(finding);
       }
       if (!isUpToDate) {
-        mend(database, indexesOf(database)::rebuildStale);
+        ComputedIndexes indexes = indexesOf(database);
+        // A dump has an older stored value only where it spells one out, so that it comes back.
+        mend(database, isDump ? indexes::rebuildStaleKeepingValues : indexes::rebuildStale);
         UnindexedStoredColumns stored = new UnindexedStoredColumns(database.upkeep());
         stored.findStale();
         mend(database, stored::protect);

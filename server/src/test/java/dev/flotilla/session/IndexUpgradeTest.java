@@ -294,16 +294,16 @@ class IndexUpgradeTest extends SessionFixture {
   void alterColumnChangesNoOlderStoredValueThatHasACopy() throws IOException {
     load("sqlite-3.40-drifting.db", 3_040_001);
     Client client = connect();
-    String alter = "ALTER TABLE Followed ALTER COLUMN note TO note text";
+    String alter = "ALTER TABLE Followed ALTER COLUMN price TO price real";
 
     assertThat(client.error(alter)).contains("an older SQLite", "transaction: UPDATE the table");
     assertThat(client.query("SELECT label FROM search('68')")).isEqualTo("a 2.68");
-    assertThat(client.error("ALTER TABLE missed ALTER COLUMN note TO note text"))
+    assertThat(client.error("ALTER TABLE missed ALTER COLUMN price TO price real"))
         .contains("DROP TRIGGER \"flotilla: old stored columns in missed\"");
 
     client.run("UPDATE followed SET price = price", alter);
     client.run("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
-    assertThat(client.query("SELECT typeof(note), label FROM followed")).isEqualTo("text|a 2.67");
+    assertThat(client.query("SELECT typeof(price), label FROM followed")).isEqualTo("real|a 2.67");
   }
 
   @Test

@@ -111,19 +111,84 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("missing from index")
-  void aCopyOfAnOlderStoredColumnStaysInAnIndexThatIsOlderThanItsSources() throws IOException {
+  @ExpectedToFail("an older SQLite")
+  void anyUpdateWorksAfterAnOlderStoredColumnIsIndexed() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+
+    client.run("CREATE INDEX by_label ON free (label)", "UPDATE free SET count = 4");
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("an older SQLite")
+  void anOlderStoredColumnThatATriggerNamesCanBeIndexedLater() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+
+    client.run("CREATE INDEX by_code ON named (code)", "UPDATE named SET count = 4");
+
+    assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("an older SQLite")
+  void theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped() throws IOException {
     Client client = open("sqlite-3.40-drifting.db");
+
+    client.run("ALTER TABLE followed ALTER COLUMN price TO price real");
+
+    client.run("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
+  }
+
+  @Test
+  @ExpectedToFail("rows found")
+  void aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
     client.run(
-        "CREATE TABLE copy (id INTEGER PRIMARY KEY, note, price, title, due AS (round(price, 2))"
-            + " STORED)",
-        "CREATE INDEX of_copy ON copy (due)",
-        "CREATE INDEX of_source ON beside (due)",
-        "INSERT INTO copy SELECT * FROM beside");
+        "CREATE TABLE copy (net REAL, count, label TEXT AS (net || '') STORED)",
+        "CREATE VIRTUAL TABLE search USING fts5 (label, content = copy)",
+        "INSERT INTO copy SELECT * FROM free",
+        "INSERT INTO search (search) VALUES ('rebuild')");
 
-    var _ = client.send(Requests.execute("UPDATE copy SET note = 4"));
+    var _ = client.send(Requests.execute("UPDATE copy SET count = 4"));
 
-    assertThat(client.query("PRAGMA integrity_check(copy)")).isEqualTo("ok");
+    assertThat(client.query("SELECT count(*) FROM copy, search('\"' || copy.label || '\"')"))
+        .as("rows found")
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("an older SQLite")
+  void anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+
+    client.run("CREATE INDEX i ON free (label)", "DROP INDEX i", "UPDATE free SET count = 4");
+  }
+
+  @Test
+  @ExpectedToFail("missing from index")
+  void aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex() {
+    Client client =
+        connect("CREATE TABLE t (n, j, s AS (json_array(j)) STORED); CREATE INDEX i ON t (s)");
+
+    client.run("INSERT INTO t VALUES (1, json('[1]'))");
+    var _ = client.send(Requests.execute("UPDATE t SET n = 2"));
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("views left")
+  void aViewOfTheAppsIsKeptWhateverItsName() {
+    Client client = connect();
+    String create = "CREATE VIEW \"" + IndexBacklog.VIEW + "\" AS SELECT 'a'";
+
+    client.run(create);
+    connect().run("SELECT 1");
+
+    assertThat(connect().query("SELECT count(*) FROM sqlite_schema"))
+        .as("views left")
+        .isEqualTo("1");
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sqlite.Sqlite;
@@ -518,7 +519,14 @@ class ConversionTest {
 
     // The rows whose new values are taken are the tenant's to mend.
     String dump = new String(convert.dump(file), UTF_8).replaceAll("INSERT INTO .merged.*", "");
-    assertThat(read(load(dump), queries)).isEqualTo(read(file, queries));
+    byte[] loaded = load(dump);
+    // A dump's older stored values are kept, and so need their trigger.
+    String stop = "String CREATE TRIGGER \"flotilla: old stored columns in shifted\"";
+    List<String> found = new ArrayList<>(read(loaded, queries));
+    assertThat(found.removeIf(row -> row.startsWith(stop))).isTrue();
+    assertThat(found).isEqualTo(read(file, queries));
+    List<String> shifted = List.of("SELECT * FROM shifted");
+    assertThat(read(loaded, shifted)).isEqualTo(read(file, shifted));
   }
 
   @ParameterizedTest
@@ -658,6 +666,73 @@ class ConversionTest {
       assertThat(read(loaded, stops))
           .containsExactly("String checked", "String child", "String missed");
     }
+  }
+
+  @Test
+  void anOlderStoredValueWithAnIndexComesBackFromADump() throws Exception {
+    Path file = Files.write(dir.resolve("indexed.db"), load(stored("sqlite-3.40-unindexed.db")));
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+      connection.createStatement().executeUpdate("CREATE INDEX by_label ON free (label)");
+    }
+
+    assertThat(
+            read(
+                load(convert.dump(Files.readAllBytes(file))),
+                List.of(
+                    "SELECT label FROM free",
+                    "SELECT type FROM sqlite_schema WHERE tbl_name = 'free' ORDER BY 1")))
+        .containsExactly("String 3.3", "String index", "String table", "String trigger");
+  }
+
+  @Test
+  void storedJsonOfStoredJsonIsDumpedAsPlainSql() throws Exception {
+    byte[] file =
+        load(
+            """
+            CREATE TABLE t (x, a AS (json_array(x)) STORED, s AS (json_array(a)) STORED);
+            INSERT INTO t VALUES (1);
+            """);
+
+    assertThat(new String(convert.dump(file), UTF_8)).doesNotContain("writable_schema");
+    assertThat(read(load(convert.dump(file)), List.of("SELECT s FROM t")))
+        .containsExactly("String [[1]]");
+  }
+
+  @Test
+  void theWorkOfAnUploadGrowsNoFasterThanItsTablesWithStoredColumns() throws Exception {
+    assertWorkIsLinear(
+        """
+        CREATE TABLE t%1$d (x REFERENCES t0, s AS (x + 1) STORED CHECK (s));
+        INSERT INTO t%1$d VALUES (1);
+        """,
+        "");
+  }
+
+  @Test
+  @ExpectedToFail("work of an upload")
+  void norThanItsIndexedTablesWithOlderStoredValues() throws Exception {
+    assertWorkIsLinear(
+        """
+        CREATE TABLE t%1$d (x, s AS (x + 1) STORED);
+        CREATE INDEX i%1$d ON t%1$d (s);
+        INSERT INTO t%1$d VALUES (1);
+        """,
+        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '+ 1', '+ 2')");
+  }
+
+  /** The clock is read once for each so much work of SQLite's. */
+  private void assertWorkIsLinear(String table, String last) throws Exception {
+    nanosPerClockReading = 1;
+    List<Long> work = new ArrayList<>();
+    for (int count : List.of(100, 400)) {
+      String tables = IntStream.range(0, count).mapToObj(table::formatted).collect(joining());
+      byte[] file = create("BEGIN;" + tables + "END;" + last);
+      long before = nowNanos;
+      load(file);
+      work.add(nowNanos - before);
+    }
+
+    assertThat(work.getLast()).as("work of an upload").isLessThan(6 * work.getFirst());
   }
 
   @Test

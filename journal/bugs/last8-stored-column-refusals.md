@@ -1,0 +1,17 @@
+# Some statements are refused beside an older SQLite's stored values
+
+- **Promise:** P17, D4
+- **State:** open
+- **Test:** `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, expected to fail
+- **Cost:** none
+
+**Found by** a review of changed tests, and an independent test. Two tests that demanded a successful `UPDATE` after `CREATE INDEX` had been changed to expect our refusal. Their old forms are the first two above.
+
+**Cause.** The value has to change, and SQLite would not tell what rests on it. No data is lost, and the error gives the remedy.
+
+**Tried.** Computing such columns again at the upgrade made the first test pass, and [was taken out](sql6-stored-column-indexed-later.md), as it broke `CHECK`s and full-text indexes.
+[Copying stored values](last8-dump-import-recomputes.md) ended `ALTER COLUMN`'s refusal, except where it retypes their own input, or the table fails `quick_check`.
+
+**Set aside, by reasoning.** A trigger that first sets the row's inputs to themselves: the app's triggers would run twice, the second time with the old value.
+
+**Not tried.** Dropping our trigger at `DROP INDEX`.

@@ -1,0 +1,221 @@
+package dev.flotilla.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of the schema beside stored columns, in new databases and in those of SQLite 3.40. */
+class StoredColumnsTest extends SessionFixture {
+  private static final String STOPS =
+      "SELECT coalesce(group_concat(tbl_name ORDER BY tbl_name), '') FROM sqlite_schema WHERE name"
+          + " GLOB 'flotilla:*'";
+
+  /** The columns of {@code beside} in {@code sqlite-3.40-drifting.sql}, but for its CHECK. */
+  private static final String LIKE_BESIDE =
+      "id INTEGER PRIMARY KEY, note, price, title, due AS (round(price, 2)) STORED";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a AS (json_object('x', x)) STORED, s AS (json_array(a)) STORED",
+        "a TEXT AS (json_object('x', x)) STORED, s TEXT AS (json_set('{}', '$.a', [A])) STORED",
+        "a AS (json_array(x)) STORED, v AS (json_array(a) || ''), s AS (v) STORED",
+        "json AS (json_array(x) -> 0) STORED, s AS (json(json_array(coalesce(json, 1)))) STORED",
+        "a AS (json_array(x)) STORED, r REAL AS (json_array(5) ->> 0) STORED,"
+            + " t TEXT COLLATE NOCASE AS (json_array('A') ->> 0),"
+            + " s AS (json_array(a, r, t, t = 'a', r = '5', CAST(a AS TEXT))) STORED",
+        "a AS (json_array(x)) STORED, b AS (json_array(a, a)) STORED, s AS (json_quote(b)) STORED",
+        "a AS (jsonb_array(x)) STORED, s AS (json_array(a)) STORED",
+        "a TEXT COLLATE NOCASE AS (x) STORED, s AS ((a = 'A') || max(a, 'B') || (a = 2)) STORED",
+        "a NUMERIC AS (x || '') STORED, b REAL AS (x), s INT AS (a || b) STORED"
+      })
+  void noValueOfANewDatabaseIsTakenForAnOlderOne(String columns) {
+    Client client =
+        connect(
+            """
+            CREATE TABLE t (note INT, x, %s);
+            CREATE TRIGGER gone AFTER DELETE ON t BEGIN SELECT old.s; END;
+            INSERT INTO t VALUES (1, 'a'), (1, '[1]'), (1, 2), (1, '2'), (1, 3 * 1.1), (1, NULL),
+              (1, 9007199254740993), (1, -9223372036854775808);
+            """
+                .formatted(columns));
+    String values = "SELECT json_group_array(quote(s)) FROM t";
+    String before = client.query(values);
+
+    client.run(
+        "ALTER TABLE t ALTER COLUMN note TO note TEXT",
+        "ALTER TABLE t ALTER COLUMN x TO x COLLATE RTRIM",
+        "CREATE INDEX by_s ON t (s)");
+
+    assertThat(client.query(values)).isEqualTo(before);
+    assertThat(client.query(STOPS)).isEmpty();
+  }
+
+  @Test
+  void aNewDatabaseGetsNoTriggerWhateverRestsOnItsStoredColumns() {
+    Client client =
+        connect("CREATE TABLE t (x, s AS (x || '') STORED); INSERT INTO t VALUES (3 * 1.1)");
+
+    client.run(
+        "CREATE TABLE IF NOT EXISTS t (x, s AS (x) STORED)",
+        "CREATE TABLE copy (x, s AS (x || '') STORED UNIQUE)",
+        "ALTER TABLE t ADD COLUMN y CHECK (s != '')",
+        "CREATE VIRTUAL TABLE search USING fts4 (content=t)",
+        "CREATE TRIGGER some AFTER UPDATE OF x ON t BEGIN DELETE FROM search WHERE 0; END",
+        "CREATE VIEW broken AS SELECT * FROM missing",
+        "CREATE TRIGGER other INSTEAD OF UPDATE ON broken BEGIN DELETE FROM search; END",
+        "CREATE TEMP TABLE t (x, s AS (x) STORED)",
+        "ALTER TABLE t ADD COLUMN z CHECK (s != '')");
+
+    assertThat(client.query(STOPS)).isEmpty();
+  }
+
+  @Test
+  void alterColumnKeepsTheOlderStoredValuesThatDoNotRestOnItsColumn() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+
+    for (String table : List.of("Followed", "missed", "checked", "child", "beside")) {
+      client.run("ALTER TABLE " + table + " ALTER COLUMN note TO note text");
+    }
+
+    assertThat(client.query("SELECT typeof(note), label FROM followed")).isEqualTo("text|a 2.68");
+    assertThat(client.query("SELECT due, generated, child.rowid FROM beside, child"))
+        .isEqualTo("2.68|2.68|5");
+    assertThat(client.error("UPDATE checked SET note = 1")).contains("an older SQLite");
+    assertSound(client, "search", "missed_search");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE free ADD COLUMN short CHECK (length(label) < 5)",
+        "ALTER TABLE free ADD CONSTRAINT short CHECK (length(label) < 5)",
+        "ALTER TABLE FREE ALTER COLUMN count TO count CHECK (length(label) < 5)",
+        "CREATE VIRTUAL TABLE s USING fts5 (label, content = free)",
+        "CREATE VIRTUAL TABLE s USING fts4 (content=\"free\", tokenize porter)",
+        "CREATE VIEW v AS SELECT * FROM free; CREATE VIRTUAL TABLE s USING fts5 (label, content=v)",
+        """
+        CREATE VIRTUAL TABLE s USING fts5 (label, content = '');
+        INSERT INTO s (rowid, label) SELECT rowid, label FROM free;
+        CREATE TRIGGER up AFTER UPDATE ON free BEGIN
+          INSERT INTO s (s, rowid, label) SELECT 'delete', old.rowid, old.label WHERE old.net != new.net;
+          INSERT INTO s (rowid, label) SELECT new.rowid, new.label WHERE old.net != new.net;
+        END
+        """
+      })
+  void whatComesToRestOnAnOlderStoredValueLaterIsProtected(String sql) throws IOException {
+    open("sqlite-3.40-unindexed.db");
+    Client client = connect(sql);
+
+    assertThat(client.error("UPDATE free SET count = 4")).contains("an older SQLite");
+    client.run("UPDATE free SET net = 1", "UPDATE free SET count = 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        CREATE VIRTUAL TABLE s USING fts5 (label, content = free);
+        CREATE TRIGGER up AFTER UPDATE ON Free BEGIN
+          INSERT INTO s (s, rowid, label) VALUES ('delete', old.rowid, old.label);
+          INSERT INTO s (rowid, label) VALUES (new.rowid, new.label);
+        END;
+        """,
+        """
+        CREATE VIRTUAL TABLE s USING fts4 (content=free);
+        CREATE TRIGGER down BEFORE UPDATE ON free BEGIN DELETE FROM s WHERE docid = old.rowid; END;
+        CREATE TRIGGER up AFTER UPDATE ON free BEGIN
+          INSERT INTO s (docid, net, count, label) VALUES (new.rowid, new.net, new.count, new.label);
+        END;
+        """
+      })
+  void theUsualFullTextSetupRefusesNoUpdate(String sql) throws IOException {
+    open("sqlite-3.40-unindexed.db");
+    Client client = connect(sql + "INSERT INTO s (s) VALUES ('rebuild')");
+
+    client.run("UPDATE free SET count = 4");
+
+    assertThat(client.query("SELECT count(*) FROM s WHERE label MATCH '3000000000000003'"))
+        .isEqualTo("1");
+    assertSound(client);
+  }
+
+  @Test
+  void aCopyIsProtectedThoughItsIndexIsOlderThanItsSources() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+    client.run(
+        "CREATE TABLE copy (" + LIKE_BESIDE + ")",
+        "CREATE INDEX of_copy ON copy (due)",
+        "CREATE INDEX of_source ON beside (due)",
+        "INSERT INTO copy SELECT * FROM beside");
+
+    assertThat(client.error("UPDATE copy SET note = 4")).contains("an older SQLite");
+    assertSound(client);
+  }
+
+  @Test
+  void aCopyWithOnlyACheckIsProtected() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+    client.run(
+        "CREATE TABLE copy (note, price, paid, due AS (round(price, 2)) STORED, CHECK (paid <="
+            + " due))",
+        "INSERT INTO copy SELECT * FROM checked");
+
+    assertThat(client.error("UPDATE copy SET note = 4")).contains("an older SQLite");
+    assertSound(client);
+  }
+
+  @Test
+  void theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex() throws IOException {
+    Client client = open("sqlite-3.40-copies.db");
+    client.run("INSERT INTO archive SELECT * FROM item");
+
+    assertThat(client.query(STOPS)).isEqualTo("archive,conditional,item,unnamed");
+    assertThat(client.error("UPDATE archive SET note = 4")).contains("an older SQLite");
+  }
+
+  @Test
+  void anUpgradeWithLittleTimeProtectsAStaleTableAmongMany(@TempDir Path dir) throws Exception {
+    Path path = Files.write(dir.resolve("many.db"), stored("sqlite-3.40-long.db"));
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + path)) {
+      connection.createStatement().executeUpdate("BEGIN");
+      for (int table = 0; table < 200; table++) {
+        connection
+            .createStatement()
+            .executeUpdate("CREATE TABLE t" + table + " (x, s AS (x) STORED)");
+      }
+      connection.createStatement().executeUpdate("COMMIT");
+    }
+    database.load(ByteBuffer.wrap(Files.readAllBytes(path)).putInt(96, 3_040_001).array());
+    nanosPerClockReading = REQUEST_NANOS / 15_000;
+
+    assertThat(connect().query(STOPS)).isEqualTo("t");
+  }
+
+  private static void assertSound(Client client, String... searches) {
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+    for (String table : searches) {
+      client.run("INSERT INTO %s (%<s, rank) VALUES ('integrity-check', 1)".formatted(table));
+    }
+  }
+
+  private Client open(String name) throws IOException {
+    database.load(stored(name));
+    return connect();
+  }
+
+  private static byte[] stored(String name) throws IOException {
+    return Resources.toByteArray(Resources.getResource("stored/" + name));
+  }
+}
