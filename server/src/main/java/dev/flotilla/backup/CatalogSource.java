@@ -41,7 +41,7 @@ record CatalogSource(Control control, Epoch epoch, AgreedClock clock) implements
     return Point.position(epoch.log.published().getEpoch(), epoch.log.published().getSequence());
   }
 
-  /** Trimming does not wait for the backup. It stays half a minute behind, which is enough. */
+  /** Trimming waits only for an epoch's first look at the backup, and then stays 30 s behind. */
   @Override
   public boolean continues(Position position) {
     var found = epoch.log.position(position.getIndex());

@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.LeaderLog;
+import dev.flotilla.consensus.Restoration;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
@@ -56,6 +58,16 @@ record ShardSource(NodeContext context, LeaderLog log, AgreedClock clock) implem
   public Stretch read(Position after) {
     List<ByteString> entries = log.read(after.getIndex(), READ_BYTES);
     return new Stretch(entries, log.positionAt(after.getIndex() + entries.size()));
+  }
+
+  @Override
+  public List<Entry> feedEntriesIn(List<ByteString> entries) {
+    return entries.stream()
+        .map(Restoration::commandOf)
+        .filter(command -> !command.isEmpty())
+        .map(ShardReplay::feedEntryOf)
+        .filter(entry -> entry.getSequence() != 0)
+        .toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,11 @@ interface Source {
 
   /** At least one committed entry after a position that the log continues, and that is not last. */
   Stretch read(Position after);
+
+  /** The catalog's entries among a shard's. For any thread. */
+  default List<Entry> feedEntriesIn(List<ByteString> entries) {
+    return List.of();
+  }
 
   /** The backup no longer needs the entries up to here. */
   void release(Position through);

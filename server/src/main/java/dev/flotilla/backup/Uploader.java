@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -66,11 +67,15 @@ final class Uploader {
   /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
   private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
 
+  /** The sequencer has this long to find that the fleet was set back, once the store answers. */
+  private static final Duration FORK_PATIENCE = Duration.ofSeconds(6);
+
   /** A snapshot that is whole in the store, and from which the log goes on. */
   private record Base(Point point, long bytes) {}
 
   final Archive archive;
   private final Archive catalog;
+  private final FeedCheck feedCheck;
   private final Source source;
   private final Duration retention;
   private final Loop loop;
@@ -107,6 +112,11 @@ final class Uploader {
   /** Whether the archive's last entries have been found to be the log's. Once a term is enough. */
   private boolean isCompared;
 
+  private long comparedNanos;
+
+  /** Whether it is known if the archive is this fleet's. */
+  private volatile boolean isJudged;
+
   private volatile long completeAsOfMillis;
   private volatile String problem = "";
 
@@ -124,6 +134,7 @@ final class Uploader {
     this.source = source;
     this.archive = source.archiveIn(backup);
     this.catalog = backup.catalog();
+    this.feedCheck = new FeedCheck(catalog);
     this.retention = backup.retention();
     this.loop = loop;
     this.onLoop = new LoopCalls(loop);
@@ -136,6 +147,11 @@ final class Uploader {
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
   long completeAsOfMillis() {
     return completeAsOfMillis;
+  }
+
+  /** Until it is, only the log's old entries can show that the fleet has been set back. */
+  boolean isJudged() {
+    return isJudged;
   }
 
   /** What has last held it up, or empty. */
@@ -213,6 +229,11 @@ final class Uploader {
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
       throw Code.UNAVAILABLE.because(problem);
+    } else if (chain != null
+        && chain.end().era() == Restoration.eraOf(last.getTerm())
+        && !isOver(FORK_PATIENCE, comparedNanos)) {
+      // Nothing of this log could be compared, and a snapshot would replace what the archive has.
+      throw Code.UNAVAILABLE.because("it is about to begin anew");
     } else {
       LOG.info("The backup of {} begins anew, with a snapshot", archive.title());
       base = null;
@@ -245,13 +266,32 @@ final class Uploader {
       archive.noteFork(self);
       isForeign = true;
     }
+    isJudged = true;
     if (isForeign) {
-      completeAsOfMillis = 0;
-      throw Code.CONFLICT.because(
-          "the backup has a later history than the fleet, so it is left alone; restore the fleet,"
-              + " or choose a new place for it");
+      throw foreign();
     }
-    isCompared = true;
+    if (!isCompared) {
+      isCompared = true;
+      comparedNanos = loop.nanoTime();
+    }
+  }
+
+  /** The sequencer may have started, or left its note, since the last review. */
+  private void checkCatalogIsOwn(Point end) {
+    if (!catalog.forks().isEmpty()) {
+      throw foreign();
+    }
+    if (feedCheck.contradicts(source.feedEntriesIn(gathered))) {
+      catalog.noteFork(end);
+      throw foreign();
+    }
+  }
+
+  private Failure foreign() {
+    completeAsOfMillis = 0;
+    return Code.CONFLICT.because(
+        "the backup has a later history than the fleet, so it is left alone; restore the fleet,"
+            + " or choose a new place for it");
   }
 
   private boolean contradicts(Chain chain) {
@@ -319,6 +359,7 @@ final class Uploader {
       if (isAtEnd) {
         confirmLeadership();
       }
+      checkCatalogIsOwn(end);
       archive.put(segment, gathered);
       claim(end);
       tail = segment;

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -78,18 +79,36 @@ public final class Uploaders {
   }
 
   public void addCatalog(Control control) {
+    AtomicBoolean isReached = new AtomicBoolean();
     // A standby must know the place too, or it would take an unmounted disk for a new one.
     threads
         .newThread(() -> {
           while (!backup.isInReach()) {
             Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_FAILURE);
           }
+          isReached.set(true);
         })
         .start();
+    // Only the entries since its start can show that the fleet was set back, so they must be kept.
+    context
+        .loop()
+        .repeat(
+            Duration.ZERO,
+            PAUSE_AFTER_FAILURE,
+            () -> {
+              if (!isReached.get()
+                  || running.values().stream().anyMatch(Uploaders::isUnjudgedCatalog)) {
+                control.keepLog();
+              }
+            });
     suppliers.add(() ->
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
     control.backUpRevocationsWith(this::backUpCatalog);
+  }
+
+  private static boolean isUnjudgedCatalog(Running it) {
+    return it.source() instanceof CatalogSource && !it.uploader().isJudged();
   }
 
   /** Ends once the store has what is published now, or is seen to fail, or the time is up. */

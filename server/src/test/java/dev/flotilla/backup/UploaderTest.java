@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.raft.Position;
 import io.micrometer.core.instrument.Timer;
@@ -258,6 +260,76 @@ class UploaderTest {
   }
 
   @Test
+  void aNoteAboutTheCatalogStopsAShardBeforeItsNextSegment() {
+    write(2);
+    run(6);
+    Point end = archive.latest().end();
+    backup.catalog().noteFork(end);
+    write(6);
+
+    assertThat(archive.latest().end()).isEqualTo(end);
+    assertThat(uploader.problem()).contains("a later history");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aShardThatWasIdleKnowsASetBackByItsFeedEntries(long sequence) {
+    ArchivedLog catalog = new ArchivedLog(backup.catalog());
+    catalog.snapshot(1);
+    catalog.add(2, feedEntry(1, 1000).toByteString(), feedEntry(2, 1001).toByteString());
+    write(2);
+    run(6);
+    Point end = archive.latest().end();
+    source.feed = List.of(feedEntry(sequence, 1000));
+    write(1);
+    run(6);
+
+    if (sequence == 2) {
+      assertThat(archive.latest().end()).isEqualTo(end);
+      assertThat(backup.catalog().forks()).hasSize(1);
+    } else {
+      assertRestoresAll();
+    }
+  }
+
+  @Test
+  void aLogThatCannotBeComparedWaitsForTheSequencersNote() {
+    Point end = setBackAndCutWhileTheStoreIsAway();
+    run(4);
+    backup.catalog().noteFork(end);
+    run(20);
+
+    assertThat(archive.latest().end()).isEqualTo(end);
+  }
+
+  @Test
+  @ExpectedToFail("the backup's end")
+  void aSetBackIsKnownThoughTheLogHasBeenCutPastIt() {
+    Point end = setBackAndCutWhileTheStoreIsAway();
+    run(20);
+
+    assertThat(archive.latest().end()).as("the backup's end").isEqualTo(end);
+  }
+
+  private Point setBackAndCutWhileTheStoreIsAway() {
+    write(10);
+    run(6);
+    Point end = archive.latest().end();
+    store.isDown = true;
+    source.rewritten = Range.closed(6L, 10L);
+    uploader = newLeader();
+    write(10);
+    assertThat(uploader.isJudged()).isFalse();
+    source.base = source.entries.size();
+    store.isDown = false;
+    return end;
+  }
+
+  private static Entry feedEntry(long sequence, int shard) {
+    return Entry.newBuilder().setEpoch(1).setSequence(sequence).setShard(shard).build();
+  }
+
+  @Test
   void keepsTheRetentionAndAtMostQuarterMore() {
     for (int minute = 0; minute < 24 * 60; minute++) {
       clock.advance(59_000);
@@ -439,6 +511,7 @@ class UploaderTest {
     long term = 1;
     long base;
     long released;
+    List<Entry> feed = List.of();
 
     /** These entries have other contents than they had. */
     Range<Long> rewritten = Range.lessThan(0L);
@@ -505,6 +578,11 @@ class UploaderTest {
     @Override
     public Stretch read(Position after) {
       return new Stretch(contents().subList((int) after.getIndex(), entries.size()), last());
+    }
+
+    @Override
+    public List<Entry> feedEntriesIn(List<ByteString> gathered) {
+      return feed;
     }
 
     @Override

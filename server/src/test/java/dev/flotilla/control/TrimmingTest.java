@@ -65,6 +65,27 @@ class TrimmingTest {
   }
 
   @Test
+  void aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward() {
+    CatalogRig rig = CatalogRig.started();
+    String sequencer = rig.sequencer();
+    long before = trimmedOn(rig, sequencer);
+    for (int i = 0; i < 45; i++) {
+      rig.control(sequencer).keepLog();
+      rig.churn(2);
+      rig.runSeconds(2);
+    }
+    assertThat(trimmedOn(rig, sequencer)).isEqualTo(before);
+    assertThat(rig.stuck()).isEmpty();
+
+    rig.runSeconds(20);
+    assertThat(trimmedOn(rig, sequencer)).isGreaterThan(before + 100);
+  }
+
+  private static long trimmedOn(CatalogRig rig, String control) {
+    return new CatalogLog(rig.world.context(control), Space.CONTROL).horizon().getTrimmed();
+  }
+
+  @Test
   void aFleetGrowsPastSixThousandShards() {
     List<Node> nodes = new ArrayList<>(Topologies.fleet(3, 1, 1).nodes());
     for (int i = 0; i < 97; i++) {
