@@ -70,11 +70,6 @@ public final class Access {
     return route;
   }
 
-  /** Where the database last answered, if that is known. Any thread may ask. */
-  public @Nullable Route lastRoute() {
-    return lastRoute;
-  }
-
   public int groupGeneration() {
     return groupGeneration;
   }

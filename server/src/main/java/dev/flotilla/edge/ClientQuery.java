@@ -56,9 +56,9 @@ public final class ClientQuery {
     return routed.isReusable();
   }
 
-  private void answer(String databaseId, Buffer answer) {
+  private void answer(Route database, Buffer answer) {
     clientLoop.meter.onAnswer(startNanos);
-    client.onAnswer(databaseId, answer);
+    client.onAnswer(database, answer);
   }
 
   private void fail(Failure failure) {
@@ -78,8 +78,8 @@ public final class ClientQuery {
     }
 
     @Override
-    public void onAnswer(String databaseId, Buffer answer) {
-      answer(databaseId, answer);
+    public void onAnswer(Route database, Buffer answer) {
+      answer(database, answer);
     }
 
     @Override
@@ -125,7 +125,7 @@ public final class ClientQuery {
 
     @Override
     public void succeed(Buffer answer) {
-      answer(route.getId(), answer);
+      answer(route, answer);
     }
 
     @Override
@@ -142,7 +142,7 @@ public final class ClientQuery {
     private final Read read;
     private final Buffer small = new Buffer();
     private Buffer answer = small;
-    private String databaseId = "";
+    private Route database = Route.getDefaultInstance();
     private @Nullable Failure failure;
 
     Crossing(Bridge bridge, ClientLoop.Reading reading) {
@@ -177,8 +177,8 @@ public final class ClientQuery {
     }
 
     @Override
-    public void onAnswer(String id, Buffer bytes) {
-      databaseId = id;
+    public void onAnswer(Route from, Buffer bytes) {
+      database = from;
       answer =
           bytes.size() > Pool.KEPT_BYTES
               ? bytes.take()
@@ -198,7 +198,7 @@ public final class ClientQuery {
       Buffer bytes = answer;
       answer = small;
       if (failure == null) {
-        answer(databaseId, bytes);
+        answer(database, bytes);
       } else {
         fail(failure);
       }

@@ -4,6 +4,7 @@ import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Route;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes a future of one pipeline. It completes in a task, so what follows may start another. */
@@ -28,8 +29,8 @@ final class FutureAnswer implements QueryListener {
   }
 
   @Override
-  public void onAnswer(String databaseId, Buffer answer) {
-    Queries.Result taken = new Queries.Result(databaseId, answer.take());
+  public void onAnswer(Route database, Buffer answer) {
+    Queries.Result taken = new Queries.Result(database, answer.take());
     loop.execute(() -> result.complete(taken));
   }
 

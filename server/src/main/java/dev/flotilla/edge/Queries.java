@@ -42,8 +42,12 @@ public final class Queries {
     }
   }
 
-  /** An object's encoded answer, and the id of the database that gave it. */
-  public record Result(String databaseId, Buffer answer) {}
+  /** An object's encoded answer, and the database that gave it. */
+  public record Result(Route database, Buffer answer) {
+    public String databaseId() {
+      return database.getId();
+    }
+  }
 
   /** For what an edge sends of its own accord. */
   static final Caller THE_EDGE = new Caller("", () -> true);

@@ -3,6 +3,7 @@ package dev.flotilla.edge;
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.catalog.Route;
 
 /**
  * Hears once how a pipeline has ended. That may be from within the host, so it must neither throw
@@ -16,7 +17,7 @@ public interface QueryListener {
   HangUpCheck hangUpCheck();
 
   /** Whoever needs the answer's bytes after this returns calls {@link Buffer#take}. */
-  void onAnswer(String databaseId, Buffer answer);
+  void onAnswer(Route database, Buffer answer);
 
   void onFailure(Failure failure);
 }

@@ -104,7 +104,7 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   @Override
   public void onDelivered(Buffer answer) {
     if (trial == null) {
-      client.onAnswer(delivery.route.getId(), answer);
+      client.onAnswer(delivery.route, answer);
     } else {
       endTrial().complete(answer.take());
     }
@@ -136,7 +136,7 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
         queries.onObject(access(), this::tryRoute),
         answer -> {
           access().lastRoute = delivery.route;
-          client.onAnswer(delivery.route.getId(), answer);
+          client.onAnswer(delivery.route, answer);
         },
         failure -> {
           refusal = null;

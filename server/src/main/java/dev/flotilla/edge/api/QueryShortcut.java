@@ -17,6 +17,7 @@ import dev.flotilla.hrana.Output;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pool;
+import dev.flotilla.wire.catalog.Route;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client loop's small queries from objects and buffers that it uses again. */
@@ -103,7 +104,8 @@ final class QueryShortcut implements Shortcut {
     }
 
     @Override
-    public void onAnswer(String databaseId, Buffer answer) {
+    public void onAnswer(Route database, Buffer answer) {
+      String databaseId = database.getId();
       QueryEndpoint to = requireNonNull(endpoint);
       Responder way = requireNonNull(responder);
       if (QueryBodies.isLarge(answer)) {

@@ -302,7 +302,8 @@ final class Conversation implements SocketStream.Gate {
                 StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)).build());
         cursors.put(
             cursor,
-            new Cursor(budget, account(), stream, result, this::keptBytes, checkerFor(result)));
+            new Cursor(
+                budget, account(), stream, result, this::keptBytes, checkerFor(stream, result)));
         done = result;
       }
       case Operation.CloseCursor(int cursor) -> {
@@ -317,14 +318,11 @@ final class Conversation implements SocketStream.Gate {
   }
 
   /** Checks the socket's token of the moment against the database that gave a result. */
-  private Supplier<CompletableFuture<?>> checkerFor(CompletableFuture<?> result) {
-    CompletableFuture<Optional<Route>> source =
-        result.thenApply(_ -> Optional.ofNullable(requireNonNull(access).lastRoute()));
+  private Supplier<CompletableFuture<?>> checkerFor(int id, CompletableFuture<?> result) {
+    SocketStream stream = find(streams, "stream", id);
+    CompletableFuture<Route> source = result.thenApply(_ -> stream.answeredBy());
     return () ->
-        source.thenCompose(route -> {
-          Access current = requireNonNull(access);
-          return clientLoop.recheck(route.map(current::pinnedTo).orElse(current));
-        });
+        source.thenCompose(route -> clientLoop.recheck(requireNonNull(access).pinnedTo(route)));
   }
 
   private CompletableFuture<EncodedResult> submit(int id, StreamRequest request) {

@@ -15,6 +15,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireWriter;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -67,6 +68,7 @@ final class SocketStream {
 
   private String baton = "";
   private boolean busy;
+  private Route answeredBy = Route.getDefaultInstance();
   private long answeredBytes;
   private long keepAliveNanos;
   private boolean hasReminder;
@@ -108,6 +110,11 @@ final class SocketStream {
 
   boolean holdsLock() {
     return baton.contains(BatonMarks.WRITING);
+  }
+
+  /** The database that gave its latest results. */
+  Route answeredBy() {
+    return answeredBy;
   }
 
   long answeredBytes() {
@@ -220,6 +227,7 @@ final class SocketStream {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
+          answeredBy = result.database();
           answeredBytes += result.answer().size();
           putOffKeepAlive(halfIdleLimit());
           return results;

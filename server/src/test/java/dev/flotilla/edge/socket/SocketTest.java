@@ -619,6 +619,27 @@ class SocketTest {
   }
 
   @Test
+  void norIfItsTokenWasRenewedWhileItRanAndTheNameIsUsedAgain() {
+    greet(rig.groupToken());
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(
+        OPEN,
+        "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}");
+    receive();
+    wire.runFor(Duration.ofMillis(500));
+    greet(rig.groupToken());
+    assertThat(receive().has("error")).isFalse();
+
+    rig.peers.delete(app);
+    rig.peers.create("app", 1000);
+    send("{'type':'fetch_cursor','cursor_id':2,'max_count':1}");
+
+    assertThat(receive().at("/error/code").asText()).isIn("NOT_FOUND", "FORBIDDEN");
+    wire.channel.close();
+    wire.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
   void aHostLearnsThatAQueuedWritesGroupHasBeenRotated() {
     greet(rig.groupToken());
     rig.peers.queryTime = Duration.ofSeconds(10);
