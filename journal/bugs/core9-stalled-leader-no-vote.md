@@ -11,4 +11,4 @@ An independent test of the core hung a leader's syncs for 35 s, under a write of
 
 **Fix.** A follower now says so when it is ready and would only rather not lead. That counts as fit for a vote and for a scrub, and not for a hand-over.
 
-**Runs.** The test failed before the fix.
+**Runs.** The test failed before the fix, and so did the finder's script. After it, the status was clean 1 s after the disk was back, and the shard was served with another host killed. The script ran once on each side.
