@@ -50,6 +50,8 @@ final class DumpLoader {
   /** A run of INSERTs outside a transaction, as D1 writes them, shares one of ours. */
   private boolean inOwnTransaction;
 
+  private boolean hasFts3;
+
   /** What a statement does, as it compiles. A table's name is empty if there is none. */
   private static final class Effects {
     String fills = "";
@@ -69,7 +71,12 @@ final class DumpLoader {
     this.connection = database.connection();
     this.internals = new InternalTables(database);
     this.statementBytes = statementBytes;
-    database.distrust((action, subject) -> effects.observe(action, subject));
+    database.distrust(this::observe);
+  }
+
+  private void observe(Action action, String subject) {
+    effects.observe(action, subject);
+    hasFts3 |= action == Action.CREATE_TABLE && subject.endsWith("_segdir");
   }
 
   static DiskFile load(Scratch scratch, DiskFile dump) throws IOException {
@@ -232,6 +239,17 @@ final class DumpLoader {
     } else {
       internals.create(creates, () -> finish(statement));
     }
+    if (inOwnTransaction && hasFts3) {
+      flushFts3();
+    }
+  }
+
+  /** As a commit would. A later statement's flush would zero the rowid that it may ask for. */
+  private void flushFts3() {
+    long rowid = connection.lastInsertRowid();
+    connection.execute("SAVEPOINT flush");
+    connection.execute("RELEASE flush");
+    connection.setLastInsertRowid(rowid);
   }
 
   private static void finish(Statement statement) {

@@ -417,6 +417,10 @@ public final class Connection implements AutoCloseable {
     return api.lastInsertRowid.callLeaf(handle, 0);
   }
 
+  public void setLastInsertRowid(long rowid) {
+    api.setLastInsertRowid.callLeaf(handle, rowid);
+  }
+
   /** Makes the change counters, the last rowid and {@code foreign_keys} as on a new connection. */
   public void forgetHistory() {
     setHistory(History.NONE);
@@ -439,7 +443,7 @@ public final class Connection implements AutoCloseable {
   }
 
   void setCounters(long lastInsertRowid, long totalChanges) {
-    api.setLastInsertRowid.callLeaf(handle, lastInsertRowid);
+    setLastInsertRowid(lastInsertRowid);
     forgottenChanges += totalChanges() - totalChanges;
   }
 
