@@ -47,6 +47,14 @@ public final class PipelinePeek {
         && step.enter(step).next(Condition.IS_AUTOCOMMIT_FIELD_NUMBER);
   }
 
+  /** Whether that is all it does. */
+  public boolean onlyAsksAutocommit(Buffer requests) {
+    return pipeline.open(requests).next()
+        && request.enter(pipeline).next()
+        && request.field() == StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER
+        && !pipeline.next();
+  }
+
   private static WireReader enterLast(WireReader element, WireReader list) {
     element.close();
     while (list.next()) {

@@ -56,7 +56,7 @@ public final class BatonMarks {
    */
   public static String afterRollback(String baton) {
     if (has(baton, TIED)) {
-      return DEAD;
+      return AUTOCOMMIT + TIED + DEAD;
     }
     return has(baton, KEYS_OFF) ? NEW_WITH_KEYS_OFF + nameAfter(baton) : "";
   }

@@ -199,7 +199,7 @@ class DeduplicatorTest extends OneDatabase {
   void andAStreamWithASettingThatIsAskedAbout() {
     assertThat(asked("", INSERT)).doesNotStartWith(BatonMarks.TRACKED);
     assertThat(BatonMarks.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
-        .isEqualTo(BatonMarks.DEAD);
+        .isEqualTo(BatonMarks.AUTOCOMMIT + BatonMarks.TIED + BatonMarks.DEAD);
 
     String baton = asked("", "PRAGMA foreign_keys = OFF");
     for (int refusals = 0; refusals < 3; refusals++) {

@@ -51,12 +51,18 @@ final class TrackedTransactions {
         && Arrays.equals(body.array(), 0, START.length, START, 0, START.length);
   }
 
-  /** Whether a request that has been read must hear of this failure within a 200. */
+  /**
+   * Whether a request that has been read must hear of this failure within a 200. That a stream with
+   * settings has expired is an HTTP error, which lets the client go on without them. So it is kept
+   * from a bare question, which the client sends by itself, and whose errors the app never sees.
+   */
   static boolean covers(String baton, Buffer requests, Failure failure) {
-    return baton.startsWith(BatonMarks.TRACKED)
-        && mayPass(failure)
-        && !(baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED)
-        && new PipelinePeek().asksAutocommit(requests);
+    if (!baton.startsWith(BatonMarks.TRACKED) || !mayPass(failure)) {
+      return false;
+    }
+    return baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED
+        ? new PipelinePeek().onlyAsksAutocommit(requests)
+        : new PipelinePeek().asksAutocommit(requests);
   }
 
   static Buffer refuse(String baton, Buffer requests, Failure failure) {

@@ -82,7 +82,27 @@ class TrackedTransactionsTest {
       assertThat(baton).startsWith(BatonMarks.NEW_WITH_KEYS_OFF).matches(batons::add);
     }
     assertThat(post(script("t.a.k.s.open", "INSERT")).json().get("baton").asText())
-        .isEqualTo(BatonMarks.DEAD);
+        .isEqualTo("t.a.s." + BatonMarks.DEAD);
+    wire.runFor(Duration.ofSeconds(1));
+  }
+
+  /** The driver asks by itself after an error, and hides what that request gets. */
+  @Test
+  void onlyARequestOfTheAppsHearsThatItsSettingsAreLost() {
+    String baton = post(script("t.lost.t.k.s.open", "ROLLBACK")).json().get("baton").asText();
+    for (Code code : List.of(Code.STREAM_EXPIRED, Code.OVERLOADED)) {
+      rig.peers.queryFailure = Optional.of(code.because("no"));
+      Wire.Received answer =
+          post("{\"baton\":\"%s\",\"requests\":[{\"type\":\"get_autocommit\"}]}".formatted(baton));
+      assertThat(answer.status()).isEqualTo(200);
+      assertThat(answer.json().get("baton").asText()).isEqualTo(baton);
+    }
+    assertThat(post(script(baton, "DROP TABLE t")).json().get("baton").asText()).isEqualTo(baton);
+
+    rig.peers.queryFailure = Optional.of(Code.STREAM_EXPIRED.because("gone"));
+    Wire.Received answer = post(script(baton, "DROP TABLE t"));
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(answer.body()).contains("STREAM_EXPIRED");
     wire.runFor(Duration.ofSeconds(1));
   }
 
