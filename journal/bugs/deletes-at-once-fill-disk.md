@@ -3,7 +3,7 @@
 - **Promise:** O20, F3
 - **State:** fixed
 - **Test:** `DiskRoomTest.largeDeletesAtOnceShareTheRoomThatIsLeft`
-- **Cost:** Inside a disk's reserve, more of the large deletes that come at once get 503, and must be sent again: 7 of 12 in the script, against 3.
+- **Cost:** Inside a disk's reserve, more of the large deletes that come at once get 503, and must be sent again: 7 and 4 of 12 in two runs of the script, against 3.
 
 An independent test of the core saw twelve large deletes take a disk from 330 MiB free to none. The node stayed up, but a write that finds no room can stop it.
 
@@ -13,6 +13,6 @@ An independent test of the core saw twelve large deletes take a disk from 330 Mi
 Leaders on different hosts do not know of each other's commits. They see them in the free room, which they check before each part. Commits of under 8 MiB are not counted.
 
 **Runs.** The test failed before the fix. A script gave one host of three a disk of 2.5 GiB with 330 MiB free, and deleted three quarters of twelve tables of 80 MiB at once.
-The least that was free was 0 before and 70 MiB after, in one run each.
+The least that was free was 0 in one run before, and 70 and 73 MiB in two after.
 
 **Rejected.** Having such commits wait for their turn: one whose shard has no quorum would hold up all the others.
