@@ -100,8 +100,13 @@ final class Billing {
     active.add(activity);
   }
 
+  /** Those of a database that is leaving may go into its freeze. */
   long unloggedRowsRead(long sequence) {
     gatherActivity();
+    if (reads.unflushed(sequence) > 0
+        && leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isPresent()) {
+      reads.flushAccounts();
+    }
     return reads.unflushed(sequence);
   }
 
@@ -119,7 +124,12 @@ final class Billing {
     Database database = justDeleted.getIfPresent(sequence);
     if (rows > 0 && database != null) {
       var command = LastReads.newBuilder().setDatabase(database).setRows(rows);
-      context.loop().execute(() -> leader.propose(DataCommand.newBuilder().setLastReads(command)));
+      context
+          .loop()
+          .execute(() -> {
+            reads.flushAccounts();
+            leader.propose(DataCommand.newBuilder().setLastReads(command));
+          });
     }
   }
 

@@ -56,15 +56,25 @@ final class ReadTally {
     return requireNonNullElse(databases.remove(sequence), 0L);
   }
 
+  /** Call it before a database's rows are logged by another command, which may outlive these. */
+  void flushAccounts() {
+    flush(Map.of());
+  }
+
   void flush() {
-    if (accounts.isEmpty() && databases.isEmpty()) {
+    Map<Long, Long> rows = new LinkedHashMap<>(databases);
+    databases.clear();
+    flush(rows);
+  }
+
+  private void flush(Map<Long, Long> ofDatabases) {
+    if (accounts.isEmpty() && ofDatabases.isEmpty()) {
       return;
     }
     RowsRead.Builder read = RowsRead.newBuilder();
     accounts.values().forEach(read::addAccounts);
-    read.putAllDatabases(databases);
+    read.putAllDatabases(ofDatabases);
     accounts.clear();
-    databases.clear();
     log.accept(DataCommand.newBuilder().setRowsRead(read));
   }
 }

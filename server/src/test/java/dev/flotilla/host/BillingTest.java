@@ -169,6 +169,26 @@ class BillingTest extends OneDatabase {
     assertThat(sum(0, NEVER).getRowsRead()).isEqualTo(before + many.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastReadsOfADatabaseThatLeavesCountForItsAccountTooAfterACrash(boolean isDeleted) {
+    rig.run(database, fill(10));
+    world.runFor(Duration.ofSeconds(2));
+    long before = sum(0, NEVER).getRowsRead();
+    rig.run(database, "SELECT * FROM t");
+    if (isDeleted) {
+      rig.delete(database);
+    } else {
+      new MoveRig(rig).move(database, OTHER_SHARD);
+    }
+    world.runFor(Duration.ofMillis(10));
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(sum(0, NEVER).getRowsRead()).isEqualTo(before + 10);
+    assertThat(rig.rowsReadOfAccounts()).isEqualTo(before + 10);
+  }
+
   @Test
   void oneAccountsScansRefuseNoOthers() {
     world.machine("a").setBackgroundTime(Duration.ofMillis(100));

@@ -61,6 +61,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Three real hosts with two data shards. The test plays the sequencer and the edge. */
@@ -292,6 +293,22 @@ final class HostRig {
     } catch (Failure notLeader) {
       return false;
     }
+  }
+
+  /** What the leader of {@link #SHARD} has counted for all accounts. */
+  long rowsReadOfAccounts() {
+    String leader =
+        HOSTS.stream()
+            .filter(it -> world.machine(it).isUp() && leads(it))
+            .findFirst()
+            .orElseThrow();
+    AtomicLong rows = new AtomicLong();
+    requireNonNull(hosts.get(leader))
+        .leader(SHARD)
+        .state()
+        .totals
+        .forEach(total -> rows.addAndGet(total.getUsage().getRowsRead()));
+    return rows.get();
   }
 
   /** Runs statements that must all succeed. */
