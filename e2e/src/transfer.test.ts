@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
@@ -163,6 +163,22 @@ it("an export is one snapshot, while writes go on", async () => {
   for (const copy of [await save(file, ".db"), reloaded]) {
     assert.equal(await sqlite3(copy, "SELECT count(*), sum(n) FROM bulk"), "20000|0\n");
   }
+});
+
+it("an edge whose disk takes no copy gives the same dump, while writes go on", async () => {
+  const database = await account.create("diskless", SCHEMA + BULK);
+  const expected = await (await startDump(database)).text();
+  const edge = cluster.withRole("edge").find((node) => cluster.edgeAt(node) === 0);
+  assert.ok(edge);
+  const folder = join(edge.entry.data_dir, "tmp");
+  await rm(folder, { recursive: true });
+  await writeFile(folder, "");
+  const dump = await startDump(database).finally(async () => {
+    await rm(folder);
+    await mkdir(folder);
+  });
+  await database.client(1).execute("UPDATE bulk SET n = 1 WHERE rowid % 10 = 0");
+  assert.ok((await dump.text()) === expected, "the dumps differ");
 });
 
 it("dumps are limited for an account, and one that is abandoned frees its place", async () => {

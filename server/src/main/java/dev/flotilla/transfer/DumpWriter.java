@@ -7,8 +7,8 @@ import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.session.GeneratedColumns;
 import dev.flotilla.session.SqlTokens;
 import dev.flotilla.session.TableText;
-import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.VfsFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -39,7 +39,7 @@ final class DumpWriter implements Closeable {
   }
 
   /** The writer belongs to {@code scratch}. */
-  static DumpWriter open(Scratch scratch, DiskFile file) throws IOException {
+  static DumpWriter open(Scratch scratch, VfsFile file) throws IOException {
     try {
       DumpWriter writer =
           scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));

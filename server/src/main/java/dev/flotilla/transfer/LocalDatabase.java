@@ -54,7 +54,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   }
 
   private final Scratch scratch;
-  private final DiskFile file;
+  private final VfsFile file;
   private final Duration patience;
   private final TransferMemory memory;
   private final Connection connection;
@@ -63,7 +63,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   private volatile long deadlineNanos;
 
   /** The time that it may take grows with {@code inputBytes}. */
-  LocalDatabase(Scratch scratch, DiskFile file, long inputBytes) {
+  LocalDatabase(Scratch scratch, VfsFile file, long inputBytes) {
     Limits limits = scratch.limits();
     this.scratch = scratch;
     this.file = file;

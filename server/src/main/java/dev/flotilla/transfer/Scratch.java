@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Sqlite;
@@ -74,6 +75,21 @@ final class Scratch implements Closeable {
     DiskFile file = input();
     file.write(MemorySegment.ofArray(bytes), file.size());
     return file;
+  }
+
+  /** False if the disk takes no more. The input is then given up. */
+  boolean tryAppendToInput(byte[] bytes) throws IOException {
+    try {
+      appendToInput(bytes);
+      return true;
+    } catch (IOException | Failure _) {
+      if (input != null) {
+        owned.remove(input);
+        input.close();
+        input = null;
+      }
+      return false;
+    }
   }
 
   /** A file that lasts as long as the transfer. */

@@ -27,8 +27,10 @@ final class SnapshotLease {
   }
 
   void start() {
-    started = true;
-    renew();
+    if (!started) {
+      started = true;
+      renew();
+    }
   }
 
   /** It needs no access to the database, since the end of that may be what ended the export. */

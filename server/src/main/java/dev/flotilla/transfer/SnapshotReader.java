@@ -38,11 +38,17 @@ final class SnapshotReader implements Pieces {
       return completedFuture(FileHeader.emptyDatabase());
     }
     int count = Math.min(CopyCalls.MAX_PAGES, pageCount - pagesRead);
-    if (pagesRead == 0 && count < pageCount) {
+    int first = pagesRead + 1;
+    pagesRead += count;
+    return read(first, count);
+  }
+
+  /** Any run of pages, until it is closed. */
+  CompletableFuture<byte[]> read(int first, int count) {
+    if (count < pageCount) {
       lease.start();
     }
-    ReadPages.Builder request = ReadPages.newBuilder().setFirst(pagesRead + 1).setCount(count);
-    pagesRead += count;
+    ReadPages.Builder request = ReadPages.newBuilder().setFirst(first).setCount(count);
     return database
         .call(route ->
             leaders.read(

@@ -4,6 +4,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
@@ -19,8 +20,10 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An edge's imports and exports. Use it on the loop only. */
 public final class Transfers {
@@ -84,22 +87,52 @@ public final class Transfers {
     return new SnapshotReader(leaders, database, snapshot, context.random().nextLong());
   }
 
-  /** The snapshot is copied here first, because SQLite reads a table's pages in no useful order. */
+  /**
+   * The snapshot is copied here first, because SQLite reads a table's pages in no useful order. If
+   * the disk has no room for that, the pages are fetched as they are read.
+   */
   public CompletableFuture<Pieces> dump(
       Snapshot snapshot, String name, Grant grant, Whereabouts database) {
     Job job = startJob(snapshot.getRoute(), name, grant);
-    Pieces pages = file(snapshot, database);
+    SnapshotReader pages =
+        new SnapshotReader(leaders, database, snapshot, context.random().nextLong());
+    AtomicBoolean fits = new AtomicBoolean(true);
     return Futures.whileTrue(
-            pages::hasNext,
-            () -> pages.next().thenCompose(part -> job.run(scratch -> scratch.appendToInput(part))))
-        .whenComplete((_, _) -> pages.close())
-        .thenCompose(_ -> job.run(scratch -> DumpWriter.open(scratch, scratch.input())))
-        .<Pieces>thenApply(writer -> new Dump(job, writer))
+            () -> fits.get() && pages.hasNext(),
+            () ->
+                pages
+                    .next()
+                    .thenCompose(part -> job.run(scratch -> scratch.tryAppendToInput(part)))
+                    .thenAccept(fits::set))
+        .thenCompose(_ -> {
+          if (fits.get()) {
+            pages.close();
+            return job.run(scratch -> DumpWriter.open(scratch, scratch.input()));
+          }
+          RemoteFile file =
+              new RemoteFile(
+                  snapshot.getRevision().getPageCount(),
+                  (first, count) -> await(pages, first, count));
+          return job.run(scratch -> DumpWriter.open(scratch, file));
+        })
+        .<Pieces>thenApply(writer -> new Dump(job, writer, pages))
         .whenComplete((_, thrown) -> {
           if (thrown != null) {
+            pages.close();
             job.end();
           }
         });
+  }
+
+  /** For a job's thread. */
+  private byte[] await(SnapshotReader pages, int first, int count) {
+    try {
+      return CompletableFuture.completedFuture(pages)
+          .thenComposeAsync(it -> it.read(first, count), context.loop())
+          .join();
+    } catch (CompletionException e) {
+      throw Failure.of(e);
+    }
   }
 
   private Job startJob(Route route, String name, Grant grant) {
@@ -128,7 +161,7 @@ public final class Transfers {
     }
   }
 
-  private record Dump(Job job, DumpWriter writer) implements Pieces {
+  private record Dump(Job job, DumpWriter writer, Pieces pages) implements Pieces {
     @Override
     public boolean hasNext() {
       return writer.hasNext();
@@ -141,6 +174,7 @@ public final class Transfers {
 
     @Override
     public void close() {
+      pages.close();
       job.end();
     }
   }

@@ -1,7 +1,12 @@
 package dev.flotilla.transfer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.pages.Page;
+import dev.flotilla.sqlite.VfsFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** Whole imports and exports, from bytes to bytes, each in a scratch space of its own. */
@@ -14,14 +19,29 @@ record Conversions(Supplier<Scratch> scratches) {
     }
   }
 
+  /** It must be the same from a copy on disk as from pages that are fetched. */
   byte[] dump(byte[] file) throws IOException {
+    byte[] dump;
     try (Scratch scratch = scratches.get()) {
-      DumpWriter writer = DumpWriter.open(scratch, scratch.appendToInput(file));
-      ByteArrayOutputStream dump = new ByteArrayOutputStream();
-      while (writer.hasNext()) {
-        dump.write(writer.next());
-      }
-      return dump.toByteArray();
+      dump = dump(scratch, scratch.appendToInput(file));
     }
+    RemoteFile.Source source =
+        (first, count) ->
+            Arrays.copyOfRange(file, (first - 1) * Page.BYTES, (first - 1 + count) * Page.BYTES);
+    try (Scratch scratch = scratches.get()) {
+      assertThat(dump(scratch, new RemoteFile(file.length / Page.BYTES, source)))
+          .as("the dump with no copy")
+          .isEqualTo(dump);
+    }
+    return dump;
+  }
+
+  private static byte[] dump(Scratch scratch, VfsFile file) throws IOException {
+    DumpWriter writer = DumpWriter.open(scratch, file);
+    ByteArrayOutputStream dump = new ByteArrayOutputStream();
+    while (writer.hasNext()) {
+      dump.write(writer.next());
+    }
+    return dump.toByteArray();
   }
 }

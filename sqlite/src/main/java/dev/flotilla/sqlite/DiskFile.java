@@ -41,6 +41,7 @@ public final class DiskFile implements VfsFile {
   }
 
   /** Adds an owner. The file lasts until each has closed it. */
+  @Override
   public DiskFile share() {
     owners++;
     return this;

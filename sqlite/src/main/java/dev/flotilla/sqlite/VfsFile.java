@@ -29,6 +29,11 @@ public interface VfsFile extends Closeable {
 
   long size() throws IOException;
 
+  /** For a further owner, who closes it too. */
+  default VfsFile share() {
+    return this;
+  }
+
   /** Raises the lock. False makes the statement busy. */
   default boolean lock(Access access) {
     return true;
