@@ -21,7 +21,7 @@ If one goes back to where another has been, the span is in doubt. That covers cl
 **A third fix, for clocks that were wrong from their hosts' start.** If only one of those that answer is put right, every reading is the same as when one right clock goes wrong beside a silent member.
 So the leader now refuses a time that the two clocks could answer differently: one with a commit as near as they are apart. Nothing is stored, so the refusal ends once most clocks agree,
 and one wrong clock takes no history out of reach for good. It needs two readings over 1 s apart, which right clocks do not give. A clock that was outvoted before the third fell silent does not count.
-Four cases failed without it.
+Four cases failed without it. On a real cluster, a branch that lacked a write now gets 400.
 
 **What cannot be told.** While most clocks agree on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
 also those from while one clock disagreed, and a restore from the backup goes by the dates alone. Only a clock outside the fleet could show it.

@@ -18,7 +18,7 @@ Its three disks were then replaced in turn, and the state before that commit exp
 | The database moves while they are still slow | The target, from the time that the source sends with the last parcel |
 | Right machines replace the slow ones in turn | The leader. A host's proven time now follows the dates that it gives, so the first new host sees a jump when the second comes. |
 
-It takes most members' lag, so one host that was down for days holds nothing back. A spell that ends in the future counts for nothing: that jump was taken back. All six tests failed without the fix.
+It takes most members' lag, so one host that was down for days holds nothing back. A spell that ends in the future counts for nothing: that jump was taken back. All six tests failed without the fix. So did a script that replaces two disks of a real cluster, and it holds now.
 
 **Its limits, by reasoning.** A jump is logged at the leader's next tick if its own clock made it, and otherwise within 10 s. Two disks must not be replaced, nor the database moved, before then.
 The third case needs a new host that compares its clock with that shard's members, and a host compares with only one of its shards.

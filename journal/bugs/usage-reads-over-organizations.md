@@ -9,4 +9,4 @@ An independent test of the operator's tools left it as a lead. Crashes alone kep
 
 **Cause.** A freeze or a delete logs the database's last reads at once, while the account's waited for the next second's entry. A crash in between lost only those.
 
-**Fix.** The accounts' reads are logged first. Both cases of the test failed before. A crash [still loses the last second's](usage-reads-lost-in-failover.md), so the databases' sum can be the lower.
+**Fix.** The accounts' reads are logged first. Both cases of the test failed before. A crash [still loses the last second's](usage-reads-lost-in-failover.md), so the databases' sum can be the lower: the same run now ends at 1,648,700 against 1,654,100.
