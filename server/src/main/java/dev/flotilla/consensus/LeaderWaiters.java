@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The callers that wait on one term of leadership. */
@@ -90,6 +91,11 @@ final class LeaderWaiters {
       rounds.onEnded(1);
       proposals.removeFirst().outcome.onApplied();
     }
+  }
+
+  /** The commands that have not been appended. */
+  List<ByteString> heldCommands() {
+    return held.stream().map(proposal -> proposal.entry.payload()).toList();
   }
 
   void end(Failure notLeader) {

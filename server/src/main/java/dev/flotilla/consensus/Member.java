@@ -332,6 +332,7 @@ final class Member implements Replica {
       LOG.info("No longer leading shard {}", shard());
       LeaderWaiters ended = waiters;
       waiters = null;
+      ended.heldCommands().forEach(machine::onUnlogged);
       machine.onDeposed();
       ended.end(notLeader());
     }

@@ -63,6 +63,11 @@ public interface StateMachine {
     return CompletableFuture.completedFuture(null);
   }
 
+  /**
+   * This proposal has reached no log, and never will. It is called just before {@link #onDeposed}.
+   */
+  default void onUnlogged(ByteString command) {}
+
   /** This member has stopped leading. It is called before pending proposals fail. */
   void onDeposed();
 

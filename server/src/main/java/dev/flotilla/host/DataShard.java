@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.Totals;
 import dev.flotilla.pages.CommitEntry;
@@ -230,6 +231,20 @@ final class DataShard extends Shard implements ShardState.Listener {
     }
     Leadership leaving = leadership();
     return leaving.handoff.prepare(successor, timeLeft).thenRun(leaving.billing::logReads);
+  }
+
+  @Override
+  public void onUnlogged(ByteString command) {
+    if (leadership == null || !CommitEntry.isOne(command)) {
+      return;
+    }
+    CommitEntry commit = new CommitEntry(command);
+    if (!commit.receipt().isEmpty()) {
+      leadership
+          .awake(commit.layer())
+          .ifPresent(
+              object -> object.onUnlogged(Receipts.of(commit).getAttempt(), commit.version()));
+    }
   }
 
   @Override

@@ -373,9 +373,22 @@ public final class DatabaseObject {
     return oldest;
   }
 
+  /**
+   * An attempt's commit has reached no log, and the object is about to be stopped. If that was its
+   * first, it is refused as not applied, which a successor with a short memory could not tell.
+   */
+  public void onUnlogged(Attempt attempt, long version) {
+    for (Request request : requests) {
+      if (request.firstCommit == version && request.call.toAttempt().equals(attempt)) {
+        request.firstCommit = Request.NO_COMMIT;
+      }
+    }
+  }
+
   /** Stops, and throws away what is not committed. Any commit in the log may still be applied. */
   public void stop(Failure cause) {
-    stop(cause, Request.NO_COMMIT - 1);
+    // The next leader may be too young to tell that a commit which no log got whole was lost.
+    stop(cause, cause.code() == Code.NOT_LEADER ? gate.lastSentVersion() : Request.NO_COMMIT - 1);
   }
 
   /**

@@ -46,13 +46,13 @@ class SpilledCommitTest extends OneDatabase {
 
   @Test
   void leaderThatIsDeposedHalfwayLosesItWhole() {
-    CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(5_000)));
+    CompletableFuture<Answer> large = rig.sendTo("a", rig.query(database, fillRandomly(5_000)));
     world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
     assertThat(rig.pageRecords("a", SHARD)).isLessThan(2_500);
     cutLeaderFromFollowers();
     world.runFor(Duration.ofSeconds(5));
 
-    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(world.awaitFailure(large).code()).isEqualTo(Code.NOT_LEADER);
     assertThat(rig.number(database, COUNT)).isZero();
     rig.run(database, fill(3_000));
     assertThat(rig.number(database, COUNT)).isEqualTo(3_000);

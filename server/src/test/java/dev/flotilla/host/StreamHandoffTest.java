@@ -3,13 +3,16 @@ package dev.flotilla.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.Settle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -533,6 +536,51 @@ class StreamHandoffTest extends OneDatabase {
 
     assertThat(unknown.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     assertThat(unknown.redirect()).isEqualTo(Advice.LEADER_LIVES);
+  }
+
+  @Test
+  void butAWriteThatItHeldBackIsRefusedAsNotApplied() {
+    world.runFor(Duration.ofSeconds(10));
+    world.network().setLatency((_, _) -> Duration.ofMillis(20).toNanos());
+    List<Query.Builder> writes =
+        Stream.generate(() -> rig.query(database, INSERT)).limit(200).toList();
+    List<CompletableFuture<Answer>> sent = new ArrayList<>();
+    for (Query.Builder write : writes) {
+      sent.add(
+          Futures.delay(world.context("test").loop(), Duration.ofMillis(5L * sent.size()))
+              .thenCompose(_ -> rig.sendTo("a", write)));
+    }
+    moveLeader();
+    world.runFor(Duration.ofSeconds(2));
+
+    int applied = 0;
+    for (int i = 0; i < sent.size(); i++) {
+      if (!sent.get(i).isCompletedExceptionally()) {
+        applied++;
+      } else if (world.awaitFailure(sent.get(i)).code() != Code.NOT_LEADER) {
+        // A successor that has just been copied could vouch for no write that it has not applied.
+        Settle settle =
+            Settle.newBuilder()
+                .setRoute(database.getRoute())
+                .setAttempt(writes.get(i).getAttempt())
+                .build();
+        assertThat(world.await(rig.call(HostRig.SHARD, ShardCalls.SETTLE, settle)).hasApplied())
+            .as("write %s, whose outcome was left unknown", i)
+            .isTrue();
+        applied++;
+      }
+    }
+    assertThat(rig.number(database, COUNT)).isEqualTo(applied).isLessThan(sent.size());
+  }
+
+  @Test
+  void soIsALargeOneWhoseEndItHadYetToLog() {
+    cutLeaderFromFollowers();
+
+    Failure refusal = world.awaitFailure(rig.sendTo("a", rig.query(database, fill(1_500))));
+
+    assertThat(refusal.code()).isEqualTo(Code.NOT_LEADER);
+    assertThat(rig.number(database, COUNT)).isZero();
   }
 
   @Test
