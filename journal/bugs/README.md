@@ -8,16 +8,14 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
+There are 373 files: 317 fixed, 36 partly fixed and 20 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
-| [An added host does not relieve one that lacks the room](core8-added-host-never-relieves.md) | O20, O4, F20 | open | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, expected to fail | none |
 | [At a drain, a long write can get 504](drain-unknown-on-young-successor.md) | D7, D9, F21 | open | `e2e/known/record-long-request-at-handover.mjs`, expected to fail now and then | none |
-| [A dump is refused at an edge with a nearly full disk](dump-on-nearly-full-edge.md) | F20, against P25 | open | `e2e/known/dump-on-nearly-full-edge.mjs`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
@@ -26,43 +24,46 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
 | [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
+| [A view of the app's is dropped if it has the name of our list of indexes](last8-backlog-view-name.md) | D4 | open | `session.KnownBugsTest.aViewOfTheAppsIsKeptWhateverItsName`, expected to fail | none |
+| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | open | `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, expected to fail | none |
+| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | open | `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
-| [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | open | `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | none |
-| [History that slow clocks have dated expires early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | open | `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated`, expected to fail | none |
 | [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
 | [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
-| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
-| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | partly fixed | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`; for what is left, `OldDiskTest.aDiskThatWasSwappedOutWholeIsKnownToBeOld`, expected to fail | 16 bytes of shared memory for each disk that a node tries in one boot. |
+| [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
+| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
 | [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
 | [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most. |
 | [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexBacklogTest`, `IndexUpgradeTest.aStreamThatWaitedDoesNotDoItAgain`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then |
 | [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | partly fixed | Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted`, expected to fail | A call that meets such a database asks the shards twice. Not measured. |
-| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | partly fixed | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. |
+| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | partly fixed | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine). |
 | [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `session.KnownBugsTest.anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled`, expected to fail | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
 | [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | partly fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue`; for what is left, `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, expected to fail | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
 | [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | partly fixed | `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail | a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
-| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` is expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
+| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` and `aSortThatNeedsOverHalfOfTheFreeRoomWorks` are expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
+| [An upload took quadratic time in its tables with stored columns](last8-many-stored-tables-upload.md) | P24, O19 | partly fixed | `ConversionTest.theWorkOfAnUploadGrowsNoFasterThanItsTablesWithStoredColumns`, `StoredColumnsTest.anUpgradeWithLittleTimeProtectsAStaleTableAmongMany`; for what is left, `ConversionTest.norThanItsIndexedTablesWithOlderStoredValues`, expected to fail | none |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's first host trusted a mark that it had left on an earlier machine](lone-host-trusts-left-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `consensus.KnownBugsTest.aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost`, expected to fail | A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched. |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
-| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`; expected to fail: `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. |
+| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
+| [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | partly fixed | `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`; expected to fail: `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt` | A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
-| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | partly fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`; for what is left, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. Not timed. |
+| [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | partly fixed | `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes |
+| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | partly fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
+| [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | partly fixed | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
-| [A migration's copy of an older stored column was not protected, or took the old table's trigger](sql8-copied-stored-column-unprotected.md) | D4, O19 | partly fixed | `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`; for what is left, `session.KnownBugsTest.aCopyOfAnOlderStoredColumnStaysInAnIndexThatIsOlderThanItsSources`, expected to fail | a table with the layout of a protected one gets the trigger with its index, even if it never gets an old value |
+| [A migration's copy of an older stored column was not protected, or took the old table's trigger](sql8-copied-stored-column-unprotected.md) | D4, O19 | partly fixed | `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`, `StoredColumnsTest.aCopyIsProtectedThoughItsIndexIsOlderThanItsSources`, `aCopyWithOnlyACheckIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; for what is left, `session.KnownBugsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, expected to fail | a table with the layout of a protected one gets the trigger if anything rests on its stored columns, even if it never gets an old value |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
-| [On a backed-up WebSocket, a read transaction expired while its answer waited](streams8-answer-behind-backlog-expires.md) | D9, D20 | partly fixed | `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong`; for what is left, `e2e/known/streams8-answer-behind-backlog-expires.mjs`, expected to fail | while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s |
-| [A stopping edge exited under a WebSocket whose queries overlapped](streams8-busy-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.atTheLastCallAnAnswerWaitsForTheQueryThatOverlapsIt`; for what is left, `aStopBeginsNothingThatItsExitWillCutOff`, expected to fail | in a stop's last 4 s, such a socket's answers can be 3 s late |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | partly fixed | `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
@@ -103,7 +104,6 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [Inside a trigger, `changes()` gave an earlier request's count](clients5-changes-in-trigger.md) | D16, D17, P15 | fixed | `ChangesTest` | a stream's first write on a borrowed connection, if it calls `changes()`, first makes an empty write of as many rows as the count; not measured |
 | [A database could not be dumped if a virtual column failed in `json_patch`](clients5-dump-json-patch.md) | P22 | fixed | `ConversionTest.dumpComesBackWhateverItsFailingColumnIsCalled` | none |
 | [An import renumbered the rowids of a file in the legacy format](clients5-import-renumbers-rowids.md) | P19, D4 | fixed | `ConversionTest.repackedFileKeepsItsFormatAndItsRowids` | none |
-| [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24 | fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy` | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
 | [The keyed repeat of a COMMIT that was applied was told that its transaction had failed](clients5-keyed-commit-after-unknown.md) | D6, D23, D24 | fixed | `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | none |
 | [The schema of an imported file with reserved bytes was misread](clients5-reserved-bytes-schema.md) | D16, D4, C14, P19, U14 | fixed | `SchemaReaderTest` | none |
 | [The shell changed a byte of its argument that was not UTF-8](clients5-shell-latin1.md) | P30 | fixed | `e2e/src/api/cli.ts`, the shell's refusals | an argument that means U+FFFD is refused too; standard input takes it |
@@ -111,6 +111,8 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [`changes()` gave 0 in a write that had waited for a change of the schema](clients7-changes-zero-after-schema-change.md) | D16, P15 | fixed | `ChangesTest.outlastsATransactionsWaitOnTheStreamsOwnConnection` | none |
 | [A large write that ran out of time was taken for a runaway](clients7-slow-rollback-ends-streams.md) | U19, D19, D20, D9 | fixed | `OverdueTest` | Such a request is answered when its rollback ends, about 0.25 s for each 100 MB after its time |
 | [A drain cut off a long statement that began while it waited for a script](clients7-statement-cut-behind-script.md) | D9, F21 | fixed | `StreamHandoffTest.soIsOneThatBeginsWhileScriptsAreWaitedFor` | with long scripts and long statements in one shard, a planned change of leader can come minutes later |
+| [An imported script stored 0 for `last_insert_rowid()` beside an FTS4 index](clients9-import-last-rowid.md) | P20 | fixed | `ScriptTest` | A script with no `BEGIN` flushes an FTS3 or FTS4 index after each statement: 100,000 inserts into one took 3.9 s, against 1.4 s for FTS5, in one run. |
+| [The serverless driver lost its settings in silence, and a repeated migration deleted child rows](clients9-refusal-drops-settings.md) | D5, D15 | fixed | `TrackedTransactionsTest.onlyARequestOfTheAppsHearsThatItsSettingsAreLost` | none |
 | [The console doubled a write that it called safe to repeat](console-doubled-write.md) | S25 | fixed | `e2e/src/watch/console.ts`, "keeps a write that is in doubt under its key, whatever is touched or left" | none |
 | [The console's guard missed quoted pragmas, and refused an alias named temp](console-guard-quoted-names.md) | S25 | fixed | `e2e/src/watch/console.ts` | none |
 | [The console wrote to a later database of the same name](console-later-database.md) | S25 | fixed | `e2e/src/watch/console.ts`, "does not write to a later database of the same name" | none |
@@ -144,10 +146,14 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [A host whose disk hung could not be drained](core5-hung-host-cannot-be-drained.md) | O4, F3 | fixed | `HungDiskTest.thePlacerReplacesIt` | See [the fix](core5-hung-follower-keeps-vote.md) |
 | [With one link between two sites cut, usage was late at a third site](core5-relay-detour-late.md) | B12, U1 | fixed | `RelayClientTest` | While a site's first relay is down, its nodes use another site's. |
 | [A routing replica whose disk hangs keeps its vote while the catalog is quiet](core6-hung-replica-keeps-routing-vote.md) | F3, F9, B2 | fixed | `HungDiskTest.theOthersHaveASequencerAfterAPowerCutThoughTheCatalogWasQuiet` | One flag in the answer to a heartbeat. |
+| [A second old copy on the same machine is not known to be old](core6-second-old-copy-vouches.md) | B8, B9 | fixed | `OldDiskTest.theShardStillWaitsWhenASecondOldCopyIsTried`, `RecoveryTest.everyOldCopyThatIsTriedIsKnownToBeOldAndTheRightDiskIsNot`, `OldDiskTest.aDiskThatWasSwappedOutWholeIsKnownToBeOld`, `RecoveryTest.diskThatWasSwappedOutIsOldForTheShardsThatWentOnWithoutIt` | 16 bytes of shared memory for each disk that a node tries in one boot, and for each replica that begins or recovers after that. A disk that comes back after its shard has gone on from another vouches for nobody, even if nothing was written meanwhile. |
 | [Lists of branches that waited for a dead shard got other accounts' lists refused](core7-dead-shard-holds-scan-turns.md) | F8, S15 | fixed | `BranchListsTest.thoseThatWaitForAShardHoldUpNoOther` | none |
 | [Eight moves from a dead shard stopped every other move to their target](core7-dead-source-holds-move-places.md) | C30, F8, S15 | fixed | `MovesTest.movesFromAShardThatIsOutOfReachHoldUpNoOther` | a shard may poll each silent source for up to 15 moves, beside its 8 copies |
 | [On a detour, one account's large reads gave other accounts 503 and 504](core7-detour-charged-to-nobody.md) | S15, B7 | fixed | `DetourTest.eachLegTakesTheAccountsShareOfItsLink` | One more copy of a detoured answer, on each leg |
 | [A deleted database's last reads were missing from its usage](core7-reads-behind-delete.md) | U5, B11 | fixed | `BillingTest.readsThatAreLoggedJustBehindADeleteStayItsOwn` | A leader remembers its last 1,024 deletes for 30 s |
+| [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
+| [A leader whose disk hung under a large write got no vote back for five minutes](core9-stalled-leader-no-vote.md) | F17, F8, F11, B7 | fixed | `ElectionTest.aMemberThatAvoidsLeadingGetsItsVoteBackButNotTheLead` | Protocol 3 has one more field. |
+| [Several large deletes at once took the last of a disk](deletes-at-once-fill-disk.md) | O20, F3 | fixed | `DiskRoomTest.largeDeletesAtOnceShareTheRoomThatIsLeft` | Inside a disk's reserve, more of the large deletes that come at once get 503, and must be sent again: 7 and 4 of 12 in two runs of the script, against 3. |
 | [A write took a detour though its client had hung up](detour-skips-last-checks.md) | D30, S7 | fixed | `DetourTest.aWriteWhoseClientHasHungUpTakesNoDetour` | none |
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
@@ -158,6 +164,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [A deleted database's space did not come back after a restart soon after the delete](disk-space-after-restart.md) | O21, O20 | fixed | `DiskSpaceTest.deletedRecordsGiveTheirSpaceBack`, with `afterRestart` | One more small record in a checkpoint that deletes something; not measured |
 | [A leader whose disk stalled took writes into its heap until it died](disk-stalled-leader.md) | F3, O26 | fixed | `HealingTest.aLeaderWhoseDiskStallsKeepsLittleUnsyncedAndHandsOver` | Writes wait while 24 MiB are unsynced. A node where that lasts 1.5 s gives its shards away for 5 minutes. |
 | [A dump with a bare Infinity was refused](dump-bare-infinity.md) | P20 | fixed | `ConversionTest.bareInfinityIsAReal` | none |
+| [A dump was refused at an edge with a nearly full disk](dump-on-nearly-full-edge.md) | F20, against P25 | fixed | "an edge whose disk takes no copy gives the same dump" in `e2e/src/transfer.test.ts`; each dump of `ConversionTest` is now made both ways | On such an edge, a round trip to the shard for each run of 4 to 128 pages, and about 9 MiB of memory for each dump. It holds the history while it lasts, as an export does. |
 | [A WebSocket handshake with a wrong Connection header got no answer](edge-bad-handshake-hangs.md) | D10, P13 | fixed | `RequestFuzzTest.http`, seed 134 | none |
 | [Commands exited with 0 when their output could not be written](edge-cli-full-output.md) | P28 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
 | [Abandoned HTTP/1.0 dumps kept an edge's places for transfers](edge-dump-slots-leak.md) | P25, D9, S15 | fixed | `HttpServerTest.aDownloadWhoseClientLeftBeforeItBeganIsClosed` | none |
@@ -190,6 +197,12 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [A comment swallowed the rest of a dump that had CR line ends and one LF](import-comment-swallows-cr-lines.md) | P20, P21 | fixed | `LineEndsTest` | a dump that has a lone CR is scanned a second time, statement by statement; not measured |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
 | [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`, `transactionSpillsOnceItHasGrownASmallDatabase` | in `SessionBenchmark`, two runs each at a load average of 50, a small database's update went from 7.7 and 8.3 µs to 9.9 and 15.5, and from 14 KB of garbage to 39. One that changes over 256 KiB of its pages now uses a scratch file. |
+| [An older stored value changed in a dump's import, or at ALTER COLUMN of another column](last8-dump-import-recomputes.md) | P17, P24 | fixed | `ConversionTest.anOlderStoredValueWithAnIndexComesBackFromADump`, `StoredColumnsTest.alterColumnKeepsTheOlderStoredValuesThatDoNotRestOnItsColumn` | an imported table that keeps a stale value under an index gets our trigger. An `ALTER COLUMN` that rewrites a table with stored columns checks it once more; not measured |
+| [A request on an open stream was sent after its client had hung up](last8-hang-up-with-baton.md) | D30 | fixed | `DeliveryTest.aWriteOnAnOpenStreamGivesWayToACloseOnceItsClientHasHungUp`, `aKeyedWriteLeavesItsStreamToItsRepeat`, `SocketTest.aDisconnectAlsoDropsWhatWaitsAheadOfAStreamsClose` | a keyed request that is dropped so leaves its transaction to a repeat, or to the idle limit |
+| [ALTER COLUMN was refused for good beside stored JSON, in a new database too](last8-json-column-blocks-alter.md) | P17 | fixed | `StoredColumnsTest.noValueOfANewDatabaseIsTakenForAnOlderOne`, `ConversionTest.storedJsonOfStoredJsonIsDumpedAsPlainSql` | a second scan of a column that rests on generated JSON; not measured |
+| [On a backed-up WebSocket, a keep-alive that was refused ended an idle stream](last8-keepalive-ends-idle-stream.md) | D9, D20 | fixed | `SocketTest.aKeepAliveThatIsRefusedEndsNoStream`, `butOneThatFindsItExpiredIsTheLast` | none |
+| [At a clean stop, a request that finished late left its stored SQL behind](last8-late-stream-loses-stored-sql.md) | D18 | fixed | `StreamHandoffTest.andItsStoredSqlStillGoesAlong` | such a stop's hand-over takes one more round trip |
+| [An UPDATE broke a CHECK or a full-text index that came to rest on an older stored value](last8-stored-column-rested-on-later.md) | D4, O19 | fixed | `StoredColumnsTest.whatComesToRestOnAnOlderStoredValueLaterIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; against harm from the fix, `theUsualFullTextSetupRefusesNoUpdate` and `aNewDatabaseGetsNoTriggerWhateverRestsOnItsStoredColumns` | such a statement scans its table once for each stored column that it rests on, in a new database too; not measured. More updates of stale rows are [refused](last8-stored-column-refusals.md) |
 | [Going over the storage limit ended other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | fixed | `LateCommitsTest.otherStreamsOutliveACommitThatIsLost` and `theNextCommitsTakeThePlaceOfOneThatIsLost` | a deferred transaction that first reads while a large commit is being sent does not wait for it, so its later write gets `SQLITE_BUSY_SNAPSHOT` |
 | [Two leads about streams, both closed by other fixes](leads-of-streams.md) | S18, D22 | fixed | `SqlFuzzTest`, `DeduplicatorTest.norDoesAHandOverThatWasGivenUpBringItBack` | none |
 | [On a full disk, deletes were judged by what they could do](ledger-delete-blocked-on-full-disk.md) | O20, F20, B17 | fixed | `UsageTest.fullDiskJudgesADeleteByWhatItDid` | not measured |
@@ -203,6 +216,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [One account's temporary tables filled every host's disk](ledger-temp-tables-fill-disk.md) | O20, F20 | fixed | `LimitsTest.temporaryTablesOfAllAnAccountsStreamsStayOutOfTheDisksReserve`, `DiskRoomTest` | with under a quarter of the reserve free, a sort that spills fails; time not measured |
 | [A database whose move had lost its target answered 503 for good](move-to-shard-founded-anew.md) | C30, C32, O25 | fixed | `MovesTest.aRestoredSourceServesAgainIfItsTargetHasLostTheDatabase`, `soDoesAFrozenOne`, `LongOutageTest.aMoveToAShardThatIsFoundedAnewIsCalledOff` | none |
 | [A replica's move waited for every overdue scrub on its leader's host](move-waits-for-all-scrubs.md) | O4 | fixed | `HealingTest.aScrubThatAMoveWaitsForGoesAheadOfOverdueOnes` | Other scrubs wait while moves keep asking for theirs |
+| [An old copy forgot that it was old, if its log cleared an earlier such note](old-note-cleared-by-replay.md) | B8, B9 | fixed | `RecoveryTest.oldCopyWhoseLogClearsAnEarlierNoteIsKnownToBeOld` | none |
 | [An only copy lost its last frame silently](only-copy-last-frame.md) | B8, F3 | fixed | `RecoveryTest.onlyCopyTakesNoSyncedFrameForATornTailAfterAReboot` | A second synchronous write of 4 KiB for each sync, on a node whose shards have no peers to refill them. Fleets of three hosts pay nothing. Not timed. |
 | [A gap in the catalog's backup gave another database](operator-catalog-gap.md) | O28 to O30 | fixed | RestoreTest.gapInTheCatalogIsNamedAndRefused | a time in such a gap is refused for every database, and so is the last state of one that was deleted before the gap's end, until `--at` is given |
 | [Restores stopped at a hole in the backup, and reported success](operator-missing-segment.md) | O27 to O31, O33 | fixed | RestoreTest.missingSegmentRefusesAllAfterIt, timeAfterTheLastMarkIsRefused, branchThatFailedDoesNotHideTheDeletedDatabaseOfItsName, catalogIsWrittenAgainOverAnAttemptOfTheSameFleetOnly; UploaderTest.mendsTheLossOfObjects, snapshotThatLacksPartNeverReplacesWholeOne; StoresTest | an idle shard makes a put, a look-up and a delete every 4 s, and about five lists every 20 s; `backed_up_as_of` of an idle fleet is up to 4 s old; time not measured |
@@ -251,6 +265,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [Computing a stored column again broke its table's CHECK](ops7-stored-column-breaks-check.md) | D4, O19 | fixed | `IndexUpgradeTest.noStoredColumnGetsAValueThatBreaksACheck` | one more `quick_check` of a table with a stored column and a `CHECK`; not measured |
 | [Computing a stored column again corrupted a full-text index that reads it through a view](ops7-stored-column-breaks-view-fts.md) | D4, O19 | fixed | `IndexUpgradeTest.aStoredColumnThatIsCopiedThroughAViewOrAStarKeepsItsValue` | more tables keep their old values, and with a computed index refuse some updates |
 | [At a clean stop of the sequencer, rotations were answered before the backup had them](ops8-rotation-at-handover.md) | S7, O33 | fixed | `SequencerHandoverTest.aStopAnswersNoRotationThatTheBackupLacks` | A sequencer's hand-over waits for such uploads, within the 0.7 s that it gives open calls. A revocation that its term does not outlast gets 504. |
+| [A fleet that was set back went on uploading the shards that had been idle](ops9-set-back-first-seconds.md) | O29, O33 | fixed | `UploaderTest.aNoteAboutTheCatalogStopsAShardBeforeItsNextSegment`, `aShardThatWasIdleKnowsASetBackByItsFeedEntries` | One more list of the store for each segment. Once for each leader and epoch, a list of the catalog's log and a get of one segment. Not measured. |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -281,6 +296,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [At a drain, a request that wrote once and then read got 504, though it had finished](record7-drain-unknown-after-read.md) | D7, D9, F21 | fixed | `StreamHandoffTest.soIsItsAnswerThoughItHasOnlyOneCommit` | a hand-over may wait one more round trip |
 | [A move that met a planned change of leader ended the streams with stored SQL](record7-move-meets-handover.md) | D18, C29, F21 | fixed | `MovesTest.storedSqlOutlivesAHandOverAtAnyMomentOfAMove`, for each side | a database that arrives after its target's leader has packed its streams waits for one more message, or a second if the successor is silent |
 | [Requests whose writes began with WITH put a drain off for as long as they came](record7-with-writes-put-off-drain.md) | O4, F21 | fixed | `StreamHandoffTest.writesThatBeginWithWithAreHeldBackLikeOthers` | at a hand-over, a read with another statement after one that begins with `WITH` is held back like a script |
+| [A WebSocket's cursor gave a deleted database's rows, after its token was renewed](record9-cursor-outlives-delete.md) | B10, C3 | fixed | `SocketTest.norIfItsTokenWasRenewedWhileItRanAndTheNameIsUsedAgain` | none |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
 | [A rotation could wait over 3 s for a shard that was out of reach](rotation-outlasts-deadline.md) | C5 | fixed | `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach` | The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again. |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
@@ -297,6 +313,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [One hung follower stopped all of a leader's scrubs](scrub-waits-for-ever.md) | O23, F3 | fixed | `HealingTest.aFollowerThatNeverFinishesItsHashHoldsUpNoOtherShardsScrub` | a second scrub may start beside one that has taken over an hour |
 | [Three more bounds could be used up by one or two accounts](shared-places.md) | S15, S16, D9 | fixed | `SharedPlacesTest`, `LookupsTest` | an account gets fewer than 4 of an edge's uploads and dumps while others run some; twice as many names may wait for a look-up |
 | [A shell argument that starts with a comment was taken for an option](shell-argument-starts-with-comment.md) | P30 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
+| [History that slow clocks had dated expired early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | fixed | `SlowSpellsTest`, `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated` | A leader asks its members for the time every 10 s, and logs an entry after most of them have jumped ahead or been down. History then outstays its period by that much, or by one period at most, on new hosts too. Format 3 has a new command, and a new field in a shard's summary and in a volume. |
 | [A WebSocket with a large answer unread did not send its transaction's COMMIT](socket-backed-up-holds-commit.md) | D9, D20 | fixed | `SocketTest.butTheLocksHolderCommitsBehindALargeAnswer`, `whileItsOwnAnswersStayBounded` | a socket that is backed up may hold 1 MiB and one pipeline's answer more |
 | [ALTER COLUMN changed what old rows read as](sql-alter-changes-old-values.md) | P17 | fixed | `AlterColumnPropertyTest` | not measured |
 | [A new default rewrote other columns' values](sql-alter-default-rewrites-rows.md) | P17, D4 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
@@ -318,6 +335,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [A dump with an older stored value came back changed, or was refused](sql8-dump-recomputes-stored-column.md) | P24, D4 | fixed | `ConversionTest.olderStoredValuesComeBackFromADumpAndAreProtected`, `anOlderUniqueStoredColumnComesBackFromADump` | a dump scans a table once more for each stored column; not measured. One with a stale column needs `writable_schema` |
 | [With no computed index, an UPDATE of another column broke a CHECK, a foreign key or a full-text index](sql8-unindexed-stored-column-drifts.md) | D4, O19 | fixed | `IndexUpgradeTest.withNoIndexOnlyAnUpdateThatWouldBreakSomethingIsRefused`, `aDatabaseWithNoIndexOpensHoweverLittleTimeThereIsForItsStoredColumns`, `aDatabaseWithNoIndexOpensEvenIfItsTriggerCannotBeCommitted`, `ConversionTest.olderStoredValuesComeBackFromADumpAndAreProtected` | one commit at the upgrade of a database with a stored column, and a scan of each column that something rests on; not measured. Some updates of stale rows are [refused](streams-stored-column-upgrade.md) until the owner follows the error |
 | [The upgrade's commit used up the key of a write that never ran](sql8-upgrade-uses-up-key.md) | D6, D7, D24, D25 | fixed | `CopiesTest.theUpgradeOfAnOlderFileUsesUpNoKey`, `aKeyOutlivesTheUpgradeThatItsRequestBeganWith` | none |
+| [A member on a nearly full disk deleted its sound state for a snapshot that could not finish](state-dropped-for-endless-snapshot.md) | O20, F3 | fixed | `CatchUpRoomTest.aBacklogThatDoesNotFitGivesWayToASnapshot`, `itKeepsItsStateThoughTheSnapshotIsSmallerIfThatCouldNotFinish` | A snapshot that replaces a state of at least its size may take its disk down to a quarter of the reserve while it lasts. Below that, a member keeps its old state until the snapshot would bring the disk back above it. |
 | [One flipped bit in RocksDB's manifest made an only host delete its tables](store-manifest-bit.md) | O22, F3 | fixed | `RecoveryTest.onlyCopyLosesNoFileToAnyManifestRecordThatRunsPastTheEnd`, `folderInUseIsLeftAlone` | A start opens the tables and reads the log (up to 192 MiB) twice; not measured |
 | [A store whose flush had met a full disk never resumed, though the room was back](store-never-resumes.md) | O20, F3 | fixed | `DiskSpaceTest.aStoreThatKeepsReclaimingResumesAfterItsDiskWasFull` | After a compaction has failed, deleted space comes back up to 15 s later. |
 | [A new database got another's auto_vacuum](streams-auto-vacuum.md) | D16, P16 | fixed | `UndoneSchemaTest.newDatabaseInheritsNoAutoVacuum` | see [streams-failed-add-column](streams-failed-add-column.md) |
@@ -344,6 +362,8 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [Dropping a late commit left another client's request unanswered for good](streams6-drop-forgets-answer.md) | D9, D6, D24, C29 | fixed | `LateCommitsTest.anAnswerThatWaitsBehindALostCommitStillLeaves` | none |
 | [A script that had lost time to a restore was torn if it then waited for the lock](streams6-queued-script-torn.md) | C22, D9 | fixed | `host.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp` | none |
 | [At a round trip of about 25 ms, half of the waiting writes outlived their token](streams6-watchdog-skips-half.md) | S8, D30 | fixed | `LateCommitsTest.theEdgeIsAskedAboutEveryWaitingWrite` | A request may be asked about 20 ms later. |
+| [On a backed-up WebSocket, a read transaction expired while its answer waited](streams8-answer-behind-backlog-expires.md) | D9, D20 | fixed | `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong`, `aStreamIsKeptUntilItsClientHasReadWhatTheNetworkTook`, `butNotForEverIfItAnswersNoPing` | while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s; a ping for each MiB |
+| [A stopping edge exited under a WebSocket whose queries overlapped](streams8-busy-socket-cut-at-stop.md) | O14 | fixed | `SocketTest.atTheLastCallAnAnswerWaitsForTheQueryThatOverlapsIt`, `aStopBeginsNothingThatItsExitWillCutOff`, `soASocketThatIsNeverQuietGivesUpTheLockAndHearsWhatWasNotRun` | in a stop's last 4 s, such a socket's answers can be 3 s late; one with open streams runs nothing new in the last second |
 | [Rows that a trigger left under `OR FAIL` escaped a key in a transaction](streams8-key-misses-trigger-rows.md) | D24 | fixed | `KeysInTransactionsTest.soDoesOneOnAStatementThatFailedAndLeftItsTriggersRows` | none |
 | [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
 | [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
@@ -363,6 +383,7 @@ There are 352 files: 297 fixed, 34 partly fixed and 21 open. Some share a cause.
 | [Sizes stayed wrong after a shard forgot a move](usage-forgotten-move.md) | U2, U12 | fixed | OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays | After a loss, each shard of each affected account scans that account's records twice, and again when the account reaches a new shard. Not measured. |
 | [Usage by database fell in the wrong hours after a true jump of the clock](usage-hours-after-sleep.md) | U7, U9 | fixed | BillingTest.hoursFollowAJumpThatEveryClockHasMade | If all of a shard's clocks jump ahead wrongly and come back, usage by database stays in the later hour until that comes. |
 | [The usage by database left out a new database](usage-new-database-unlisted.md) | U9, U10 | fixed | OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf, and the simulator's audit | Each such call has a routing replica make a round and scan the account's names, and gets 503 if too few sites answer. Not measured. |
+| [After a crash, `rows_read` by database was more than the organization's](usage-reads-over-organizations.md) | U5 | fixed | `BillingTest.theLastReadsOfADatabaseThatLeavesCountForItsAccountTooAfterACrash` | One more log entry for a move or a delete of a database that was read in the last second |
 | [One account's calls for usage got other accounts 429](usage-scans-shared.md) | D9 | fixed | BillingTest.oneAccountsScansRefuseNoOthers | An account's scans of one shard run one after another. Not measured. |
 
 ## Independent tests

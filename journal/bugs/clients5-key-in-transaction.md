@@ -1,8 +1,8 @@
 # A key on a write inside a transaction counted for nothing if the COMMIT had none
 
-- **Promise:** D24
-- **State:** fixed
-- **Test:** `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`
+- **Promise:** D24, D25
+- **State:** partly fixed
+- **Test:** `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail
 - **Cost:** one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer
 
 An independent test of clients found it. `BEGIN`, a keyed `INSERT` and a `COMMIT` with no key, in three requests, were applied again when all three were repeated.

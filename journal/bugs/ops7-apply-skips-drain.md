@@ -15,4 +15,4 @@ An independent test of the operator's tools added a node while the first edge wa
 
 **Set aside.** Refusing every apply with no sequencer would stop one that only writes the nodes' folders, when the fleet may be down for want of it.
 
-The tester saw the script fail, and it holds now.
+The tester saw the script fail, and it holds now. The test was seen to fail without the fix.

@@ -11,4 +11,4 @@ An independent test of the operator's tools rotated a token a second after its b
 
 **Fix.** A revocation wakes the uploader, and gives up only for a step that began after it. An entry counts once there is a snapshot to replay it on.
 
-The tester saw the script fail, and it holds now. The tests use calls that came with the fix.
+The tester saw the script fail, and it holds now. The tests use calls that came with the fix, and were seen to fail with its logic taken out.

@@ -1,14 +1,14 @@
 package dev.flotilla.object;
 
+import static dev.flotilla.protocol.BatonMarks.parse;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.Baton;
 import dev.flotilla.wire.move.StreamState;
-import java.util.Base64;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +51,7 @@ final class Batons {
     } else if (stream.connection == null) {
       baton.setBesideStoredSql(stream.state.toBuilder().clearStoredSql());
     }
-    stream.baton =
-        stream.mark
-            + Base64.getUrlEncoder().withoutPadding().encodeToString(baton.build().toByteArray());
+    stream.baton = stream.mark + BatonMarks.encode(baton.build());
   }
 
   /** The stream is gone, though its baton has not been used. */
@@ -126,13 +124,5 @@ final class Batons {
     Baton baton = parse(text);
     ByteString name = baton.getStream().isEmpty() ? baton.getSecret() : baton.getStream();
     return new Turn(name.substring(0, Math.min(name.size(), STREAM_BYTES)), baton.getTurn());
-  }
-
-  private static Baton parse(String text) {
-    try {
-      return Baton.parseFrom(Base64.getUrlDecoder().decode(BatonMarks.hostPart(text)));
-    } catch (IllegalArgumentException | InvalidProtocolBufferException forged) {
-      return Baton.getDefaultInstance();
-    }
   }
 }

@@ -621,9 +621,11 @@ public final class DatabaseObject {
         stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
       }
       boolean isTied = stream.connection != null;
-      if ((isTied || stream.state.getForeignKeysOff())
+      String setting =
+          isTied ? BatonMarks.TIED : stream.state.getForeignKeysOff() ? BatonMarks.KEYS_OFF : "";
+      if ((!setting.isEmpty() || stream.state.getLastInsertRowid() != 0)
           && node.resources.peek.asksAutocommit(request.requests)) {
-        stream.mark = BatonMarks.AUTOCOMMIT + (isTied ? BatonMarks.TIED : BatonMarks.KEYS_OFF);
+        stream.mark = BatonMarks.AUTOCOMMIT + setting;
       }
     }
     streams().issueBaton(stream, request.turn);

@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.wire.move.Baton;
 import java.util.Base64;
 
 /** The starts of batons that mean something to an edge. The rest of a baton is its host's. */
 public final class BatonMarks {
   /**
-   * The stream is in a transaction or has a setting, and its last request ended by asking whether
-   * it is in autocommit.
+   * The stream is in a transaction or has a setting or a last rowid, and its last request ended by
+   * asking whether it is in autocommit.
    */
   public static final String TRACKED = "t.";
 
@@ -52,21 +53,34 @@ public final class BatonMarks {
 
   /**
    * What goes on once a lost transaction is rolled back, or a request outside one is refused. It
-   * never drops a setting in silence.
+   * never drops a setting in silence, and a refusal keeps the last rowid.
    */
   public static String afterRollback(String baton) {
     if (has(baton, TIED)) {
       return AUTOCOMMIT + TIED + DEAD;
     }
-    return has(baton, KEYS_OFF) ? NEW_WITH_KEYS_OFF + nameAfter(baton) : "";
-  }
-
-  /** The refused request may have written, and so have spent the old name. */
-  private static String nameAfter(String baton) {
+    // The refused request may have written, and so have spent the old name.
     ByteString name =
         ByteString.copyFrom(Hashing.sha256().hashString(baton, UTF_8).asBytes(), 0, NAME_BYTES);
-    return Base64.getUrlEncoder()
-        .withoutPadding()
-        .encodeToString(Baton.newBuilder().setSecret(name).build().toByteArray());
+    Baton.Builder next = Baton.newBuilder().setSecret(name);
+    Baton last = parse(baton);
+    if (baton.startsWith(AUTOCOMMIT) && last.hasState()) {
+      next.setDatabase(last.getDatabase()).setState(last.getState());
+      return AUTOCOMMIT + (has(baton, KEYS_OFF) ? KEYS_OFF : "") + encode(next.build());
+    }
+    return has(baton, KEYS_OFF) ? NEW_WITH_KEYS_OFF + encode(next.build()) : "";
+  }
+
+  public static String encode(Baton hostPart) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(hostPart.toByteArray());
+  }
+
+  /** Its host's part, which is empty if it is forged. */
+  public static Baton parse(String baton) {
+    try {
+      return Baton.parseFrom(Base64.getUrlDecoder().decode(hostPart(baton)));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException forged) {
+      return Baton.getDefaultInstance();
+    }
   }
 }

@@ -197,7 +197,8 @@ class DeduplicatorTest extends OneDatabase {
 
   @Test
   void andAStreamWithASettingThatIsAskedAbout() {
-    assertThat(asked("", INSERT)).doesNotStartWith(BatonMarks.TRACKED);
+    rig.run(database, INSERT);
+    assertThat(asked("", "UPDATE t SET rowid = rowid")).doesNotStartWith(BatonMarks.TRACKED);
     assertThat(BatonMarks.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
         .isEqualTo(BatonMarks.AUTOCOMMIT + BatonMarks.TIED + BatonMarks.DEAD);
 
@@ -209,6 +210,18 @@ class DeduplicatorTest extends OneDatabase {
     }
     assertThat(foreignKeys(baton)).isZero();
     assertThat(rig.number(database, COUNT)).isEqualTo(4);
+  }
+
+  @Test
+  void andOneThatHasInsertedARow() {
+    String baton = asked("", "INSERT INTO t (rowid) VALUES (7)");
+    for (int refusals = 0; refusals < 2; refusals++) {
+      assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
+      baton = BatonMarks.afterRollback(baton);
+    }
+    asked(baton, "UPDATE t SET rowid = last_insert_rowid() + 1");
+
+    assertThat(rig.number(database, "SELECT rowid FROM t")).isEqualTo(8);
   }
 
   private String asked(String baton, String sql) {

@@ -2,6 +2,8 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
@@ -22,6 +24,19 @@ class KeysInTransactionsTest extends OneDatabase {
     assertThat(failure(request("", "job", INSERT))).isEqualTo(Code.CONFLICT);
     rig.run(database, INSERT);
     assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("CONFLICT")
+  void aRepeatGetsTheFirstAnswer() {
+    rig.run(commit(run(begin(), "job", INSERT), ""));
+
+    String outcome =
+        world.await(
+            rig.send(request(begin(), "job", INSERT))
+                .handle(
+                    (_, thrown) -> thrown == null ? "answer" : Failure.of(thrown).code().name()));
+    assertThat(outcome).isEqualTo("answer");
   }
 
   @Test

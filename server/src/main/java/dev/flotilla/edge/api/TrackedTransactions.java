@@ -57,10 +57,10 @@ final class TrackedTransactions {
    * from a bare question, which the client sends by itself, and whose errors the app never sees.
    */
   static boolean covers(String baton, Buffer requests, Failure failure) {
-    if (!baton.startsWith(BatonMarks.TRACKED) || !mayPass(failure)) {
+    if (!baton.startsWith(BatonMarks.TRACKED) || !mayPass(failure) || isTooMinor(baton, failure)) {
       return false;
     }
-    return baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED
+    return (baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED)
         ? new PipelinePeek().onlyAsksAutocommit(requests)
         : new PipelinePeek().asksAutocommit(requests);
   }
@@ -114,7 +114,10 @@ final class TrackedTransactions {
     Matcher baton =
         BATON.matcher(
             new String(body.array(), 0, Math.min(body.size(), MAX_START_BYTES), US_ASCII));
-    if (!isContinuedBy(body) || !baton.lookingAt() || !mayPass(failure)) {
+    if (!isContinuedBy(body)
+        || !baton.lookingAt()
+        || !mayPass(failure)
+        || isTooMinor(baton.group(1), failure)) {
       return Optional.empty();
     }
     Buffer requests = new Buffer();
@@ -136,6 +139,12 @@ final class TrackedTransactions {
     return Code.STREAM_EXPIRED.because(
         "an earlier request of this transaction failed and ended it, so this was not run; send a"
             + " ROLLBACK by itself to go on");
+  }
+
+  /** A stream with only a last rowid to lose gets the HTTP errors that invite no repeat. */
+  private static boolean isTooMinor(String baton, Failure failure) {
+    return baton.equals(BatonMarks.AUTOCOMMIT + BatonMarks.hostPart(baton))
+        && failure.code().httpStatus() < Code.OVERLOADED.httpStatus();
   }
 
   /** A database that is gone refuses the statements that follow too. */

@@ -86,6 +86,17 @@ class TrackedTransactionsTest {
     wire.runFor(Duration.ofSeconds(1));
   }
 
+  @Test
+  void aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat() {
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+
+    assertThat(post(script("t.a.open", "INSERT")).json().at("/results/0/error/code").asText())
+        .isEqualTo("OVERLOADED");
+    assertThat(wire.call("POST", PIPELINE, "bad", script("t.a.open", "INSERT")).status())
+        .isEqualTo(401);
+    wire.runFor(Duration.ofSeconds(1));
+  }
+
   /** The driver asks by itself after an error, and hides what that request gets. */
   @Test
   void onlyARequestOfTheAppsHearsThatItsSettingsAreLost() {
