@@ -6,6 +6,7 @@ import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.DiskRoom;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ final class Progress {
 
   /** A follower that stores nothing for this long is not catching up, though it may answer. */
   private static final int STALL_TICKS = 50;
+
+  /** Distance or a slow disk may keep a follower this far behind the commits, and it keeps up. */
+  private static final int LAG_TICKS = 10;
+
+  /** A successor must reach the end of the log before the hand-over is given up. */
+  private static final int SUCCESSOR_LAG_TICKS = Timing.HANDOVER_TICKS - 1;
 
   /** A follower that keeps up may lack this much, and always gets it: it may hold deletes. */
   private static final int USUAL_LAG_SEGMENTS = 2;
@@ -57,7 +64,7 @@ final class Progress {
   /** For how many heartbeats in a row the follower has kept up. */
   private int fitTicks;
 
-  /** For how many in a row it has been willing to lead as well. */
+  /** For how many in a row it has been willing to lead as well, and close enough behind. */
   private int willingTicks;
 
   private int unfitTicks;
@@ -69,10 +76,11 @@ final class Progress {
   /** Until the follower has said, its copy may have come from the leader. */
   private List<String> sources;
 
-  /** Since the follower last had all that was committed a heartbeat earlier. */
+  /** Since the follower last kept up. */
   private int behindTicks = Timing.SILENCE_TICKS;
 
-  private long earlierCommit;
+  /** The commit index at each of the last ticks, the latest first. */
+  private final long[] earlierCommits = new long[LAG_TICKS + 1];
 
   /** Null unless its disk is short of room. */
   private @Nullable DiskRoom room;
@@ -95,7 +103,7 @@ final class Progress {
     // A node can be removed and added again within one term.
     this.stream = raft.node.random().nextInt(Integer.MAX_VALUE);
     this.next = log.lastIndex() + 1;
-    this.earlierCommit = log.commit();
+    Arrays.fill(earlierCommits, log.commit());
     this.sources = raft.lineage().nodes().asList();
   }
 
@@ -241,6 +249,8 @@ final class Progress {
   }
 
   void tick() {
+    System.arraycopy(earlierCommits, 0, earlierCommits, 1, LAG_TICKS);
+    earlierCommits[0] = log.commit();
     quietTicks++;
     unheardTicks++;
     stalledTicks = match == log.lastIndex() ? 0 : stalledTicks + 1;
@@ -317,9 +327,10 @@ final class Progress {
     isKnownSound = !wantsSnapshot;
     sources = reply.getSourcesList();
     room = reply.hasRoom() ? reply.getRoom() : null;
-    boolean keepsUp = match > 0 && match >= earlierCommit;
+    boolean keepsUp = match > 0 && match >= earlierCommits[LAG_TICKS];
     boolean isFit = (reply.getFit() || reply.getReluctant()) && keepsUp;
-    willingTicks = reply.getFit() ? willingTicks + 1 : 0;
+    boolean isClose = match >= earlierCommits[SUCCESSOR_LAG_TICKS];
+    willingTicks = reply.getFit() && isClose ? willingTicks + 1 : 0;
     unfitTicks = isFit ? 0 : unfitTicks;
     pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
     boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
@@ -327,7 +338,6 @@ final class Progress {
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
     }
-    earlierCommit = log.commit();
     if (quietTicks >= QUIET_TICKS && Math.min(match, reply.getLastIndex()) < log.lastIndex()) {
       ask();
     }

@@ -279,6 +279,48 @@ final class ElectionTest {
   }
 
   @Test
+  void aFarMemberGetsItsVoteBackUnderSteadyWrites() {
+    keepWritingFarFrom("c", Duration.ofMillis(310));
+    rig.runSeconds(5);
+    assertThat(rig.status("a").getStuckList()).isEmpty();
+    rig.loseMessagesOf("c");
+    rig.runSeconds(20);
+    assertThat(rig.replica("a").getMembersList()).doesNotContain("c");
+
+    rig.loseNoMessages();
+    rig.runSeconds(20);
+    assertThat(rig.replica("a").getMembersList()).contains("c");
+    rig.machine("b").crash();
+    rig.write(1);
+  }
+
+  @Test
+  void aShardMovesToAFarHomeUnderSteadyWrites() {
+    keepWritingFarFrom("d", Duration.ofMillis(310));
+    rig.changeMembers(Rig.SHARD, List.of("d", "a", "b"));
+    rig.runSeconds(40);
+    assertThat(rig.leader()).contains("d");
+    assertThat(rig.replica("d").getMembersList()).containsExactlyInAnyOrder("a", "b", "d");
+  }
+
+  @Test
+  void aHomeTooFarBehindForAHandOverVotesAndHoldsUpNoWrite() {
+    List<CompletableFuture<Void>> writes = keepWritingFarFrom("d", Duration.ofMillis(800));
+    rig.changeMembers(Rig.SHARD, List.of("d", "a", "b"));
+    rig.runSeconds(30);
+    assertThat(rig.replica("a").getMembersList()).containsExactlyInAnyOrder("a", "b", "d");
+    for (int i = 0; i < 300; i++) {
+      rig.world.runFor(Timing.TICK);
+      assertThat(writes.get(writes.size() - 2)).isCompleted();
+    }
+  }
+
+  private List<CompletableFuture<Void>> keepWritingFarFrom(String far, Duration roundTrip) {
+    rig.setRoundTrip(far, roundTrip);
+    return rig.keepWriting(Timing.TICK, new CompletableFuture<>());
+  }
+
+  @Test
   void aNodeThatStopsCleanlyLeavesALeaderBehind() {
     rig.runSeconds(1);
     rig.world.await(rig.driver("a").handOver());

@@ -259,6 +259,19 @@ final class HealingTest {
   }
 
   @Test
+  void aFarVoterUnderSteadyWritesIsNoReasonToSkipTheScrubBeforeAMove() {
+    Rig hourly = Rig.ofThree();
+    hourly.setRoundTrip("c", Duration.ofMillis(310));
+    hourly.keepWriting(Duration.ofMillis(50), new CompletableFuture<>());
+    hourly.runSeconds(5);
+    hourly.world.await(hourly.changeMembers(SHARD, List.of("a", "d", "e")));
+    hourly.runSeconds(20);
+
+    assertThat(hourly.replica("a").getMembersList()).containsExactly("a", "d", "e");
+    assertThat(hourly.counter("a", "scrubs")).isEqualTo(1);
+  }
+
+  @Test
   void aMoveOffEveryIndependentCopyDoesNotWaitForTheHourlyScrub() {
     Rig hourly = Rig.ofThree();
     hourly.world.await(hourly.changeMembers(SHARD, List.of("a", "d", "e")));

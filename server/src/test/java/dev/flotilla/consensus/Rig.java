@@ -227,6 +227,14 @@ final class Rig {
     world.network().dropIf(message -> message.from().equals(node) || message.to().equals(node));
   }
 
+  /** Puts one node this far from all others. */
+  void setRoundTrip(String far, Duration roundTrip) {
+    world
+        .network()
+        .setLatency((from, to) ->
+            from.name().equals(far) || to.name().equals(far) ? roundTrip.toNanos() / 2 : 200_000);
+  }
+
   void loseNoMessages() {
     world.network().dropIf(_ -> false);
   }
