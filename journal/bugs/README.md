@@ -8,14 +8,13 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 373 files: 317 fixed, 36 partly fixed and 20 open. Some share a cause.
+There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
-| [At a drain, a long write can get 504](drain-unknown-on-young-successor.md) | D7, D9, F21 | open | `e2e/known/record-long-request-at-handover.mjs`, expected to fail now and then | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
@@ -152,6 +151,7 @@ There are 373 files: 317 fixed, 36 partly fixed and 20 open. Some share a cause.
 | [On a detour, one account's large reads gave other accounts 503 and 504](core7-detour-charged-to-nobody.md) | S15, B7 | fixed | `DetourTest.eachLegTakesTheAccountsShareOfItsLink` | One more copy of a detoured answer, on each leg |
 | [A deleted database's last reads were missing from its usage](core7-reads-behind-delete.md) | U5, B11 | fixed | `BillingTest.readsThatAreLoggedJustBehindADeleteStayItsOwn` | A leader remembers its last 1,024 deletes for 30 s |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
+| [Under steady writes, a member that was over 100 ms behind never got a vote](core9-lagging-member-no-vote.md) | O4, F21, F3, F8, F11, F17, B7 | fixed | `ElectionTest.aFarMemberGetsItsVoteBackUnderSteadyWrites`, `aShardMovesToAFarHomeUnderSteadyWrites` and `aHomeTooFarBehindForAHandOverVotesAndHoldsUpNoWrite`; `HealingTest.aFarVoterUnderSteadyWritesIsNoReasonToSkipTheScrubBeforeAMove` | A follower that stops storing is reported, and counted as needed or unfit, up to 1 s later. A hand-over may pick a member that is 0.4 s behind, and holds writes back while it catches up. |
 | [A leader whose disk hung under a large write got no vote back for five minutes](core9-stalled-leader-no-vote.md) | F17, F8, F11, B7 | fixed | `ElectionTest.aMemberThatAvoidsLeadingGetsItsVoteBackButNotTheLead` | Protocol 3 has one more field. |
 | [Several large deletes at once took the last of a disk](deletes-at-once-fill-disk.md) | O20, F3 | fixed | `DiskRoomTest.largeDeletesAtOnceShareTheRoomThatIsLeft` | Inside a disk's reserve, more of the large deletes that come at once get 503, and must be sent again: 7 and 4 of 12 in two runs of the script, against 3. |
 | [A write took a detour though its client had hung up](detour-skips-last-checks.md) | D30, S7 | fixed | `DetourTest.aWriteWhoseClientHasHungUpTakesNoDetour` | none |
@@ -163,6 +163,7 @@ There are 373 files: 317 fixed, 36 partly fixed and 20 open. Some share a cause.
 | [In a locale with digits of its own, a restart set every store aside](disk-locale-digits.md) | B8, D2, F1, O22 | fixed | `RecoveryTest.localeWithDigitsOfItsOwnChangesNothing`, `logThatWasNamedInOtherDigitsOpens` | One more listing and three folder syncs at each start; not measured |
 | [A deleted database's space did not come back after a restart soon after the delete](disk-space-after-restart.md) | O21, O20 | fixed | `DiskSpaceTest.deletedRecordsGiveTheirSpaceBack`, with `afterRestart` | One more small record in a checkpoint that deletes something; not measured |
 | [A leader whose disk stalled took writes into its heap until it died](disk-stalled-leader.md) | F3, O26 | fixed | `HealingTest.aLeaderWhoseDiskStallsKeepsLittleUnsyncedAndHandsOver` | Writes wait while 24 MiB are unsynced. A node where that lasts 1.5 s gives its shards away for 5 minutes. |
+| [At a drain, a long write could get 504](drain-unknown-on-young-successor.md) | D7, D9, F21 | fixed | `StreamHandoffTest.butAWriteThatItHeldBackIsRefusedAsNotApplied`, `soIsALargeOneWhoseEndItHadYetToLog` | none |
 | [A dump with a bare Infinity was refused](dump-bare-infinity.md) | P20 | fixed | `ConversionTest.bareInfinityIsAReal` | none |
 | [A dump was refused at an edge with a nearly full disk](dump-on-nearly-full-edge.md) | F20, against P25 | fixed | "an edge whose disk takes no copy gives the same dump" in `e2e/src/transfer.test.ts`; each dump of `ConversionTest` is now made both ways | On such an edge, a round trip to the shard for each run of 4 to 128 pages, and about 9 MiB of memory for each dump. It holds the history while it lasts, as an export does. |
 | [A WebSocket handshake with a wrong Connection header got no answer](edge-bad-handshake-hangs.md) | D10, P13 | fixed | `RequestFuzzTest.http`, seed 134 | none |
@@ -421,8 +422,11 @@ Each was made by a model that had written none of the code, on real processes.
 | | The fixes of upgrades and imports, 20 minutes | 5, `sql8-*` | 26 full-text shapes; a backlog of indexes through a kill | A tenant can make the backlog's view; a trigger stays after `DROP INDEX`; retyping the key of the widest `STRICT` table fails |
 | | The fixes of backups, the audit list and clocks, cut off after 9 minutes | 2, `ops8-*` | A backup of 0.2.0 through 16 faults. Only read: detours, and lists beside a dead shard. | `rows_read` by database was 1% over the organization's after crashes; each revocation makes an object in the backup |
 | | The fixes of disks, cut off after 10 minutes | 1, `core8-*` | 13,689 writes through 12 refills. Only read: second old copies, hung routing replicas, scrubs. | Large deletes at once can fill a disk |
-
-No independent test has met the fixes of the `*8-*` bugs, of the two `*7-*` bugs about moves, or of the detour's last checks.
+| After those fixes | The fixes of stored columns and WebSockets | 5, `last8-*`; their fixers found five more | 240 upgraded databases under keyed writes. Only read: moves, a rotation at a hand-over, detours. | |
+| Fifth, on e6d1765b, 55 minutes each | The core | 2, `core9-*` | 4,700 restores, 2,350 moves and 1,100 branches; 57,800 writes through 11 losses of sites, cuts and hung disks, with the placer's own moves; two regions 250 ms apart. Ran the fixes of second old copies, hung routing replicas and moves. Only read: scrubs, long rollbacks, detours, a rotation at a hand-over. | A restore twice got 503 for a client that still waited, on starved cores; a scrub with a hung follower |
+| | Clients and connectors | 4, `clients9-*`, and one from its leads | 355,000 statements beside SQLite; 2,000 round trips and 2,400 imports; five clients through 23 faults; the console | `changes()` after `DROP TABLE` with foreign keys; `integrity_check` zeroes the last rowid after an FTS4 write; a shell's dump with a NUL in full-text content is refused; Prisma and `drizzle-kit` |
+| | The operator's tools | 6, `ops9-*` | Folders of 0.1.0 and 0.2.0 after `kill -9`, and backups of 0.2.0; drills; restores with PostgreSQL in a drain; keys and certificates under load; about 40 commands of the manual | S3 and systemd; `shard restore` after a change of `prefix` may load the earlier fleet's state; one shard that cannot be restored stops the rest |
+| | A record of clients | 1, `record9-*` | 860,000 requests through 92 episodes, most with TLS, with faults between clients and edges; no lost, doubled or misread write. One checker missed 1 or 2 of 19 planted lies. | With TLS, on cores that were 80 to 100% busy, one node stalled for up to 4.4 s and creates took 7.4 s, in two runs, for no cause that was found; clock jumps; delay |
 
 Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. Both failed, and neither lost a write or gave a stale read.
 
