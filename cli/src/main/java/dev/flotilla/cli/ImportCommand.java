@@ -5,21 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.SQLiteConnection;
-import org.sqlite.core.Codes;
-import org.sqlite.core.DB;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,40 +52,18 @@ final class ImportCommand implements Callable<Integer> {
     }
     Path path = Path.of(file);
     checkArgument(!Files.isDirectory(path), "%s is a folder, not a SQLite file or a dump", file);
-    if (!hasLog(path)) {
+    if (!SqliteFiles.isOne(path)) {
       importFrom(path);
       return 0;
     }
     Path copy = Files.createTempFile("flotilla-import", ".db");
     try {
-      copyWithLog(path, copy);
+      SqliteFiles.copy(path, copy);
       importFrom(copy);
     } finally {
       Files.delete(copy);
     }
     return 0;
-  }
-
-  /** While a program has a database open, or after it crashed, the file alone is not all of it. */
-  private static boolean hasLog(Path path) throws IOException {
-    Path real = Files.isRegularFile(path) ? path.toRealPath() : path;
-    return Stream.of("-wal", "-journal").anyMatch(suffix -> new File(real + suffix).length() > 0);
-  }
-
-  /** Page for page, and within one read transaction. A VACUUM INTO may give rows other rowids. */
-  private static void copyWithLog(Path path, Path copy) throws IOException {
-    try (Connection source = DriverManager.getConnection("jdbc:sqlite:" + path.toUri());
-        Statement read = source.createStatement()) {
-      source.setAutoCommit(false);
-      read.execute("SELECT count(*) FROM sqlite_schema");
-      DB database = source.unwrap(SQLiteConnection.class).getDatabase();
-      int code = database.backup("main", copy.toString(), null);
-      if (code != Codes.SQLITE_OK) {
-        throw DB.newSQLException(code, "it could not be copied");
-      }
-    } catch (SQLException e) {
-      throw new IOException("cannot read " + path + " with its log: " + e.getMessage(), e);
-    }
   }
 
   void importFrom(Path path) throws IOException {
