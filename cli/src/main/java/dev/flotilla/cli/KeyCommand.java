@@ -91,12 +91,12 @@ final class KeyCommand {
     FleetFile.Secrets secrets = before.secrets();
     FleetFile after =
         before.with("secrets", new FleetFile.Secrets(before.adminToken(), secrets.node(), keys));
-    after.write(file);
     for (NodeEntry node : after.nodes()) {
       Path copy = dir.path().resolve("nodes").resolve(node.name()).resolve(FleetFile.NAME);
       if (Files.exists(copy)) {
         after.copyFor(node).write(copy);
       }
     }
+    after.write(file); // Last, so that a step that is cut short can be repeated.
   }
 }
