@@ -45,6 +45,9 @@ final class DataShard extends Shard implements ShardState.Listener {
   /** It leads, and waits for its host's clock to be checked. */
   private boolean awaitsClock;
 
+  /** When this replica saw the receipts age, or else opened. No leader aged them later. */
+  private long agedNanos;
+
   private HandedStreams handed = HandedStreams.getDefaultInstance();
 
   DataShard(Services services, Replica replica) {
@@ -53,6 +56,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
     this.state = new ShardState(context.store(), replica.shard(), services.cachedRecords(), this);
     this.recentWrites = new RecentWrites(context.loop(), state.receipts.highestAttempts());
+    this.agedNanos = context.loop().nanoTime();
   }
 
   /**
@@ -215,7 +219,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       return;
     }
     resumeFeed();
-    leadership = new Leadership(services, this, state, recentWrites);
+    leadership = new Leadership(services, this, state, recentWrites, agedNanos);
     if (cursor() > 0) {
       leadership.billing.start();
     }
@@ -331,6 +335,11 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (leadership != null) {
       leadership.onRejected(commit);
     }
+  }
+
+  @Override
+  public void onOlder() {
+    agedNanos = context.loop().nanoTime();
   }
 
   @Override

@@ -43,14 +43,15 @@ final class Deduplicator {
   private final RecentWrites recentWrites;
   private long agedNanos;
 
-  Deduplicator(Loop clock, Limits limits, ShardLeader leader, RecentWrites recentWrites) {
+  Deduplicator(
+      Loop clock, Limits limits, ShardLeader leader, RecentWrites recentWrites, long agedNanos) {
     this.bytesADay =
         Math.max(
             LEAST_BYTES_A_DAY, LongMath.saturatedMultiply(TIMES_HISTORY, limits.historyBytes()));
     this.clock = clock;
     this.leader = leader;
     this.recentWrites = recentWrites;
-    this.agedNanos = clock.nanoTime();
+    this.agedNanos = agedNanos;
   }
 
   void checkNotFenced(QueryCall call) {

@@ -87,7 +87,8 @@ final class Leadership implements ShardPort, ShardLeader {
   private String outdated = "";
   private boolean ended;
 
-  Leadership(Services services, Shard shard, ShardState state, RecentWrites recentWrites) {
+  Leadership(
+      Services services, Shard shard, ShardState state, RecentWrites recentWrites, long agedNanos) {
     this.services = services;
     this.shard = shard;
     this.state = state;
@@ -98,7 +99,7 @@ final class Leadership implements ShardPort, ShardLeader {
     this.templates = new Templates(services.context(), services.shards(), this);
     this.deduplicator =
         new Deduplicator(
-            services.context().loop(), services.context().limits(), this, recentWrites);
+            services.context().loop(), services.context().limits(), this, recentWrites, agedNanos);
     this.uploads =
         new Uploads(
             services.context(),

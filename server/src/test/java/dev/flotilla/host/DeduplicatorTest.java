@@ -4,6 +4,7 @@ import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import dev.flotilla.host.state.Receipts;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -120,6 +121,22 @@ class DeduplicatorTest extends OneDatabase {
     assertThat(rig.run(rig.query(database, INSERT).setIdempotencyKey("key"))).isEqualTo(first);
     rig.run(database, INSERT);
     assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod() {
+    for (int i = 0; i < 7; i++) {
+      world.runFor(Duration.ofMinutes(4));
+      assertThat(rig.leads("a")).isTrue();
+      world.network().isolate("a");
+      world.runFor(Duration.ofSeconds(5));
+      assertThat(rig.leads("a")).isFalse();
+      world.network().heal();
+    }
+
+    byte[] age = world.context("b").store().get(Space.STATE, Shard.key(SHARD, 'e').bytes());
+    long atFirst = Duration.ofDays(1).dividedBy(Receipts.PERIOD);
+    assertThat(age).isEqualTo(Longs.toByteArray(atFirst + 2));
   }
 
   @Test

@@ -62,6 +62,9 @@ public final class ShardState {
     default void onRejected(CommitEntry commit) {}
 
     default void onGarbage() {}
+
+    /** The receipts have aged by one period. */
+    default void onOlder() {}
   }
 
   /** About a fifth of a millisecond. */
@@ -258,7 +261,10 @@ public final class ShardState {
         receipts.keep(command.getLateAnswer(), batch);
         listener.onLateAnswer(command.getLateAnswer());
       }
-      case OLDER -> receipts.growOlder(batch);
+      case OLDER -> {
+        receipts.growOlder(batch);
+        listener.onOlder();
+      }
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
       case HOUR -> sums.advanceHour(command.getHour());
