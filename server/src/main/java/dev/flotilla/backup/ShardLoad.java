@@ -74,7 +74,8 @@ final class ShardLoad {
   private static void checkIsThere(Backup backup) {
     for (int second = 0; !backup.isInReach(); second++) {
       if (second == BEGINNING_SECONDS) {
-        throw Code.NOT_FOUND.because("the fleet's own backup is empty or out of reach");
+        throw Code.NOT_FOUND.because(
+            "the backup of fleet " + backup.fleet() + " is empty or out of reach");
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     }

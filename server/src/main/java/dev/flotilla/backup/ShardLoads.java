@@ -43,9 +43,9 @@ public final class ShardLoads {
     if (own != null) {
       origins.add(new ShardLoad.Origin(() -> own, CatalogCut.NONE));
     }
-    if (ancestor != null) {
-      origins.add(
-          new ShardLoad.Origin(() -> ancestor.backup().open(ancestor.id()), ancestor.cut()));
+    for (Ancestor next = ancestor; next != null; next = next.earlier()) {
+      Ancestor it = next;
+      origins.add(new ShardLoad.Origin(() -> it.backup().open(it.id()), it.cut()));
     }
   }
 

@@ -167,7 +167,10 @@ public record FleetFile(
     List<String> keys = new ArrayList<>(secrets.tokens());
     keys.addAll(lost.secrets().tokens());
     return with("secrets", new Secrets(lost.adminToken(), secrets.node(), keys))
-        .with("restored_from", new Ancestor(lost.id(), lost.requireBackup(), feedSequence, undone));
+        .with(
+            "restored_from",
+            new Ancestor(
+                lost.id(), lost.requireBackup(), feedSequence, undone, lost.restoredFrom()));
   }
 
   public BackupSettings requireBackup() {
