@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { cp, mkdir, readdir, readFile, rename, rm, symlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
-import { Cluster, flotilla, type Status } from "./support/cluster.js";
+import { Cluster, flotilla, LAUNCHER, type Status } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { assertError, ok } from "./support/http.js";
 import { eventually, sleep } from "./support/wait.js";
@@ -152,11 +154,22 @@ describe("verify", () => {
 });
 
 const successor = await Cluster.plan("backup-successor");
+const third = await Cluster.plan("backup-third");
+const repeated = await Cluster.plan("backup-repeated");
 
 describe("a fleet that is lost", () => {
+  let lostApp: Database | undefined;
+
+  function appOn(fleet: Cluster): Database {
+    assert.ok(lostApp);
+    const { account: owner, name, id, token } = lostApp;
+    return new Database(new Account(fleet, owner.slug, owner.token), name, id, token);
+  }
+
   it("comes back on new disks and ports, with its ids, tokens and usage", async () => {
     const owner = await cluster.newAccount();
     const app = await owner.create("app", TABLE);
+    lostApp = app;
     const gone = await owner.create("gone", TABLE);
     ok(await owner.tryDelete("gone"));
     const usage = await owner.assertUsage({ databases: 1, rows_written: 2 });
@@ -191,5 +204,54 @@ describe("a fleet that is lost", () => {
     assert.deepEqual(await heir.names(), ["app", "new"]);
     await backedUp(successor);
     await flotilla("backup", "verify", "--dir", successor.dir);
+  });
+
+  it("has the shards that its successor's backup lacks, when that is lost too", async () => {
+    const { shard } = await successor.locate(appOn(successor));
+    const heir = appOn(successor).account;
+    let young = await heir.create("young", TABLE);
+    for (let edge = 1; (await successor.locate(young)).shard === shard; edge++) {
+      young = await heir.create(`young-${edge}`, TABLE, edge);
+    }
+    await backedUp(successor);
+    await Promise.all(successor.nodes.map((node) => node.kill()));
+    const fleetFile = await readFile(join(successor.dir, "fleet.json"), "utf8");
+    const { id } = JSON.parse(fleetFile) as { id: string };
+    // As if the successor had never restored this shard.
+    await rm(join(objects, id, `shard-${shard}`), { recursive: true });
+
+    await flotilla(...third.upArguments, "--restore", successor.dir, "--detach");
+    await third.load();
+
+    assert.deepEqual(await appOn(third).column(ROWS), [1]);
+    const owner = new Account(third, heir.slug, heir.token);
+    assert.deepEqual(
+      await new Database(owner, young.name, young.id, young.token).column(ROWS),
+      [1],
+    );
+    await third.down();
+  });
+
+  it("comes back by a repeat of a restore that was cut short, which sets no shard back", async () => {
+    const restore = [...repeated.upArguments, "--restore", cluster.dir, "--detach"];
+    const first = spawn(LAUNCHER, restore, { stdio: "ignore" });
+    const ended = once(first, "exit");
+    await eventually(() => repeated.load());
+    first.kill();
+    await ended;
+    await repeated.down();
+
+    await flotilla(...restore);
+    await repeated.load();
+    assert.deepEqual(await appOn(repeated).column(ROWS), [1]);
+    await repeated.healthy();
+    await appOn(repeated).column("INSERT INTO t VALUES (2)");
+    await repeated.down();
+    assert.match((await run(restore)).stderr, /needs a new --dir/);
+
+    // As if it had been cut short after the last shard.
+    await writeFile(join(repeated.dir, "restoring-shards"), "");
+    await repeated.up();
+    assert.deepEqual(await appOn(repeated).column(ROWS), [1, 2]);
   });
 });

@@ -78,11 +78,20 @@ final class LocalCluster {
     return ClusterFiles.write(folder.path(), fleet, nodes);
   }
 
-  /** For a cluster whose catalog has just been restored. */
+  /** For a cluster whose catalog has been restored. Shards that have a copy stay as they are. */
   void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
-    await(http, cluster, status -> status.hasNonNull("sequencer"));
+    await(http, cluster, status -> status.hasNonNull("sequencer") && hasEveryReplica(status));
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
     new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken())).restoreAll();
+  }
+
+  /** Until its members answer, a shard that an earlier run restored seems to have no copy. */
+  private static boolean hasEveryReplica(JsonNode status) {
+    JsonNode shards = status.path("shards");
+    return !shards.isEmpty()
+        && shards
+            .valueStream()
+            .allMatch(shard -> shard.path("replicas").size() >= shard.path("members").size());
   }
 
   void awaitReady(Http http, ClusterFile cluster) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.flotilla.backup.Ancestor;
 import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
@@ -33,6 +34,9 @@ import picocli.CommandLine.Option;
     footerHeading = Main.EXAMPLES,
     footer = {"  flotilla up", "  flotilla up --dir /tmp/demo --sites 5 --port 9001 --detach"})
 final class UpCommand implements Callable<Integer> {
+  /** It is in the folder from before a restore writes the fleet file until every shard is back. */
+  private static final String RESTORING_SHARDS = "restoring-shards";
+
   @Mixin private DirOption dir;
 
   @Option(names = "--sites", paramLabel = "N", description = "How many sites (default: 3).")
@@ -101,6 +105,8 @@ final class UpCommand implements Callable<Integer> {
         dir.path());
     LocalCluster nodes;
     ClusterFile cluster;
+    boolean isRestoring;
+    Path unfinished = folder.path().resolve(RESTORING_SHARDS);
     Thread stopper = new Thread(folder.runningNodes()::stop, "stop");
     try (FileChannel lock = FileChannel.open(folder.path().resolve("up.lock"), CREATE, WRITE)) {
       if (lock.tryLock() == null || folder.runningNodes().any()) {
@@ -109,11 +115,16 @@ final class UpCommand implements Callable<Integer> {
                 .formatted(folder.path(), dir.path()));
       }
       FleetFile lost = restore == null ? null : FleetFile.read(restore.resolve(FleetFile.NAME));
+      if (lost != null && Files.exists(unfinished) && succeeds(folder, lost)) {
+        lost = null; // An earlier run has restored the catalog.
+      }
       FleetFile fleet = configure(folder, lost);
       LocalCluster.checkPortsAreFree(fleet);
       if (lost != null) {
         fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
+        PrivateFiles.write(unfinished, new byte[0]);
       }
+      isRestoring = fleet.restoredFrom() != null && Files.exists(unfinished);
       nodes = new LocalCluster(folder, fleet);
       fleet.write(folder.fleetFile());
       FleetRestore.finish(folder.path());
@@ -122,17 +133,26 @@ final class UpCommand implements Callable<Integer> {
       cluster = nodes.start();
     }
     try (Http http = new Http()) {
-      if (restore != null) {
+      if (isRestoring) {
         nodes.restoreShards(http, cluster);
       }
       nodes.awaitReady(http, cluster);
     }
+    Files.deleteIfExists(unfinished);
     announce(folder, cluster);
     if (!detach) {
       nodes.watch();
     }
     release(stopper);
     return 0;
+  }
+
+  private static boolean succeeds(ClusterFolder folder, FleetFile lost) throws IOException {
+    if (!Files.exists(folder.fleetFile())) {
+      return false;
+    }
+    Ancestor ancestor = FleetFile.read(folder.fleetFile()).restoredFrom();
+    return ancestor != null && ancestor.id().equals(lost.id());
   }
 
   private static void release(Thread stopper) {
