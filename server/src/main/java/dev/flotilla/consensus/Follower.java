@@ -160,6 +160,7 @@ final class Follower implements Role {
 
   private void follow(String from) {
     raft.onElected();
+    raft.isHeir = false;
     if (!from.equals(leader)) {
       leader = from;
       electionTicks = isFirstSuccessor() ? Timing.MIN_ELECTION_TICKS : Timing.MAX_ELECTION_TICKS;

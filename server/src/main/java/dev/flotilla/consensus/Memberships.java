@@ -123,7 +123,9 @@ final class Memberships {
       Predicate<String> isSilent,
       Predicate<String> isAway,
       BiPredicate<String, String> sharesSite) {
-    return towardTarget(now, leader, isFit, isSilent, sharesSite)
+    // After an override a learner may lead, and it then promotes itself.
+    Predicate<String> isFitOrLeads = node -> node.equals(leader) || isFit.test(node);
+    return towardTarget(now, leader, isFitOrLeads, isSilent, sharesSite)
         .or(() -> withoutAbsentee(now, isAway))
         .map(step -> step.toBuilder().setChanging(true).build())
         .or(() ->

@@ -59,6 +59,12 @@ final class Raft {
   /** See {@link Replicas#keepLogsUntilReleased}. */
   boolean keepsLogUntilReleased;
 
+  /**
+   * An override has found no better copy than this one, and no other leader has been heard since.
+   * It stands even if it has no vote, which is safe since only voters count toward its quorums.
+   */
+  boolean isHeir;
+
   private final List<Outgoing> outgoing = new ArrayList<>();
 
   /** Other threads read it. */
@@ -344,6 +350,7 @@ final class Raft {
 
   /** Deletes the log and the state. */
   void discardAll(Membership committed) {
+    isHeir = false;
     log.reset(Positions.NONE, committed);
     setCondition(Condition.ABSENT);
   }
@@ -362,7 +369,7 @@ final class Raft {
         && !leaving
         && !isDiskHung()
         && !isBelowFloor()
-        && Memberships.isVoter(log.membership(), node.name());
+        && (isHeir || Memberships.isVoter(log.membership(), node.name()));
   }
 
   boolean isHoldingVotes() {
@@ -419,13 +426,7 @@ final class Raft {
 
   /** The answer waits for the disk, so that nobody sets a floor at an entry that a crash loses. */
   void answerProbe(String from, long nonce) {
-    MemberStatus.Builder status =
-        committedStatus()
-            .setNonce(nonce)
-            .setLast(log.last())
-            .setFloor(hardState.floor())
-            .setLatest(log.membership())
-            .setCondition(condition);
+    MemberStatus.Builder status = status().setNonce(nonce);
     if (role instanceof Leader leader) {
       status.setConfirmed(leader.isConfirmedSince(from, nonce));
       leader.forget(from);
@@ -450,10 +451,19 @@ final class Raft {
     send(to, message().setStatus(committedStatus()));
   }
 
+  MemberStatus.Builder status() {
+    return committedStatus()
+        .setLast(log.last())
+        .setFloor(hardState.floor())
+        .setLatest(log.membership())
+        .setOverridden(isHeir || (role instanceof Recovering own && own.isOverriding()));
+  }
+
   private MemberStatus.Builder committedStatus() {
     return MemberStatus.newBuilder()
         .setCommit(log.positionAt(log.commit()))
         .setCommitted(log.committedMembership())
+        .setCondition(condition)
         .putAllLives(hardState.lives.all());
   }
 
@@ -503,7 +513,10 @@ final class Raft {
 
   /** A replica that reaches further than the sender's commit may have been added again since. */
   private void onStatus(String from, MemberStatus status) {
-    if (!Memberships.includes(status.getCommitted(), node.name())
+    // A sender with no state may know of a removal that an override has given up.
+    boolean mayRemove = !isHeir || status.getCondition() != Condition.ABSENT;
+    if (mayRemove
+        && !Memberships.includes(status.getCommitted(), node.name())
         && Positions.isBefore(
             reach(), Positions.later(status.getCommit(), status.getCommitted().getPosition()))) {
       NonMember.retire(this, status.getCommitted());

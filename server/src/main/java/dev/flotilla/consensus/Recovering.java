@@ -59,6 +59,7 @@ final class Recovering implements Role {
     this.nonce = raft.node.random().nextLong() | 1;
     this.committed = raft.log.committedMembership();
     this.highestTerm = raft.term();
+    raft.isHeir = false;
     beginLifeAfter(raft.life());
   }
 
@@ -78,6 +79,10 @@ final class Recovering implements Role {
     fresh.overriding = true;
     raft.become(fresh);
     return true;
+  }
+
+  boolean isOverriding() {
+    return overriding;
   }
 
   @Override
@@ -144,6 +149,9 @@ final class Recovering implements Role {
       informants.add(from);
     } else if (message.hasProbe()) {
       learn(message.getProbe().getCommitted());
+      if (overriding) {
+        informants.add(from);
+      }
     }
   }
 
@@ -161,6 +169,10 @@ final class Recovering implements Role {
   private void probeAll() {
     Set<String> asked = recoveryPeers();
     asked.addAll(informants);
+    if (overriding) {
+      memberships().map(Memberships::everyone).forEach(asked::addAll);
+      asked.remove(raft.node.name());
+    }
     asked.forEach(this::probe);
   }
 
@@ -212,11 +224,21 @@ final class Recovering implements Role {
 
   /** Settles for the best log that comes with a state. */
   private void finishByOverride() {
-    Optional<Position> best =
-        votersAnswers()
-            .filter(answer -> answer.getCondition() != Condition.ABSENT)
-            .map(MemberStatus::getLast)
-            .reduce(Positions::later);
+    String self = raft.node.name();
+    Optional<Map.Entry<String, MemberStatus>> best =
+        answers.entrySet().stream()
+            .filter(answer -> mayLead(answer.getKey(), answer.getValue()))
+            .reduce((one, other) -> isBetter(other, one) ? other : one);
+    MemberStatus own = raft.status().build();
+    boolean isHeir =
+        raft.condition() == Condition.SOUND
+            && mayLead(self, own)
+            && best.map(other -> isBetter(Map.entry(self, own), other)).orElse(true);
+    if (isHeir) {
+      goBackIfRemoved(self, own);
+    } else {
+      best.ifPresent(it -> goBackIfRemoved(it.getKey(), it.getValue()));
+    }
     if (best.isPresent() && raft.condition() == Condition.ABSENT) {
       // Its log would only make it refuse the candidates that can serve.
       raft.discardAll(committed);
@@ -224,15 +246,51 @@ final class Recovering implements Role {
       raft.setCondition(Condition.ABSENT); // It may be founded anew, and not on half a snapshot.
     }
     if (committed.hasPosition()) {
-      finish(HardState.firstTermOfNextEra(highestTerm), best.orElse(Positions.NONE));
+      raft.isHeir = isHeir;
+      finish(
+          HardState.firstTermOfNextEra(highestTerm),
+          best.map(it -> it.getValue().getLast()).orElse(Positions.NONE));
     } else {
       overriding = false;
     }
   }
 
+  /**
+   * Whether an override can go on from this copy. One with no vote stands only if it has the order
+   * too. A removed one must count on all of today's voters, or some could go on apart from it.
+   */
+  private boolean mayLead(String node, MemberStatus copy) {
+    if (mayVote(node)) {
+      return copy.getCondition() != Condition.ABSENT;
+    }
+    return copy.getCondition() == Condition.SOUND
+        && copy.getOverridden()
+        && (isMember(node)
+            || memberships()
+                .allMatch(it -> copy.getLatest().getVotersList().containsAll(it.getVotersList())));
+  }
+
+  /** Between equal logs a voter's is better, and then the name decides, so that all agree. */
+  private boolean isBetter(
+      Map.Entry<String, MemberStatus> one, Map.Entry<String, MemberStatus> other) {
+    if (!one.getValue().getLast().equals(other.getValue().getLast())) {
+      return Positions.isBefore(other.getValue().getLast(), one.getValue().getLast());
+    }
+    return mayVote(one.getKey()) == mayVote(other.getKey())
+        ? one.getKey().compareTo(other.getKey()) < 0
+        : mayVote(one.getKey());
+  }
+
+  /** If the best copy is a removed member's, its removal is among the entries that are lost. */
+  private void goBackIfRemoved(String node, MemberStatus copy) {
+    if (!isMember(node)) {
+      committed = copy.getCommitted();
+      answers.clear();
+    }
+  }
+
   private void finish(long term, Position floor) {
-    String self = raft.node.name();
-    if (memberships().noneMatch(membership -> Memberships.includes(membership, self))) {
+    if (!raft.isHeir && !isMember(raft.node.name())) {
       NonMember.retire(raft, committed);
       return;
     }
@@ -257,6 +315,10 @@ final class Recovering implements Role {
             answers.values().stream().map(MemberStatus::getLatest));
     return Stream.concat(
         Stream.of(committed), latest.filter(each -> Memberships.isNewer(each, committed)));
+  }
+
+  private boolean isMember(String node) {
+    return memberships().anyMatch(membership -> Memberships.includes(membership, node));
   }
 
   private boolean mayVote(String node) {

@@ -108,9 +108,11 @@ public final class Refounding {
   private CompletableFuture<Void> found(
       OverrideSafety order, Placement placement, Map<String, Overridden> answers) {
     int shard = placement.getShard();
-    if (!answers.values().stream().allMatch(Overridden::getEmpty)) {
-      throw Code.CONFLICT.because("a member of shard " + shard + " has a copy of it");
-    }
+    answers.forEach((member, answer) -> {
+      if (!answer.getEmpty()) {
+        throw Code.CONFLICT.because(member + ", a member of shard " + shard + ", has a copy of it");
+      }
+    });
     List<String> members = placement.getMembersList();
     String restoredBy =
         members.stream()

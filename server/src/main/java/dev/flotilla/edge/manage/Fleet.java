@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** What can be asked about the fleet as a whole. */
 public final class Fleet {
@@ -128,7 +129,7 @@ public final class Fleet {
   public CompletableFuture<Loading> restore(int shard, Deadline deadline) {
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard).setFromBackup(true).build();
     return placement(shard)
-        .thenApply(Placement::getMembersList)
+        .thenApply(Fleet::holders)
         .thenCompose(members ->
             nodePoll
                 .ask(members, ReplicaCalls.DESCRIBE_COPY, order, TIMEOUT)
@@ -171,7 +172,8 @@ public final class Fleet {
     answers.forEach((member, answer) -> {
       if (!answer.getEmpty()) {
         throw Code.CONFLICT.because(
-            "%s has a copy of shard %s, so its backup is not needed".formatted(member, shard));
+            "%s has a copy of shard %s, so its backup is not needed".formatted(member, shard)
+                + "; if the shard stays without a leader, use the override");
       }
     });
     for (String member : members) {
@@ -180,6 +182,13 @@ public final class Fleet {
             member + " does not answer; start it, with an empty folder if its disk is lost");
       }
     }
+  }
+
+  /** The members, and then those that are joining, which may have the best copy or the only one. */
+  private static List<String> holders(Placement shard) {
+    return Stream.concat(shard.getMembersList().stream(), shard.getWantedMembersList().stream())
+        .distinct()
+        .toList();
   }
 
   private CompletableFuture<Placement> placement(int shard) {
@@ -220,14 +229,12 @@ public final class Fleet {
     deadline.check();
     OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
     long expiryNanos = deadline.expiryNanos(context.loop());
+    List<String> holders = holders(shard);
     return NodePoll.gather(
-            shard.getMembersList(),
-            member -> orders.call(member, ReplicaCalls.OVERRIDE, order, expiryNanos))
+            holders, member -> orders.call(member, ReplicaCalls.OVERRIDE, order, expiryNanos))
         .thenCompose(answers -> {
           List<String> absent =
-              shard.getMembersList().stream()
-                  .filter(member -> !answers.containsKey(member))
-                  .toList();
+              holders.stream().filter(member -> !answers.containsKey(member)).toList();
           if (answers.isEmpty()) {
             throw Code.OUTCOME_UNKNOWN.because(
                 "no member of shard " + shard.getShard() + " answered");
