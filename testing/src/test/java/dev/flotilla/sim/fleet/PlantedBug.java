@@ -30,7 +30,7 @@ enum PlantedBug {
       "term >= term()"),
   VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
   RECOVERY_FORGETS_FLOOR(
-      "consensus/Recovering", "term, self, floor);", "term, self, Positions.NONE);"),
+      "consensus/Recovering", "trustDisk(term, floor);", "trustDisk(term, Positions.NONE);"),
   READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
   READ_TAKES_AN_EARLIER_ROUND(
       "consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),
