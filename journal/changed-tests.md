@@ -163,4 +163,35 @@ A review by a non-author read these diffs, the manual's and the bug files'. It r
 | [Full-text spelling](bugs/full-text-old-spelling.md), [large work](bugs/large-work-on-full-disk.md) | Sound for the app's own words, and for more than the free room. The rest is a choice. |
 | [A lone host's mark](bugs/lone-host-trusts-left-mark.md), [a client that left](bugs/lock-kept-by-client-that-left.md), [a flipped record](bugs/flipped-record-spreads.md), [a long statement](bugs/record5-long-statement-rerun-at-drain.md), [a parent key](bugs/sql6-small.md), [an app's collation](bugs/clients5-app-collation.md) | Sound. |
 
-One later change has had no review: `SocketTest.aStreamThatIsHeldBackIsNeverIdleForLong` now closes the stream with the large answer, since an open one is kept alive too. Its bounds are the same.
+## Tests changed after 6db3371b, up to e79a82b3
+
+A review by a non-author read these diffs, the manual's and the bug files'. It ran only the cases marked *run*. No judge changed.
+
+| Test or script | Verdict |
+|---|---|
+| `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, now ordinary | **Weaker:** it left out the ledger shards. Restored as `andOfItsLedgersToo`, which fails as expected (*run*). Its bug is now partly fixed, and a known issue. The fakes' new reports are those of real hosts. |
+| `known-clean-restart-race.mjs` | The old one was wrong: it had no second edge. The new one keeps its client, but a close after 7 s would have passed. Its idle clients now cover 10 s, which is all of a stop. It fails for 2 of 100, and its control holds (*run*). No test shows a stream that is kept open. |
+| `dump-on-nearly-full-edge.mjs`, replaced by a case of `transfer.test.ts` | Stricter on the bytes, but **weaker** on the trigger: an unusable folder, not a disk with under 1 GiB. One `catch` takes both, and no test reaches it by the second. |
+| `record-long-request-at-handover.mjs`, deleted | **Weaker.** It failed in one run of nine, and its cause was read, not traced. Two unit tests show that cause, but no script drains a real host under long writes. |
+| `streams8-answer-behind-backlog-expires.mjs`, deleted | It has ordinary unit tests, where it ran real processes. |
+| `SocketTest.aStreamThatIsHeldBackIsNeverIdleForLong` | As strict: the same bounds, and the stream that it now closes could only have added keep-alives. |
+| `IndexUpgradeTest.alterColumnChangesNoOlderStoredValueThatHasACopy` | Sound: the old statement must now succeed and keep the value, in `StoredColumnsTest`. The refusal that is left has a test that is expected to fail. |
+| `ConversionTest.whatCannotBeReadOrComputedComesBack` | As strict: it allows one more trigger, which it demands, and also compares that table's values. |
+| `SpilledCommitTest.leaderThatIsDeposedHalfwayLosesItWhole` | Stricter: "not applied" in place of "unknown", and still no row. |
+| `DeduplicatorTest.andAStreamWithASettingThatIsAskedAbout`, `TrackedTransactionsTest.refusalsOutsideATransactionKeepForeignKeysOff` | As exact. The first no longer demands that a stream which has inserted is untracked. That was meant to change, and `andOneThatHasInsertedARow` demands the opposite. |
+| `CatchUpRoomTest`, the refused sort and the two `UPDATE`s beside older stored values | The strict forms that the last review missed are back. All but `aBacklogThatDoesNotFitGivesWayToASnapshot` are expected to fail. |
+| The known bugs on a swapped disk, slow and fast clocks, a refill, a copied column and a stop's last second | Now ordinary, and as strict or stricter. The fast clocks' passes by 400s, which it always allowed. |
+| `Conversions.dump` | Stricter: each dump is made both ways. |
+| `PlantedBug.RECOVERY_FORGETS_FLOOR` | The same bug, at the line that now sets the floor. |
+| All others, and the simulator's disk | New names, helpers or cases. No expectation changed. |
+
+| Where the manual now promises less | Verdict |
+|---|---|
+| A client that ends its requests with `get_autocommit` gets 429 and 5xx inside a 200, once it has inserted a row | **Narrower** than D5 and P13, for nearly every connection of `@tursodatabase/serverless`: it sees no status and no `Retry-After`. It keeps its last rowid in return, and the changelog has the step. |
+| A shard whose quorum needs a full member takes no delete. More deletes at once get 503. | **Short of** O20, and known issues. |
+| More `UPDATE`s, and some `ALTER COLUMN`s, are refused beside an older SQLite's stored values | **Short of** P15 and P17, and known issues. |
+| A dump at a nearly full edge "can run out of time far from the shard" | Better than P25's 503, but **short of** F20. It is reasoned, not shown, and is no known issue. |
+| A restore gets 400 while a clock has jumped and no third can outvote it | Within C17. |
+| A stopping edge rolls back a WebSocket's write transaction after 8 s | Within O14. |
+
+Each bug that these commits touched, and that is open or partly fixed, has a test that is expected to fail and a row in the known issues.

@@ -1,6 +1,6 @@
 // Promise: a clean restart fails no query, if refused connections go to another edge. Trigger: clients have WebSockets to the edge
 // that stops, through a balancer. One queries without a pause until the process is gone. The others are 100 ms away, and each
-// sends one query, 0.1 to 7 s into the stop, for which an edge has 9 s. In the control the balancer prefers another edge.
+// sends one query, 0.1 to 10 s into the stop, for which an edge has 9 s. In the control the balancer prefers another edge.
 import { createClient } from "@libsql/client/ws";
 import { CONTROL, repro, sleep, up } from "./lib/cluster.mjs";
 import { tally } from "./lib/record-streams.mjs";
@@ -44,7 +44,7 @@ await repro(async () => {
   };
   const busy = await open(await balancer(edges, 0));
   const far = await balancer(edges, 100);
-  const idle = await Promise.all(Array.from({ length: 70 }, () => open(far)));
+  const idle = await Promise.all(Array.from({ length: 100 }, () => open(far)));
   const outcomes = [];
   const query = (kind, client) =>
     client.execute("SELECT 1").then(

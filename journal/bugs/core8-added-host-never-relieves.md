@@ -1,8 +1,8 @@
 # An added host did not relieve one that lacked the room
 
 - **Promise:** O20, O4, F20
-- **State:** fixed
-- **Test:** `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`
+- **State:** partly fixed
+- **Test:** `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail
 - **Cost:** A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field.
 
 An independent test of [the fix for a full disk's catch-up](core5-catch-up-overfills-disk.md) added a host while another was held back on six shards. Two minutes later those still had two voters.
@@ -17,6 +17,8 @@ An unfit nominee gives way to a learner that is fit.
 **Runs.** The first three tests failed before the fix. A script had a host with 200 MiB free miss 900 MB, and added a fourth. It ran once on each side.
 Before, a shard was still a copy short after 120 s. After, none was after 35 s.
 
-The first test's fake leaders now name the member, and its fake host says that it is short of room, as real ones do. It looks at the data shards alone, since a ledger reports no load and is not moved for room.
+The first test's fake leaders now name the member, and its fake host says that it is short of room, as real ones do.
+
+**What is left.** A ledger reports no load, so its replica is not moved for room. The first test used to look at every shard, and `andOfItsLedgersToo` still does.
 
 **Beside it,** the same test saw [a shard that needed the held-back voter](core5-catch-up-overfills-disk.md), and [large deletes that filled a disk together](deletes-at-once-fill-disk.md).

@@ -25,6 +25,6 @@ Hosts report their free bytes, so that the leader can judge a commit by the full
 
 **What cannot be had.** Work that needs more than is free. A delete is atomic, and its history can be restored, so every replica must store the new pages while it still has the old ones. A sort must keep its rows somewhere.
 Neither is bounded by any reserve: a transaction may change 10 GiB. Between half of the free room and all of it, the work is refused by choice, since the log and compaction need the rest or the node stops.
-Smaller deletes, and the delete of a whole database, still work. An edge with under 1 GiB free still refuses a dump, as P25 says.
+Smaller deletes, and the delete of a whole database, still work.
 
 **Rejected.** Giving every transaction the larger part of the leader's disk: one account's open `INSERT` could then hold the host in its reserve, and have every other account's growth refused.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
@@ -97,6 +98,16 @@ class FullDisksTest {
 
   @Test
   void anAddedHostRelievesOneThatHasNoRoom() {
+    assertAnAddedHostRelieves(/* firstShard= */ 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("shards on the full host")
+  void andOfItsLedgersToo() {
+    assertAnAddedHostRelieves(/* firstShard= */ 0);
+  }
+
+  private static void assertAnAddedHostRelieves(int firstShard) {
     Node spare = ElasticRig.site("new-1", "region-1");
     ElasticRig fleet = new ElasticRig(Topologies.fleet(3, 1, 1), List.of(spare));
     FakeShards shards = fleet.rig.shards;
@@ -109,7 +120,7 @@ class FullDisksTest {
                 .setOutOfDisk(true)
                 .addMembersWithoutRoom("site-3-a")
                 .build();
-    List<Integer> founded = List.copyOf(shards.shards.tailMap(1_000).keySet());
+    List<Integer> founded = List.copyOf(shards.shards.tailMap(firstShard).keySet());
 
     fleet.add(List.of(spare));
     fleet.rig.runSeconds(600);
