@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Request {
   static final long NO_COMMIT = Long.MAX_VALUE;
 
+  /** How long an edge has to say whether a request's client still waits. */
+  static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+
   /** Reads that took longer are not run again under the write lock. */
   private static final long MAX_RERUN_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -180,7 +183,7 @@ final class Request {
         && !wasClientChecked
         && firstCommit == NO_COMMIT
         && nowNanos - admittedNanos > UNCHECKED_NANOS
-        && deadlineNanos - nowNanos > Watchdog.ASK_TIMEOUT.toNanos();
+        && deadlineNanos - nowNanos > ASK_TIMEOUT.toNanos();
   }
 
   /**

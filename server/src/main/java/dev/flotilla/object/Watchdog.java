@@ -45,8 +45,6 @@ final class Watchdog {
   /** 8 s, which outlasts a pause of the edge, and ends within the 10 s that a fault excuses. */
   private static final int UNVOUCHED_TICKS = 400;
 
-  static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
-
   private static final class Watched {
     final Request request;
     final Engine engine;
@@ -104,7 +102,7 @@ final class Watchdog {
         Attempts.newBuilder().addAttempts(request.call.toAttempt()).setCheckClients(true).build();
     return context
         .network()
-        .call(request.call.edgeNode, EdgeCalls.AWAITED, question, ASK_TIMEOUT)
+        .call(request.call.edgeNode, EdgeCalls.AWAITED, question, Request.ASK_TIMEOUT)
         .handle((answer, _) ->
             answer != null && answer.getAttemptsCount() == 0
                 ? Optional.of(lostTouch())
@@ -171,7 +169,7 @@ final class Watchdog {
     requests.forEach(it -> question.addAttempts(it.request.call.toAttempt()));
     context
         .network()
-        .call(edge, EdgeCalls.AWAITED, question.build(), ASK_TIMEOUT)
+        .call(edge, EdgeCalls.AWAITED, question.build(), Request.ASK_TIMEOUT)
         .exceptionally(_ -> Attempts.getDefaultInstance())
         .thenAcceptAsync(
             answer -> {
