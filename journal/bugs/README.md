@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
+There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -35,6 +35,7 @@ There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
+| [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | partly fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
 | [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
 | [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most. |
@@ -111,6 +112,7 @@ There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
 | [A large write that ran out of time was taken for a runaway](clients7-slow-rollback-ends-streams.md) | U19, D19, D20, D9 | fixed | `OverdueTest` | Such a request is answered when its rollback ends, about 0.25 s for each 100 MB after its time |
 | [A drain cut off a long statement that began while it waited for a script](clients7-statement-cut-behind-script.md) | D9, F21 | fixed | `StreamHandoffTest.soIsOneThatBeginsWhileScriptsAreWaitedFor` | with long scripts and long statements in one shard, a planned change of leader can come minutes later |
 | [An imported script stored 0 for `last_insert_rowid()` beside an FTS4 index](clients9-import-last-rowid.md) | P20 | fixed | `ScriptTest` | A script with no `BEGIN` flushes an FTS3 or FTS4 index after each statement: 100,000 inserts into one took 3.9 s, against 1.4 s for FTS5, in one run. |
+| [`db import` of a file that a program was writing imported half of its transactions](clients9-import-live-file.md) | P19 | fixed | `e2e/src/import-live.test.ts` | Every SQLite file is first copied to the temporary folder, which needs room for it, even one that is then refused as too large. Outside WAL mode, the program's commits wait for that copy. |
 | [The serverless driver lost its settings in silence, and a repeated migration deleted child rows](clients9-refusal-drops-settings.md) | D5, D15 | fixed | `TrackedTransactionsTest.onlyARequestOfTheAppsHearsThatItsSettingsAreLost` | none |
 | [The console doubled a write that it called safe to repeat](console-doubled-write.md) | S25 | fixed | `e2e/src/watch/console.ts`, "keeps a write that is in doubt under its key, whatever is touched or left" | none |
 | [The console's guard missed quoted pragmas, and refused an alias named temp](console-guard-quoted-names.md) | S25 | fixed | `e2e/src/watch/console.ts` | none |
@@ -150,7 +152,6 @@ There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
 | [Eight moves from a dead shard stopped every other move to their target](core7-dead-source-holds-move-places.md) | C30, F8, S15 | fixed | `MovesTest.movesFromAShardThatIsOutOfReachHoldUpNoOther` | a shard may poll each silent source for up to 15 moves, beside its 8 copies |
 | [On a detour, one account's large reads gave other accounts 503 and 504](core7-detour-charged-to-nobody.md) | S15, B7 | fixed | `DetourTest.eachLegTakesTheAccountsShareOfItsLink` | One more copy of a detoured answer, on each leg |
 | [A deleted database's last reads were missing from its usage](core7-reads-behind-delete.md) | U5, B11 | fixed | `BillingTest.readsThatAreLoggedJustBehindADeleteStayItsOwn` | A leader remembers its last 1,024 deletes for 30 s |
-| [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
 | [Under steady writes, a member that was over 100 ms behind never got a vote](core9-lagging-member-no-vote.md) | O4, F21, F3, F8, F11, F17, B7 | fixed | `ElectionTest.aFarMemberGetsItsVoteBackUnderSteadyWrites`, `aShardMovesToAFarHomeUnderSteadyWrites` and `aHomeTooFarBehindForAHandOverVotesAndHoldsUpNoWrite`; `HealingTest.aFarVoterUnderSteadyWritesIsNoReasonToSkipTheScrubBeforeAMove` | A follower that stops storing is reported, and counted as needed or unfit, up to 1 s later. A hand-over may pick a member that is 0.4 s behind, and holds writes back while it catches up. |
 | [A leader whose disk hung under a large write got no vote back for five minutes](core9-stalled-leader-no-vote.md) | F17, F8, F11, B7 | fixed | `ElectionTest.aMemberThatAvoidsLeadingGetsItsVoteBackButNotTheLead` | Protocol 3 has one more field. |
 | [Several large deletes at once took the last of a disk](deletes-at-once-fill-disk.md) | O20, F3 | fixed | `DiskRoomTest.largeDeletesAtOnceShareTheRoomThatIsLeft` | Inside a disk's reserve, more of the large deletes that come at once get 503, and must be sent again: 7 and 4 of 12 in two runs of the script, against 3. |
@@ -196,6 +197,8 @@ There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
 | [A write that was resent with its baton was applied twice](history-baton-twice.md) | D2, D22 | fixed | `DeduplicatorTest.aBatonThatHasWrittenIsRefusedByEveryLaterLeader`, `norDoesAHandOverThatWasGivenUpBringItBack` | each replica reads and writes one small record for a write on an open stream outside a transaction, and keeps it for up to two days; not measured |
 | [A site's loss during a drain stopped shards until it returned](history-site-lost-in-move.md) | F8, F9, B7, F21 | fixed | See [fleet-site-lost-in-move](fleet-site-lost-in-move.md) | The same |
 | [A comment swallowed the rest of a dump that had CR line ends and one LF](import-comment-swallows-cr-lines.md) | P20, P21 | fixed | `LineEndsTest` | a dump that has a lone CR is scanned a second time, statement by statement; not measured |
+| [`token key retire` that was cut short left the key in nodes' folders, and could not be repeated](key-retire-cut-short.md) | deployment.md, "Rotating the signing key" | fixed | `KeyCommandTest` | None. |
+| [Idempotency keys never aged in a shard whose leader changed every few minutes](keys-never-age-under-short-terms.md) | D24 | fixed | `DeduplicatorTest.keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod` | None. |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
 | [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`, `transactionSpillsOnceItHasGrownASmallDatabase` | in `SessionBenchmark`, two runs each at a load average of 50, a small database's update went from 7.7 and 8.3 µs to 9.9 and 15.5, and from 14 KB of garbage to 39. One that changes over 256 KiB of its pages now uses a scratch file. |
 | [An older stored value changed in a dump's import, or at ALTER COLUMN of another column](last8-dump-import-recomputes.md) | P17, P24 | fixed | `ConversionTest.anOlderStoredValueWithAnIndexComesBackFromADump`, `StoredColumnsTest.alterColumnKeepsTheOlderStoredValuesThatDoNotRestOnItsColumn` | an imported table that keeps a stale value under an index gets our trigger. An `ALTER COLUMN` that rewrites a table with stored columns checks it once more; not measured |
@@ -266,7 +269,11 @@ There are 374 files: 319 fixed, 36 partly fixed and 19 open. Some share a cause.
 | [Computing a stored column again broke its table's CHECK](ops7-stored-column-breaks-check.md) | D4, O19 | fixed | `IndexUpgradeTest.noStoredColumnGetsAValueThatBreaksACheck` | one more `quick_check` of a table with a stored column and a `CHECK`; not measured |
 | [Computing a stored column again corrupted a full-text index that reads it through a view](ops7-stored-column-breaks-view-fts.md) | D4, O19 | fixed | `IndexUpgradeTest.aStoredColumnThatIsCopiedThroughAViewOrAStarKeepsItsValue` | more tables keep their old values, and with a computed index refuse some updates |
 | [At a clean stop of the sequencer, rotations were answered before the backup had them](ops8-rotation-at-handover.md) | S7, O33 | fixed | `SequencerHandoverTest.aStopAnswersNoRotationThatTheBackupLacks` | A sequencer's hand-over waits for such uploads, within the 0.7 s that it gives open calls. A revocation that its term does not outlast gets 504. |
+| [With two disks lost during a drain, the override ignored the joining host's copy](ops9-override-skips-joiner.md) | O24 | fixed | OverrideInMoveTest, OverrideInDrainTest | one new field in a member's status. A host of an earlier release does not set it, so its copy counts only if it votes, as before. |
+| [A shard that lost its three disks during a drain could be neither restored nor overridden](ops9-restore-in-drain.md) | O24, O25, O31 | fixed | OverrideInDrainTest, OverrideInMoveTest.theLearnerHasTheOnlyCopy | none |
+| [A restored fleet that was lost before each shard had a snapshot could not be restored whole](ops9-restore-of-half-restored.md) | O33 | fixed | `e2e/src/backup.test.ts`, "has the shards that its successor's backup lacks" | `restored_from` in the fleet file gains `earlier`, once a restored fleet is itself restored. Older releases refuse such a file. |
 | [A fleet that was set back went on uploading the shards that had been idle](ops9-set-back-first-seconds.md) | O29, O33 | fixed | `UploaderTest.aNoteAboutTheCatalogStopsAShardBeforeItsNextSegment`, `aShardThatWasIdleKnowsASetBackByItsFeedEntries` | One more list of the store for each segment. Once for each leader and epoch, a list of the catalog's log and a get of one segment. Not measured. |
+| [`up --restore` that was cut short could be neither repeated nor finished](ops9-up-restore-cut-short.md) | backups.md, "A fleet" | fixed | `e2e/src/backup.test.ts`, "comes back by a repeat of a restore that was cut short" | None. |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
