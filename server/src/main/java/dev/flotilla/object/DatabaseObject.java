@@ -94,7 +94,8 @@ public final class DatabaseObject {
     this.onGone = onGone;
     this.database =
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
-    this.engine = new Engine(node.resources, node.requests, node.watchdog, database, events);
+    this.engine =
+        new Engine(node.resources, node.requests, node.watchdog::checkClient, database, events);
     this.gate = new OutputGate(node.resources.context, database, events);
   }
 

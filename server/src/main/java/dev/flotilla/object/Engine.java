@@ -13,6 +13,9 @@ import dev.flotilla.session.Session.Progress;
 import dev.flotilla.wire.move.StreamState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +68,7 @@ final class Engine {
   private final WorkingCopy pages;
   private final WriteLock lock;
   private final RequestShares shares;
-  private final Watchdog watchdog;
+  private final Function<Request, CompletableFuture<Optional<Failure>>> askEdge;
   private final Listener listener;
   private final LockQueue parked = new LockQueue();
 
@@ -78,10 +81,10 @@ final class Engine {
   Engine(
       Resources node,
       RequestShares shares,
-      Watchdog watchdog,
+      Function<Request, CompletableFuture<Optional<Failure>>> askEdge,
       OpenDatabase database,
       Listener listener) {
-    this.watchdog = watchdog;
+    this.askEdge = askEdge;
     this.shares = shares;
     this.node = node;
     this.database = database;
@@ -494,7 +497,7 @@ final class Engine {
     unlock(request.connection);
     Futures.on(
         node.loop,
-        watchdog.checkClient(request),
+        askEdge.apply(request),
         refusal -> {
           if (request.dropped == null) {
             refusal.ifPresentOrElse(cause -> drop(request, cause), () -> park(request));
