@@ -2,13 +2,28 @@
 
 - **Promise:** D4
 - **State:** open
-- **Test:** `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, expected to fail
+- **Test:** `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `soDoesAnExpressionThatEmbedsIt`, expected to fail
 - **Cost:** none
 
 **Found by** the work on [stored JSON](last8-json-column-blocks-alter.md). With `s AS (json_array(j)) STORED`, inserting `json('[1]')` as `j` stores `[[1]]`. An `UPDATE` of another column makes that `["[1]"]`, and tells no index.
 
 **Cause.** SQLite's own: the subtype of an inserted value reaches the expression, and is not stored. The plain 3.54.1 library changes the value too.
 
-Our scan calls such a value stale, as an `UPDATE` does change it. So a dump and `ALTER COLUMN` of another column keep it, and an index or a `CHECK` that is made later brings our trigger, whose error wrongly blames an older SQLite.
+An index on `json_array(j)`, or on such a virtual column, lacks the row from the `INSERT` on, there as here.
 
-**Not tried.** An index that is older than the row would need our trigger on such tables in every new database.
+Our scan calls such a value stale, as an `UPDATE` does change it. So a dump, [an import, the upgrade](clients9-import-changes-stored-json.md) and `ALTER COLUMN` of another column keep it. Our trigger comes with an index or a `CHECK` that is made later, imported or upgraded, but not with our own export. What is open is an index that is older than the row.
+
+**Tried**, on the plain 3.54.1 library, beside two triggers of the app's. Each try kept the index right for that `UPDATE`, and broke something that works in SQLite.
+
+| Try | What it broke |
+|---|---|
+| Our refusing trigger on every such table | It also refused `SET n = 2, j = '[1]'`, which SQLite does soundly, and `DROP COLUMN s` after `DROP INDEX` |
+| Adding `j = j` to the `UPDATE` | The app's `UPDATE OF j` trigger ran |
+| A trigger that first sets `j = j` in that row | That trigger ran too, and the app's other one twice. With `recursive_triggers` the statement failed |
+| `REINDEX` after the statement | One row's update took 570 ms and not 0.4 ms, in a table of a million rows. It comes too late for a trigger that deletes the row, which gets `malformed` |
+
+Only the last could serve an index on an expression, and then after each `INSERT` of JSON. None is in the product.
+
+**Set aside, by reasoning.** Taking the subtype off inserted values: the `INSERT` would store `["[1]"]` where SQLite and 0.2.0 store `[[1]]`.
+
+A fix that changes no result belongs in SQLite's `UPDATE`, which picks the indexes to change by the columns that are set. Flotilla runs SQLite unchanged.

@@ -6,10 +6,10 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.flotilla.sqlite.Quote;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -62,14 +62,11 @@ public final class ComputedIndexes {
 
   /** False if something is left for the database's owner to mend. */
   public boolean rebuildStale() {
-    Supplier<StoredValueCopies> copies = Suppliers.memoize(() -> new StoredValueCopies(sql));
-    return rebuildStale(generated ->
-        !copies.get().mayExist(generated)
-            && mayStoreAnew(generated.table())
-            && (storeAnew(generated.table()) || storeAnewAroundConflicts(generated.table())));
+    return rebuildStale(/* keepsValues= */ false);
   }
 
-  private boolean rebuildStale(Predicate<GeneratedColumns> storesAnew) {
+  private boolean rebuildStale(boolean keepsValues) {
+    Supplier<StoredValueCopies> copies = Suppliers.memoize(() -> new StoredValueCopies(sql));
     Map<String, GeneratedColumns> withStored =
         Maps.uniqueIndex(GeneratedColumns.withStored(sql), GeneratedColumns::table);
     Set<String> withPartial = Set.copyOf(sql.apply(LIST.formatted("s.tbl_name", "i.partial")));
@@ -80,9 +77,12 @@ public final class ComputedIndexes {
         mayBeStale(table, isSound).forEach(index -> rebuild(table, index));
       }
       GeneratedColumns generated = withStored.get(table);
-      if (generated != null
-          && generated.hasStale(generated.stored())
-          && !storesAnew.test(generated)
+      if (generated == null || !generated.hasStale(generated.stored())) {
+        continue;
+      }
+      if (generated.mayHoldWrittenJson()) {
+        protectWhatIsRestedOn(generated, copies.get());
+      } else if ((keepsValues || !storesAnew(generated, copies.get()))
           && new WriteStops(sql, table).protectStoredColumns()) {
         isWhole = false;
       }
@@ -90,9 +90,27 @@ public final class ComputedIndexes {
     return isWhole;
   }
 
+  private boolean storesAnew(GeneratedColumns generated, StoredValueCopies copies) {
+    String table = generated.table();
+    return !copies.mayExist(generated)
+        && mayStoreAnew(table)
+        && (storeAnew(table) || storeAnewAroundConflicts(table));
+  }
+
+  /** The app may go on writing such values, so no UPDATE is refused that would break nothing. */
+  private void protectWhatIsRestedOn(GeneratedColumns generated, StoredValueCopies copies) {
+    Set<Integer> restedOn = new HashSet<>(copies.unfollowedByUpdates(generated));
+    restedOn.addAll(generated.storedBehindIndexes());
+    List<Integer> stale = generated.stale().stream().filter(restedOn::contains).toList();
+    if (!stale.isEmpty()) {
+      new WriteStops(sql, generated.table()).protect(stale);
+      isWhole = false;
+    }
+  }
+
   /** As {@link #rebuildStale()}, but a stale stored column is only protected. */
   public boolean rebuildStaleKeepingValues() {
-    return rebuildStale(_ -> false);
+    return rebuildStale(/* keepsValues= */ true);
   }
 
   /**

@@ -131,15 +131,47 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     return positions.stream().anyMatch(this::isStale);
   }
 
-  /** Not if it needs a function of the app's, since nobody can then update the table here. */
+  /**
+   * Whether some stale value may not be old at all, but embed JSON that its row was written with.
+   * Computing it again would turn that into a string.
+   */
+  boolean mayHoldWrittenJson() {
+    if (!JsonInputs.mayEmbed(SqlTokens.words(definition()))) {
+      return false;
+    }
+    List<String> names = names();
+    List<String> ordinary = Lists.transform(positions("NOT hidden"), names::get);
+    for (int position : stored()) {
+      Set<String> words = wordsBehind(List.of(names.get(position)), "");
+      String hasJson =
+          ordinary.stream()
+              .filter(name -> words.contains(Ascii.toLowerCase(name)))
+              .map(Quote::name)
+              .map(", typeof(%1$s) = 'text' AND json_valid(%1$s)"::formatted)
+              .collect(joining("", "1 IN (0", ")"));
+      if (JsonInputs.mayEmbed(words) && isStaleWhere(position, hasJson)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isStale(int position) {
+    return isStaleWhere(position, "1");
+  }
+
+  /** Not if it needs a function of the app's, since nobody can then update the table here. */
+  private boolean isStaleWhere(int position, String condition) {
     String definition = definition();
     List<String> names = names();
     String column = Quote.name(names.get(position));
     String expression = TableText.of(definition, position).expression();
     String query =
-        "SELECT '' FROM %s WHERE %s"
-            .formatted(StoredTable.of(sql.query(), table).source(), differs(column, expression));
+        "SELECT '' FROM %s WHERE %s AND %s"
+            .formatted(
+                StoredTable.of(sql.query(), table).source(),
+                condition,
+                differs(column, expression));
     if (!compiles(query) || findsNothing(query)) {
       return false;
     }
@@ -184,21 +216,52 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     if (stored.isEmpty()) {
       return stored;
     }
+    List<String> names = names();
+    Set<String> words = wordsBehind(columns, text);
+    return stored.stream().filter(at -> words.contains(Ascii.toLowerCase(names.get(at)))).toList();
+  }
+
+  List<Integer> storedBehindIndexes() {
+    return ask("SELECT name FROM temp.pragma_index_list(%s, 'main')").stream()
+        .flatMap(index -> storedBehindIndex(index).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** As {@link #storedBehind}, for an index of the table. */
+  List<Integer> storedBehindIndex(String index) {
+    String name = Quote.text(index);
+    return storedBehind(
+        sql.apply(
+            "SELECT name FROM temp.pragma_index_info(%s, 'main') WHERE name NOTNULL"
+                .formatted(name)),
+        // That of a constraint has no definition.
+        String.join(
+            "",
+            sql.apply(
+                "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND sql NOTNULL AND name ="
+                    + " "
+                    + name)));
+  }
+
+  /** The {@link SqlTokens#words} of these, and of the generated columns that they lead to. */
+  private Set<String> wordsBehind(List<String> columns, String text) {
     String definition = definition();
     List<String> names = names();
-    Map<String, Integer> unreached = new HashMap<>();
-    positions("hidden").forEach(at -> unreached.put(Ascii.toLowerCase(names.get(at)), at));
+    Map<String, Integer> generated = new HashMap<>();
+    positions("hidden").forEach(at -> generated.put(Ascii.toLowerCase(names.get(at)), at));
     Queue<String> texts = new ArrayDeque<>(Lists.transform(columns, Quote::name));
     texts.add(text);
+    Set<String> words = new HashSet<>();
     while (!texts.isEmpty()) {
-      for (SqlTokens tokens = new SqlTokens(texts.remove()); !tokens.isAt(""); ) {
-        Integer at = unreached.remove(Ascii.toLowerCase(SqlTokens.unquote(tokens.next())));
-        if (at != null) {
+      for (String word : SqlTokens.words(texts.remove())) {
+        Integer at = generated.get(word);
+        if (words.add(word) && at != null) {
           texts.add(TableText.of(definition, at).expression());
         }
       }
     }
-    return stored.stream().filter(at -> !unreached.containsValue(at)).toList();
+    return words;
   }
 
   /** The positions of the stored columns that may rest on this one, and of those behind them. */

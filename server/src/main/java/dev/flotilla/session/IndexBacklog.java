@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.move.StreamState;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +21,11 @@ import org.slf4j.LoggerFactory;
 final class IndexBacklog {
   static final String VIEW = "flotilla: indexes to rebuild";
 
-  private static final String LIST = "main." + Quote.name(VIEW);
+  /** The name may be taken by the app, so this is what tells a list from the app's views. */
+  private static final String BODY = " (\"flotilla: index\") AS VALUES ";
+
+  private static final Pattern LIST =
+      Pattern.compile("(?i)CREATE VIEW (\"" + VIEW + "( \\d+)?\")" + Pattern.quote(BODY));
   private static final Logger LOG = LoggerFactory.getLogger(IndexBacklog.class);
 
   private final Runner runner;
@@ -37,6 +43,10 @@ final class IndexBacklog {
     this.sql = new OwnStatements(runner, terms);
     this.computed = new ComputedIndexes(sql.upkeep(), /* maySetAside= */ true);
     this.fullText = new FullTextIndexes(sql.upkeep());
+  }
+
+  static boolean isList(String definition) {
+    return LIST.matcher(definition).lookingAt();
   }
 
   /** In the open transaction. */
@@ -122,17 +132,26 @@ final class IndexBacklog {
   }
 
   private List<String> read() {
-    String exists = "SELECT '' FROM main.sqlite_schema WHERE type = 'view' AND name = ";
-    return sql.column(exists + Quote.text(VIEW)).isEmpty()
-        ? List.of()
-        : sql.column("SELECT * FROM " + LIST);
+    return lists().stream().flatMap(list -> sql.column("SELECT * FROM " + list).stream()).toList();
+  }
+
+  private List<String> lists() {
+    return sql
+        .column(
+            "SELECT sql FROM main.sqlite_schema WHERE type = 'view' AND name GLOB "
+                + Quote.text(VIEW + "*"))
+        .stream()
+        .map(LIST::matcher)
+        .filter(Matcher::lookingAt)
+        .map(list -> "main." + list.group(1))
+        .toList();
   }
 
   private void noteDown(List<String> indexes) {
-    sql.run("DROP VIEW IF EXISTS " + LIST);
+    lists().forEach(list -> sql.run("DROP VIEW " + list));
     if (!indexes.isEmpty()) {
       String rows = indexes.stream().map(Quote::text).collect(joining("), (", "(", ")"));
-      sql.run("CREATE VIEW %s (name) AS VALUES %s".formatted(LIST, rows));
+      sql.run("CREATE VIEW main." + Quote.name(sql.upkeep().freeName(VIEW)) + BODY + rows);
     }
   }
 }

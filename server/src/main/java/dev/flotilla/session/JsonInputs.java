@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -13,6 +14,8 @@ import java.util.regex.Pattern;
  */
 final class JsonInputs {
   private static final Pattern MAY_GIVE_JSON = Pattern.compile("(?i)json|->");
+  private static final Pattern EMBEDS =
+      Pattern.compile("jsonb?_(array|array_insert|insert|object|quote|replace|set)");
 
   // Beside these, a word is no column, or is compared under the column's affinity and collation.
   private static final Pattern KEPT_AFTER =
@@ -29,6 +32,11 @@ final class JsonInputs {
   JsonInputs(String definition, List<String> names, List<Integer> generated) {
     this.definition = definition;
     generated.forEach(at -> positions.put(Ascii.toLowerCase(names.get(at)), at));
+  }
+
+  /** Whether these {@link SqlTokens#words} name a function that tells JSON from other text. */
+  static boolean mayEmbed(Set<String> words) {
+    return words.stream().anyMatch(EMBEDS.asMatchPredicate());
   }
 
   String spelledOutIn(String expression) {

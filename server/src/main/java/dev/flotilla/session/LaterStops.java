@@ -6,6 +6,7 @@ import dev.flotilla.sqlite.Quote;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Keeps the {@link WriteStops} of stored columns in step with the schema. It scans a table only for
@@ -13,16 +14,10 @@ import java.util.Set;
  */
 record LaterStops(UpkeepSql sql) {
   void afterIndex(String index) {
-    String row = " FROM main.sqlite_schema WHERE type = 'index' AND name = " + Quote.text(index);
-    for (String table : sql.apply("SELECT tbl_name" + row)) {
-      // That of a constraint has no definition.
-      String definition = sql.apply("SELECT coalesce(sql, '')" + row).getFirst();
-      List<String> columns =
-          sql.apply(
-              "SELECT name FROM temp.pragma_index_info(%s, 'main') WHERE name NOTNULL"
-                  .formatted(Quote.text(index)));
+    String tables = "SELECT tbl_name FROM main.sqlite_schema WHERE type = 'index' AND name = ";
+    for (String table : sql.apply(tables + Quote.text(index))) {
       GeneratedColumns generated = new GeneratedColumns(sql, table);
-      List<Integer> behind = generated.storedBehind(columns, definition);
+      List<Integer> behind = generated.storedBehindIndex(index);
       if (!behind.isEmpty()) {
         protectIfStale(generated, behind);
         protectCopies();
@@ -39,9 +34,29 @@ record LaterStops(UpkeepSql sql) {
   }
 
   void afterVirtualTable(String virtualTable) {
+    protectVirtualTables(
+        GeneratedColumns.withStored(sql), (copies, table) -> copies.mayRead(virtualTable, table));
+  }
+
+  /** A virtual table may have named it before it was there. */
+  void afterView(String view) {
+    protectVirtualTables(
+        GeneratedColumns.withStored(sql), (copies, table) -> copies.isViewOver(view, table));
+  }
+
+  /** A table has lost a trigger that may have kept one up, or has a name that one may read. */
+  void protectVirtualTablesOver(String table) {
+    protectVirtualTables(GeneratedColumns.withStored(sql, table), (_, _) -> true);
+  }
+
+  private void protectVirtualTables(
+      List<GeneratedColumns> tables, BiPredicate<StoredValueCopies, String> isConcerned) {
+    if (tables.isEmpty()) {
+      return;
+    }
     StoredValueCopies copies = new StoredValueCopies(sql);
-    for (GeneratedColumns generated : GeneratedColumns.withStored(sql)) {
-      if (copies.mayRead(virtualTable, generated.table())) {
+    for (GeneratedColumns generated : tables) {
+      if (isConcerned.test(copies, generated.table())) {
         protectIfStale(generated, copies.unfollowedInVirtualTables(generated));
       }
     }
@@ -76,14 +91,14 @@ record LaterStops(UpkeepSql sql) {
       return;
     }
     Set<List<String>> layouts = stopped.stream().map(this::layout).collect(toSet());
-    Set<String> indexed = indexed();
     StoredValueCopies copies = new StoredValueCopies(sql);
     for (GeneratedColumns generated : GeneratedColumns.withStored(sql)) {
       String table = generated.table();
       if (!stopped.contains(table)
           && layouts.contains(layout(table))
           && !hasUniqueConstraint(table)
-          && (indexed.contains(table) || !copies.unfollowedByUpdates(generated).isEmpty())) {
+          && (!generated.storedBehindIndexes().isEmpty()
+              || !copies.unfollowedByUpdates(generated).isEmpty())) {
         new WriteStops(sql, table).tryToProtect(generated.stored());
       }
     }

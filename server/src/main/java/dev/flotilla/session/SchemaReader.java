@@ -110,9 +110,7 @@ final class SchemaReader {
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayIgnoreCase |= text.contains("NOCASE");
     mayStoreColumns |= kind.equals("table") && text.contains("STORED");
-    hasBacklog |=
-        kind.equals("view")
-            && IndexBacklog.VIEW.contentEquals(charset.decode(row.slice(name, table - name)));
+    hasBacklog |= kind.equals("view") && IndexBacklog.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {
       String trigger = Ascii.toLowerCase(charset.decode(row.slice(name, table - name)));
       unindexings.addAll(Unindexing.in(trigger, text));

@@ -41,6 +41,16 @@ public record UpkeepSql(
     var _ = apply(sql);
   }
 
+  /** This name, with a number after it if the schema has it already. */
+  String freeName(String wanted) {
+    String taken = "SELECT '' FROM main.sqlite_schema WHERE name COLLATE NOCASE = ";
+    String name = wanted;
+    for (int number = 2; !apply(taken + Quote.text(name)).isEmpty(); number++) {
+      name = wanted + " " + number;
+    }
+    return name;
+  }
+
   /** False if the work fails because of the data. Any other failure is thrown. */
   public boolean succeeds(Runnable work) {
     try {

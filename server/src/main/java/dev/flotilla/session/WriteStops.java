@@ -13,9 +13,13 @@ import java.util.Set;
  */
 record WriteStops(UpkeepSql sql, String table) {
   private static final String OLD_STORED = "flotilla: old stored columns in ";
+  private static final String IS_OLD = " in this row is as an older SQLite computed it. ";
   private static final String ON_STORED =
-      " FROM main.sqlite_schema WHERE type = 'trigger' AND name GLOB '%s*' AND tbl_name COLLATE NOCASE "
-          .formatted(OLD_STORED);
+      " FROM main.sqlite_schema WHERE type = 'trigger' AND name GLOB '%s*' AND sql GLOB '*%s*' AND tbl_name COLLATE NOCASE "
+          .formatted(OLD_STORED, IS_OLD);
+  private static final String OR_JSON =
+      ". Or it embeds an input x that was written as JSON, which that would turn into a string:"
+          + " to keep it, have each UPDATE set x = json(x)";
 
   /**
    * Replaces an index that cannot be rebuilt by one that is not unique, or else by none. Reads and
@@ -25,8 +29,8 @@ record WriteStops(UpkeepSql sql, String table) {
     String dropIndex = "DROP INDEX IF EXISTS main." + Quote.name(index);
     sql.run(dropIndex);
     var _ = sql.succeeds(() -> sql.run(definition.replaceFirst("^CREATE UNIQUE ", "CREATE ")));
-    String onInsert = Quote.name("flotilla: no insert without " + index);
-    String onUpdate = Quote.name("flotilla: no update without " + index);
+    String onInsert = Quote.name(sql.freeName("flotilla: no insert without " + index));
+    String onUpdate = Quote.name(sql.freeName("flotilla: no update without " + index));
     String message =
         ("the index %s could not be rebuilt for a newer SQLite (%s), so its table takes only"
                 + " deletes. In one transaction: DROP TRIGGER %s; DROP TRIGGER %s; %s; mend the"
@@ -76,13 +80,17 @@ record WriteStops(UpkeepSql sql, String table) {
             .map(input -> " AND typeof(new.%s) != ''".formatted(Quote.name(input)))
             .collect(joining());
     release();
-    String trigger = Quote.name(freeName());
+    // A trigger keeps its name when its table is renamed.
+    String trigger = Quote.name(sql.freeName(OLD_STORED + table));
     stop(
         trigger,
         "BEFORE UPDATE",
         "(" + String.join(" OR ", drifts) + ")" + naming,
-        "a stored column of %s in this row is as an older SQLite computed it. %s"
-            .formatted(table, remedy(List.of(trigger))));
+        "a stored column of "
+            + table
+            + IS_OLD
+            + remedy(List.of(trigger))
+            + (JsonInputs.mayEmbed(SqlTokens.words(generated.definition())) ? OR_JSON : ""));
   }
 
   /** Changes nothing if SQLite refuses the trigger, as it does a very long condition. */
@@ -108,24 +116,12 @@ record WriteStops(UpkeepSql sql, String table) {
     return sql.apply("SELECT name" + ON_STORED + "= " + Quote.text(table));
   }
 
-  /** A trigger keeps its name when its table is renamed. */
-  private String freeName() {
-    String taken =
-        "SELECT '' FROM main.sqlite_schema WHERE type = 'trigger' AND name COLLATE NOCASE = ";
-    String name = OLD_STORED + table;
-    for (int number = 2; !sql.apply(taken + Quote.text(name)).isEmpty(); number++) {
-      name = OLD_STORED + table + " " + number;
-    }
-    return name;
-  }
-
   private static String isUnchanged(String column) {
     return "(old.%1$s IS new.%1$s COLLATE BINARY AND typeof(old.%1$s) = typeof(new.%1$s))"
         .formatted(Quote.name(column));
   }
 
   private void stop(String trigger, String event, String condition, String message) {
-    sql.run("DROP TRIGGER IF EXISTS main." + trigger);
     sql.run(
         "CREATE TRIGGER main.%s %s ON %s WHEN %s BEGIN SELECT RAISE(ABORT, %s); END"
             .formatted(trigger, event, Quote.name(table), condition, Quote.text(message)));

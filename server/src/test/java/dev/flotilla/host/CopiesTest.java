@@ -235,7 +235,9 @@ class CopiesTest extends OneDatabase {
   @Test
   void aKeyOutlivesTheUpgradeThatItsRequestBeganWith() {
     rig.run(database, "CREATE INDEX some ON t(v) WHERE v > 0");
-    rig.run(database, "CREATE VIEW \"flotilla: indexes to rebuild\" (name) AS VALUES ('some')");
+    rig.run(
+        database,
+        "CREATE VIEW \"flotilla: indexes to rebuild\" (\"flotilla: index\") AS VALUES ('some')");
     long version = rig.snapshot(database).getRevision().getVersion();
 
     for (int repeat = 0; repeat < 2; repeat++) {

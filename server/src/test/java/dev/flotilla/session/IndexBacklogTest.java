@@ -2,11 +2,20 @@ package dev.flotilla.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ascii;
 import com.google.common.io.Resources;
+import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Databases of release 0.2.0 whose second look does not fit in one request. */
 class IndexBacklogTest extends SessionFixture {
@@ -15,13 +24,24 @@ class IndexBacklogTest extends SessionFixture {
   private static final String LISTS =
       "SELECT count(*) FROM sqlite_schema WHERE name = '" + IndexBacklog.VIEW + "'";
 
+  private static byte[] stored(String name) throws IOException {
+    return Resources.toByteArray(Resources.getResource("stored/" + name));
+  }
+
   private void load(String name) throws IOException {
-    byte[] file = Resources.toByteArray(Resources.getResource("stored/" + name));
+    load(stored(name));
+  }
+
+  private void load(byte[] file) {
     database.load(ByteBuffer.wrap(file).putInt(96, Sqlite.load().versionNumber()).array());
   }
 
   private void failTheSecondLook() throws IOException {
-    load("sqlite-3.40-more.db");
+    failTheSecondLook(stored("sqlite-3.40-more.db"));
+  }
+
+  private void failTheSecondLook(byte[] file) {
+    load(file);
     nanosPerClockReading = REQUEST_NANOS / 150;
     connect().run("SELECT count(*) FROM item");
     nanosPerClockReading = 0;
@@ -84,7 +104,9 @@ class IndexBacklogTest extends SessionFixture {
     load("sqlite-3.40-endless.db");
     nanosPerClockReading = REQUEST_NANOS / 20_000;
     connect()
-        .run("CREATE VIEW \"%s\" AS VALUES ('second'), ('first')".formatted(IndexBacklog.VIEW));
+        .run(
+            "CREATE VIEW \"%s\" (\"flotilla: index\") AS VALUES ('second'), ('first')"
+                .formatted(IndexBacklog.VIEW));
     Client client = connect();
 
     assertThat(client.query(LISTS)).isEqualTo("1");
@@ -111,6 +133,34 @@ class IndexBacklogTest extends SessionFixture {
     onClockReading = () -> {};
 
     assertThat(connect().query(DEAR)).isEqualTo("pad");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AS SELECT 'a'", "(name) AS VALUES ('a')"})
+  void aViewOfTheAppsIsKeptWhateverItsName(String definition) {
+    connect().run("CREATE VIEW \"%s\" %s".formatted(IndexBacklog.VIEW, definition));
+    connect().run("SELECT 1");
+
+    assertThat(connect().query(LISTS)).as("views left").isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "TABLE"})
+  void theListTakesAnotherNameIfTheAppHasItsOwn(String kind, @TempDir Path dir) throws Exception {
+    Path path = Files.write(dir.resolve("taken.db"), stored("sqlite-3.40-more.db"));
+    String name = Quote.name(Ascii.toUpperCase(IndexBacklog.VIEW));
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + path)) {
+      connection
+          .createStatement()
+          .executeUpdate("CREATE %s %s AS SELECT 'a'".formatted(kind, name));
+    }
+    failTheSecondLook(Files.readAllBytes(path));
+    Client client = connect();
+
+    assertThat(client.query(DEAR)).isEqualTo("pad");
+    assertThat(client.query("SELECT * FROM " + name)).isEqualTo("a");
+    assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE name LIKE '%to rebuild%'"))
+        .isEqualTo("1");
   }
 
   @Test

@@ -178,17 +178,13 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("views left")
-  void aViewOfTheAppsIsKeptWhateverItsName() {
-    Client client = connect();
-    String create = "CREATE VIEW \"" + IndexBacklog.VIEW + "\" AS SELECT 'a'";
+  @ExpectedToFail("missing from index")
+  void soDoesAnExpressionThatEmbedsIt() {
+    Client client = connect("CREATE TABLE t (j); CREATE INDEX i ON t (json_array(j))");
 
-    client.run(create);
-    connect().run("SELECT 1");
+    client.run("INSERT INTO t VALUES (json('[1]'))");
 
-    assertThat(connect().query("SELECT count(*) FROM sqlite_schema"))
-        .as("views left")
-        .isEqualTo("1");
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
 
   @Test

@@ -75,6 +75,12 @@ class StoredColumnsTest extends SessionFixture {
         "CREATE TRIGGER some AFTER UPDATE OF x ON t BEGIN DELETE FROM search WHERE 0; END",
         "CREATE VIEW broken AS SELECT * FROM missing",
         "CREATE TRIGGER other INSTEAD OF UPDATE ON broken BEGIN DELETE FROM search; END",
+        "DROP TRIGGER other",
+        "DROP TRIGGER some",
+        "DROP VIEW broken",
+        "CREATE VIRTUAL TABLE early USING fts5 (s, content = late)",
+        "CREATE VIEW late AS SELECT * FROM t",
+        "ALTER TABLE copy RENAME TO renamed",
         "CREATE TEMP TABLE t (x, s AS (x) STORED)",
         "ALTER TABLE t ADD COLUMN z CHECK (s != '')");
 
@@ -105,6 +111,21 @@ class StoredColumnsTest extends SessionFixture {
         "CREATE VIRTUAL TABLE s USING fts5 (label, content = free)",
         "CREATE VIRTUAL TABLE s USING fts4 (content=\"free\", tokenize porter)",
         "CREATE VIEW v AS SELECT * FROM free; CREATE VIRTUAL TABLE s USING fts5 (label, content=v)",
+        "CREATE VIRTUAL TABLE s USING fts5 (label, content=v); CREATE VIEW V AS SELECT * FROM free",
+        """
+        CREATE VIRTUAL TABLE s USING fts5 (label, content = far);
+        CREATE VIEW far AS SELECT * FROM near;
+        CREATE VIEW IF NOT EXISTS main."near" AS SELECT label FROM free
+        """,
+        """
+        ALTER TABLE free RENAME TO other;
+        CREATE VIRTUAL TABLE s USING fts5 (label, content = free);
+        ALTER TABLE other RENAME TO "Free"
+        """,
+        """
+        CREATE VIRTUAL TABLE s USING fts5 (title, content = free);
+        ALTER TABLE free RENAME label TO title
+        """,
         """
         CREATE VIRTUAL TABLE s USING fts5 (label, content = '');
         INSERT INTO s (rowid, label) SELECT rowid, label FROM free;
@@ -148,6 +169,77 @@ class StoredColumnsTest extends SessionFixture {
 
     assertThat(client.query("SELECT count(*) FROM s WHERE label MATCH '3000000000000003'"))
         .isEqualTo("1");
+    assertSound(client);
+  }
+
+  @Test
+  void aFullTextIndexIsProtectedWhileTheTriggerThatKeptItUpIsGone() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+    String trigger = client.query("SELECT sql FROM sqlite_schema WHERE name = 'on_any'");
+
+    client.run("DROP TRIGGER IF EXISTS main.on_any", "DROP TRIGGER IF EXISTS on_any");
+    assertThat(client.error("UPDATE followed SET note = 4")).contains("an older SQLite");
+
+    client.run(trigger, "UPDATE followed SET note = 4");
+    assertSound(client, "search");
+  }
+
+  @Test
+  void aTriggerOfTheAppsIsKeptWhateverItsName() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+    client.run(
+        "CREATE TRIGGER \"flotilla: old stored columns in free\" AFTER INSERT ON free BEGIN DELETE"
+            + " FROM named; END",
+        "CREATE INDEX by_label ON free (label)",
+        "INSERT INTO free VALUES (1, 1)");
+
+    assertThat(client.query("SELECT count(*) FROM named")).as("rows left").isEqualTo("0");
+    assertThat(client.error("UPDATE free SET count = 4")).contains("an older SQLite");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTriggerCanBeDroppedWhenThereIsNoRoom(boolean isDiskFull) {
+    Client client =
+        connect(
+            """
+            CREATE TABLE t (x, s AS (x || '') STORED); INSERT INTO t VALUES (1);
+            CREATE VIRTUAL TABLE search USING fts5 (s, content = t);
+            CREATE TRIGGER up AFTER UPDATE ON t BEGIN DELETE FROM search; END;
+            """);
+    database.takesOnlyDeletes = isDiskFull;
+    database.overLimit = !isDiskFull;
+
+    client.run("DROP TRIGGER up");
+
+    assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE type = 'trigger'"))
+        .isEqualTo("0");
+  }
+
+  @Test
+  void theOwnerCanStillDropOurTrigger() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+
+    client.run(
+        "DROP TRIGGER \"FLOTILLA: old stored columns in missed\"",
+        "UPDATE missed SET price = price");
+
+    assertThat(client.query(STOPS)).doesNotContain("missed");
+    assertSound(client, "missed_search");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_040_001, 3_054_001})
+  void theUpgradeKeepsWrittenJsonAndStillComputesOlderJsonAgain(int writer) throws IOException {
+    database.load(ByteBuffer.wrap(stored("sqlite-3.40-json.db")).putInt(96, writer).array());
+    Client client = connect();
+
+    assertThat(client.query("SELECT indexed.s, beside.s, older.s FROM indexed, beside, older"))
+        .isEqualTo("[[1]]|[[1]]|[\"tea\",2.67]");
+    assertThat(client.query(STOPS)).isEqualTo("indexed");
+    assertThat(client.error("UPDATE indexed SET n = 2")).contains("x = json(x)");
+    client.run("UPDATE indexed SET n = 2, j = json(j)", "UPDATE beside SET n = 2");
+    assertThat(client.query("SELECT n, s FROM indexed")).isEqualTo("2|[[1]]");
     assertSound(client);
   }
 

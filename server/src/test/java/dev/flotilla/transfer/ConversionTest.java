@@ -647,6 +647,38 @@ class ConversionTest {
         .containsExactly("String 3.3", "String 3.3");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s AS (json_array(j)) STORED",
+        "s TEXT AS (JSON_SET('[]', '$[#]', \"J\")) STORED UNIQUE",
+        "v AS (json_array(j)), s AS (v || '') STORED",
+        "v AS (coalesce(j, 0)), s AS (json_array(v)) STORED"
+      })
+  void aStoredValueThatEmbedsWrittenJsonIsImportedAsItIs(String columns) throws Exception {
+    for (String index : List.of("(s)", "(n) WHERE n > 0")) {
+      byte[] file =
+          create(
+              """
+              CREATE TABLE t (n, j, %s); CREATE INDEX i ON t %s;
+              INSERT INTO t VALUES (1, json('[1]')); INSERT INTO t VALUES (2, '[2]');
+              """
+                  .formatted(columns, index));
+      boolean isRestedOn = index.equals("(s)") || columns.endsWith("UNIQUE");
+      List<String> queries =
+          List.of(
+              "SELECT s FROM t ORDER BY n",
+              "PRAGMA integrity_check",
+              "SELECT count(*) FROM sqlite_schema WHERE type = 'trigger'");
+
+      for (byte[] upload : List.of(file, convert.dump(file))) {
+        assertThat(read(load(upload), queries))
+            .containsExactly(
+                "String [[1]]", "String [\"[2]\"]", "String ok", "Integer " + (isRestedOn ? 1 : 0));
+      }
+    }
+  }
+
   @Test
   void olderStoredValuesComeBackFromADumpAndAreProtected() throws Exception {
     byte[] file = stored("sqlite-3.40-drifting.db");
