@@ -2,8 +2,8 @@
 
 - **Promise:** O27, O33
 - **State:** partly fixed
-- **Test:** `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`; expected to fail: `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt`
-- **Cost:** A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later.
+- **Test:** `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`, `aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `CommitWitnessTest`; expected to fail: `CommitWitnessTest.aLostCommitShowsThoughItsDatabaseHasGivenUpThatHistory`
+- **Cost:** A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later, and first reads back to the last commit that it can check: mostly one object, and about 128 MiB at most.
 
 An independent test of the operator's tools set a fleet back with the backup's folder not mounted for a minute. The catalog's backup began anew, and `fleet restore` joined it to the shards of the lost history: all 12 backed-up databases were gone.
 
@@ -12,10 +12,25 @@ An independent test of the operator's tools set a fleet back with the backup's f
 **Fix.** A control node holds its trimming until the store has answered, and a sequencer until its uploader has compared. The note that follows stops every shard.
 A shard whose own log can no longer be compared waits 6 s for that note before it begins anew.
 
-**What is left.** If the lost history had no entry in the catalog, only a shard's own log shows the loss, and it is cut past 512 MiB, or 32 on a nearly full disk.
-So it is too for the catalog after a million entries, or if its control nodes have been replaced by empty ones meanwhile.
-
-**Not tried.** A random number for each term, kept in the shard's state with the index at which the term ended, and in the archive. It needs no log, but changes the state, the objects and the restores.
-Keeping a shard's log without bound would fill its disks, and refusing to begin anew would leave every fleet with no backup after a long outage of the store.
-
 The tester saw the script fail, and it holds with the fix. The unit tests failed with the fix switched off.
+
+**A second fix, for a shard whose log has been cut.** If the lost history had no entry in the catalog, only the shard shows the loss, and its log is cut past 512 MiB, or 32 on a nearly full disk.
+But its state outlasts the log: a database's history has each commit's version and time. A new leader now goes back through the archive to the last commit that its state can speak for (`LastCommits`, `CommitWitness`).
+If that database has not reached the version, or has it with another time, the leader leaves the note. No format changes.
+A wrong note would stop a sound backup, so nothing counts that the shard may rightly lack: parts of an unfinished commit, templates, deleted databases, those that have begun a move, and earlier eras.
+
+On a real cluster, the hosts were set back past 20 rows, and another database of that shard took 680 MB of updates while the folder was away. Before the fix, the backup's last state had none of the rows. Now it has all, and the shard stops.
+With no set-back, the backup begins anew as before. Each case was run once.
+
+**What is left.** The state cannot tell if every database that lost a write has since given up that history, by its period or its bound in bytes, or has begun a move. The load that cuts the log can do that to the one database that it rewrites: with the 20 rows in that one, the same script still loses them.
+Nor can it if the lost commits are more than 128 MiB, 1,024 objects or two snapshots before the archive's end. A ledger shard has no such history.
+Nor has the catalog, after a million entries, or if its control nodes have been replaced by empty ones meanwhile.
+
+**Set aside, by reasoning.**
+
+| Way | Why |
+|---|---|
+| Never destroy what cannot be shown to be of this history | Beginning anew deletes nothing: the old objects stay for the retention. The harm is that the new snapshot is the latest, as it must be after a mere outage. Keeping them longer breaks O34. |
+| Refuse to begin anew when the state cannot tell | A fleet would have no backup after a long outage of the store. |
+| Keep the log, or the history, until the store answers | It would fill the disks. |
+| A random number for each term, kept in the shard's state with the index at which the term ended, and in the archive | It would close the rest, but changes the state, the objects and the restores. It was not built. |

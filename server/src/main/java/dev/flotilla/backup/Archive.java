@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.backup.Entries;
@@ -214,6 +215,18 @@ record Archive(BlobStore store, String root, String title) {
 
   List<ByteString> entries(Segment segment) {
     return read(LOG, segment.name(), Entries.parser()).getEntriesList();
+  }
+
+  /** For comparisons. A damaged object says nothing about the log, and must not stop its backup. */
+  List<ByteString> entriesIfSound(Segment segment) {
+    try {
+      return entries(segment);
+    } catch (Failure failure) {
+      if (failure.code() != Code.CONFLICT) {
+        throw failure;
+      }
+      return List.of();
+    }
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.flotilla.backup;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +27,7 @@ record Overlap(Archive archive, Function<Position, Optional<Source.Stretch>> log
 
   private boolean differs(Segment segment) {
     Optional<Source.Stretch> next = log.apply(segment.previous());
-    List<ByteString> rest = next.isEmpty() ? List.of() : storedIn(segment);
+    List<ByteString> rest = next.isEmpty() ? List.of() : archive.entriesIfSound(segment);
     while (next.isPresent() && !rest.isEmpty()) {
       List<ByteString> own = next.get().entries();
       int count = Math.min(own.size(), rest.size());
@@ -40,17 +38,5 @@ record Overlap(Archive archive, Function<Position, Optional<Source.Stretch>> log
       next = rest.isEmpty() ? Optional.empty() : log.apply(next.get().last());
     }
     return false;
-  }
-
-  /** A damaged object says nothing about the log, and must not stop its backup. */
-  private List<ByteString> storedIn(Segment segment) {
-    try {
-      return archive.entries(segment);
-    } catch (Failure failure) {
-      if (failure.code() != Code.CONFLICT) {
-        throw failure;
-      }
-      return List.of();
-    }
   }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.LeaderLog;
 import dev.flotilla.consensus.Restoration;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.backup.Manifest;
@@ -52,6 +53,15 @@ record ShardSource(NodeContext context, LeaderLog log, AgreedClock clock) implem
   @Override
   public boolean contradicts(Position position) {
     return log.contradicts(position);
+  }
+
+  @Override
+  public Optional<Witness> witness() {
+    if (Shards.isLedger(log.shard())) {
+      return Optional.empty();
+    }
+    log.showStateInStore();
+    return Optional.of(new CommitWitness(context.store().snapshot(), log.shard()));
   }
 
   @Override

@@ -30,6 +30,15 @@ interface Source {
     void close();
   }
 
+  /** What a state shows of entries that its log no longer has. For any thread. */
+  interface Witness extends AutoCloseable {
+    /** Empty if it cannot tell. */
+    Optional<Boolean> hasApplied(ByteString entry);
+
+    @Override
+    void close();
+  }
+
   Archive archiveIn(Backup backup);
 
   /**
@@ -55,6 +64,11 @@ interface Source {
 
   /** Whether it shows that it has not led through this position, with no override to say why. */
   boolean contradicts(Position position);
+
+  /** The state at {@link #last}, if it keeps any trace of single entries. */
+  default Optional<Witness> witness() {
+    return Optional.empty();
+  }
 
   /** At least one committed entry after a position that the log continues, and that is not last. */
   Stretch read(Position after);

@@ -229,10 +229,8 @@ final class Uploader {
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
       throw Code.UNAVAILABLE.because(problem);
-    } else if (chain != null
-        && chain.end().era() == Restoration.eraOf(last.getTerm())
-        && !isOver(FORK_PATIENCE, comparedNanos)) {
-      // Nothing of this log could be compared, and a snapshot would replace what the archive has.
+    } else if (chain != null && isOfThisEra(chain) && !isOver(FORK_PATIENCE, comparedNanos)) {
+      // The log could not be compared, and a snapshot would replace what the archive has.
       throw Code.UNAVAILABLE.because("it is about to begin anew");
     } else {
       LOG.info("The backup of {} begins anew, with a snapshot", archive.title());
@@ -299,13 +297,29 @@ final class Uploader {
     if (fromSource(() -> source.contradicts(end))) {
       return true;
     }
-    if (isCompared || !continues(chain)) {
+    if (isCompared) {
       return false;
+    }
+    if (!continues(chain)) {
+      return isOfThisEra(chain) && stateContradicts(chain);
     }
     while (fromSource(source::last).getIndex() < end.getIndex()) {
       Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
     }
     return new Overlap(archive, after -> fromSource(() -> readIfKept(after))).differs(chain);
+  }
+
+  private boolean stateContradicts(Chain chain) {
+    Optional<Source.Witness> state = fromSource(source::witness);
+    try {
+      return state.filter(it -> new LastCommits(archive, it).differ(chain)).isPresent();
+    } finally {
+      state.ifPresent(Source.Witness::close);
+    }
+  }
+
+  private boolean isOfThisEra(Chain chain) {
+    return chain.end().era() == Restoration.eraOf(fromSource(source::last).getTerm());
   }
 
   private Optional<Source.Stretch> readIfKept(Position after) {

@@ -100,6 +100,11 @@ public final class LeaderLog {
     leader.release(through);
   }
 
+  /** Makes the store show all that has been applied. */
+  public void showStateInStore() {
+    member.stageState();
+  }
+
   public State state() {
     return new State();
   }

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -295,6 +294,7 @@ class UploaderTest {
   @Test
   void aLogThatCannotBeComparedWaitsForTheSequencersNote() {
     Point end = setBackAndCutWhileTheStoreIsAway();
+    source.hasWitness = false;
     run(4);
     backup.catalog().noteFork(end);
     run(20);
@@ -303,12 +303,23 @@ class UploaderTest {
   }
 
   @Test
-  @ExpectedToFail("the backup's end")
   void aSetBackIsKnownThoughTheLogHasBeenCutPastIt() {
     Point end = setBackAndCutWhileTheStoreIsAway();
     run(20);
 
     assertThat(archive.latest().end()).as("the backup's end").isEqualTo(end);
+    assertThat(uploader.problem()).contains("a later history");
+    assertThat(source.openWitnesses).isZero();
+  }
+
+  @Test
+  void aNewLeaderWhoseStateHasTheBackupsEndBeginsAnew() {
+    setBackAndCutWhileTheStoreIsAway();
+    source.rewritten = Range.lessThan(0L);
+    run(20);
+
+    assertThat(archive.snapshots()).hasSize(2);
+    assertRestoresAll();
   }
 
   private Point setBackAndCutWhileTheStoreIsAway() {
@@ -519,6 +530,9 @@ class UploaderTest {
     /** It finds that out only when it asks. */
     boolean isDeposed;
 
+    boolean hasWitness = true;
+    int openWitnesses;
+
     private boolean hasAsked;
 
     void append() {
@@ -573,6 +587,26 @@ class UploaderTest {
       return position.getTerm() >> 32 >= term >> 32
           && position.getIndex() >= Math.max(base, 1)
           && !entries.contains(position);
+    }
+
+    @Override
+    public Optional<Witness> witness() {
+      if (!hasWitness) {
+        return Optional.empty();
+      }
+      openWitnesses++;
+      return Optional.of(
+          new Witness() {
+            @Override
+            public Optional<Boolean> hasApplied(ByteString entry) {
+              return Optional.of(contents().contains(entry));
+            }
+
+            @Override
+            public void close() {
+              openWitnesses--;
+            }
+          });
     }
 
     @Override
