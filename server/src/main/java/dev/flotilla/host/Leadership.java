@@ -406,6 +406,11 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public long millisBeforeUnloggedLeaps() {
+    return reclaimer.millisBeforeUnloggedLeaps();
+  }
+
+  @Override
   public List<String> replicas() {
     return shard.replica().members();
   }

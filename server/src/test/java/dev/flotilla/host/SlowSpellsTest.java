@@ -3,11 +3,19 @@ package dev.flotilla.host;
 import static dev.flotilla.host.HostRig.HISTORY;
 import static dev.flotilla.host.HostRig.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.wire.raft.ChangeMembers;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A commit that slow clocks have dated comes to hosts whose clocks were never slow. */
 class SlowSpellsTest extends OneDatabase {
@@ -37,6 +45,53 @@ class SlowSpellsTest extends OneDatabase {
     world.runFor(Duration.ofSeconds(5));
     move();
     checkHistoryLastsItsPeriod();
+  }
+
+  @ParameterizedTest
+  @MethodSource("leaps")
+  void byAMoveJustAfterTheLeap(List<String> hosts, int beforeMillis, int afterMillis) {
+    putRightBetween(hosts, beforeMillis, afterMillis);
+    move();
+    checkHistoryLastsItsPeriod();
+  }
+
+  @ParameterizedTest
+  @MethodSource("leaps")
+  void byTheShardsMoveJustAfterTheLeap(List<String> hosts, int beforeMillis, int afterMillis) {
+    putRightBetween(hosts, beforeMillis, afterMillis);
+    moveShard();
+    checkHistoryLastsItsPeriod();
+  }
+
+  @ParameterizedTest
+  @MethodSource("leaps")
+  void byANewLeadersMoveJustAfterTheLeap(List<String> hosts, int beforeMillis, int afterMillis) {
+    putRightBetween(hosts, beforeMillis, afterMillis);
+    world.await(rig.handOver("a"));
+    move();
+    checkHistoryLastsItsPeriod();
+  }
+
+  @Test
+  @ExpectedToFail("just within the period")
+  void byNewDisksWithinSecondsOfTheLeap() {
+    putRightBetween(HOSTS, 1_300, 0);
+    for (String host : List.of("b", "a", "c")) {
+      wipe(host);
+      world.runUntil(() -> rig.pageRecords(host, HostRig.SHARD) > 0);
+      world.runFor(Duration.ofMillis(500));
+    }
+    checkHistoryLastsItsPeriod();
+  }
+
+  /** The waits put the leap and the move at several points between the leader's questions. */
+  static Stream<Arguments> leaps() {
+    return Stream.of(HOSTS, List.of("b", "c"), List.of("a", "b"))
+        .flatMap(hosts ->
+            Stream.of(
+                arguments(hosts, 1_300, 0),
+                arguments(hosts, 3_500, 1_000),
+                arguments(hosts, 1_300, 3_000)));
   }
 
   @Test
@@ -77,15 +132,39 @@ class SlowSpellsTest extends OneDatabase {
     database = new MoveRig(rig).move(database, HostRig.OTHER_SHARD);
   }
 
+  private void moveShard() {
+    ChangeMembers change =
+        ChangeMembers.newBuilder()
+            .setShard(HostRig.SHARD)
+            .addAllMembers(hostsOfOtherShard())
+            .setVersion(1)
+            .build();
+    while (!world
+        .await(rig.call(HostRig.SHARD, ReplicaCalls.CHANGE_MEMBERS, change))
+        .getSettled()) {
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private void putRightBetween(List<String> hosts, int beforeMillis, int afterMillis) {
+    world.runFor(Duration.ofMillis(beforeMillis));
+    hosts.forEach(this::putRight);
+    world.runFor(Duration.ofMillis(afterMillis));
+  }
+
   private void putRight(String host) {
     world.machine(host).jumpWallClock(ERROR);
   }
 
   private void replaceDisk(String host) {
+    wipe(host);
+    world.runFor(Duration.ofSeconds(20));
+  }
+
+  private void wipe(String host) {
     world.machine(host).crash();
     world.machine(host).disk().wipe();
     world.machine(host).restart();
-    world.runFor(Duration.ofSeconds(20));
   }
 
   private void checkHistoryLastsItsPeriod() {

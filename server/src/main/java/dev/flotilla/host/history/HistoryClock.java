@@ -152,6 +152,11 @@ public final class HistoryClock {
         });
   }
 
+  /** It follows no leap, and no time that the host was down, but slowly. */
+  long provenMillis() {
+    return read().getProvenMillis();
+  }
+
   boolean hasBeenSteadyFor(Duration time) {
     return lastNanos - steadySinceNanos >= time.toNanos();
   }

@@ -50,6 +50,7 @@ public final class Reclaimer {
   private final NodeContext context;
   private final ShardLeader leader;
   private final HistoryTrimmer trimmer;
+  private final SlowSpellWatch spells;
   private final List<Job> jobs;
 
   private Position position;
@@ -67,7 +68,7 @@ public final class Reclaimer {
     HistoryFloors floors = new HistoryFloors(leader);
     HistorySweeper sweeper = new HistorySweeper(context, leader, retention, clock, floors, onSwept);
     this.trimmer = new HistoryTrimmer(context, leader, floors);
-    SlowSpellWatch spells = new SlowSpellWatch(context.loop(), leader, clock);
+    this.spells = new SlowSpellWatch(context.loop(), leader, clock);
     this.jobs =
         List.of(
             new Job(spells::run),
@@ -82,6 +83,10 @@ public final class Reclaimer {
 
   public void onTotal(Total total) {
     trimmer.onTotal(total);
+  }
+
+  public long millisBeforeUnloggedLeaps() {
+    return spells.millisBeforeUnloggedLeaps();
   }
 
   public void tick() {

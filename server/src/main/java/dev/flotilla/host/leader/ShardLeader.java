@@ -28,6 +28,9 @@ public interface ShardLeader {
   /** The time to give a commit. */
   CommitTime commitTime();
 
+  /** The earliest such time, less any leap of the clocks that the log may not have yet. */
+  long millisBeforeUnloggedLeaps();
+
   CompletableFuture<Void> propose(DataCommand.Builder command);
 
   /** Logs an entry that is already encoded. */

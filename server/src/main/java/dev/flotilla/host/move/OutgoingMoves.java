@@ -261,7 +261,7 @@ public final class OutgoingMoves {
   private void addClocks(Handover.Builder handover) {
     Volume volume =
         SlowSpells.addedTo(handover.getVolume(), leader.state().summary().getSlowSpellsList());
-    handover.setVolume(volume.toBuilder().setSentMillis(leader.commitTime().earliestMillis()));
+    handover.setVolume(volume.toBuilder().setSentMillis(leader.millisBeforeUnloggedLeaps()));
   }
 
   private ObjectRecord leavingRecordOf(Depart depart) {
