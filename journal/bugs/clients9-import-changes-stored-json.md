@@ -19,3 +19,4 @@ The app may go on writing such values, so the table gets the trigger only if som
 The shell's own `.dump` leaves generated columns out. It loads here as it does in the shell, with the string.
 
 The tests fail without the fix. The script saw 12 changed values before, and none now.
+An independent test of SQL found it again, in an import and in a real upgrade from 0.2.0. Its script holds for both.
