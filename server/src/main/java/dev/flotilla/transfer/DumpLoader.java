@@ -57,8 +57,16 @@ final class DumpLoader {
     String fills = "";
     String creates = "";
     boolean rollsBack;
+    boolean writesRows;
+    boolean editsSchema;
+    boolean callsChanges;
 
-    void observe(Action action, String subject) {
+    void observe(Action action, String subject, String detail) {
+      boolean writes =
+          action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;
+      editsSchema |= writes && subject.startsWith("sqlite_") && subject.endsWith("_master");
+      writesRows |= writes;
+      callsChanges |= action == Action.FUNCTION && detail.equals("changes");
       fills = action == Action.INSERT && fills.isEmpty() ? subject : fills;
       creates = action == Action.CREATE_TABLE && creates.isEmpty() ? subject : creates;
       rollsBack |= action == Action.TRANSACTION && subject.equals("ROLLBACK");
@@ -74,8 +82,8 @@ final class DumpLoader {
     database.distrust(this::observe);
   }
 
-  private void observe(Action action, String subject) {
-    effects.observe(action, subject);
+  private void observe(Action action, String subject, String detail) {
+    effects.observe(action, subject, detail);
     hasFts3 |= action == Action.CREATE_TABLE && subject.endsWith("_segdir");
   }
 
@@ -228,6 +236,14 @@ final class DumpLoader {
   }
 
   private void execute(Statement statement, String fills, String creates) {
+    boolean changesRows = effects.writesRows && !effects.editsSchema;
+    boolean callsChanges = effects.callsChanges;
+    if (inOwnTransaction && (callsChanges || !changesRows)) {
+      flushFullText();
+    }
+    if (changesRows && callsChanges) {
+      var _ = connection.adoptChanges(/* inMain= */ false);
+    }
     if (!fills.isEmpty() && connection.isAutocommit()) {
       connection.execute("BEGIN");
       inOwnTransaction = true;
@@ -239,17 +255,17 @@ final class DumpLoader {
     } else {
       internals.create(creates, () -> finish(statement));
     }
+    if (changesRows) {
+      connection.onRowsChanged();
+    }
     if (inOwnTransaction && hasFts3) {
-      flushFts3();
+      flushFullText();
     }
   }
 
-  /** As a commit would. A later statement's flush would zero the rowid that it may ask for. */
-  private void flushFts3() {
-    long rowid = connection.lastInsertRowid();
-    connection.execute("SAVEPOINT flush");
-    connection.execute("RELEASE flush");
-    connection.setLastInsertRowid(rowid);
+  /** As a commit would. A later statement's flush would change the counters that it may ask for. */
+  private void flushFullText() {
+    connection.executeFlushing("SAVEPOINT flush", "RELEASE flush");
   }
 
   private static void finish(Statement statement) {
@@ -261,7 +277,7 @@ final class DumpLoader {
   private void endOwnTransaction() {
     if (inOwnTransaction) {
       inOwnTransaction = false;
-      connection.execute("COMMIT");
+      connection.executeFlushing("COMMIT");
     }
   }
 

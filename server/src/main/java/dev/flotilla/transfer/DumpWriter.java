@@ -114,16 +114,21 @@ final class DumpWriter implements Closeable {
 
   /**
    * An INSERT would compute a stored column otherwise than an older SQLite did. The table's other
-   * stored columns may rest on that one, so they are spelled out too.
+   * stored columns may rest on that one, so they are spelled out too. So are all of a UTF-16
+   * database, whose texts have other bytes and another order where the dump is loaded.
    */
   private String keepingStale(String table, String definition) {
     GeneratedColumns generated = new GeneratedColumns(database.upkeep(), table, definition);
     List<Integer> stored = generated.stored();
-    if (!generated.hasStale(stored)) {
+    if (stored.isEmpty() || (isUtf8() && !generated.hasStale(stored))) {
       return definition;
     }
     staleColumns.put(table, stored);
     return TableText.withOrdinary(definition, stored);
+  }
+
+  private boolean isUtf8() {
+    return database.column("PRAGMA encoding").contains("UTF-8");
   }
 
   private static String redefinition(String table, String from, String to) {

@@ -108,7 +108,7 @@ final class InternalTables {
 
   private void empty(String shadow) {
     execute("DELETE FROM main." + Quote.name(shadow));
-    if (database.number("SELECT changes()") > 0
+    if (database.connection().changes() > 0
         && (shadow.endsWith("_content") || shadow.endsWith("_rowid"))) {
       emptied.add(shadow);
     }

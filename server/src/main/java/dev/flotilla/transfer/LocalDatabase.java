@@ -50,7 +50,7 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   /** Hears what a stranger's statement does, as it compiles. */
   interface Observer {
-    void observe(Action action, String subject);
+    void observe(Action action, String subject, String detail);
   }
 
   private final Scratch scratch;
@@ -246,7 +246,7 @@ final class LocalDatabase implements Supervisor, Closeable {
     if (stranger == null) {
       return true;
     }
-    stranger.observe(action, subject);
+    stranger.observe(action, subject, detail);
     return action != Action.PRAGMA
         || detail.isEmpty()
         || PRAGMAS.contains(Ascii.toLowerCase(subject));

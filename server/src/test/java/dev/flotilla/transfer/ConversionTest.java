@@ -680,6 +680,24 @@ class ConversionTest {
   }
 
   @Test
+  void theStoredValuesOfAUtf16DatabaseComeBackFromADump() throws Exception {
+    byte[] file =
+        create(
+            """
+            PRAGMA encoding = 'UTF-16le';
+            CREATE TABLE t (name TEXT, bytes AS (hex(name)) STORED UNIQUE, loud AS (upper(name)) STORED);
+            INSERT INTO t VALUES ('ab');
+            """);
+    List<String> queries =
+        List.of(
+            "SELECT * FROM t",
+            "SELECT sql FROM sqlite_schema WHERE type = 'table'",
+            "PRAGMA integrity_check");
+
+    assertThat(read(load(convert.dump(file)), queries)).isEqualTo(read(file, queries));
+  }
+
+  @Test
   void olderStoredValuesComeBackFromADumpAndAreProtected() throws Exception {
     byte[] file = stored("sqlite-3.40-drifting.db");
     List<String> contents =

@@ -39,4 +39,41 @@ class ScriptTest {
     assertThat(new String(convert.dump(convert.load(script.getBytes(UTF_8))), UTF_8))
         .contains("VALUES(7,'a')");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fts3", "fts4", "fts5"})
+  void soDoesTheCountOfChanges(String module) throws IOException {
+    String script =
+        """
+        CREATE TABLE posts (body);
+        CREATE TABLE counts (n NOT NULL, how NOT NULL);
+        CREATE VIEW relay AS SELECT 0 AS how;
+        CREATE TRIGGER relayed INSTEAD OF INSERT ON relay BEGIN
+          DELETE FROM counts WHERE 0;
+          INSERT INTO counts VALUES (changes(), new.how);
+        END;
+        CREATE VIRTUAL TABLE search USING %s (body);
+        CREATE TRIGGER feed AFTER INSERT ON posts BEGIN
+          INSERT INTO search (rowid, body) VALUES (new.rowid, new.body);
+        END;
+        %2$s INSERT INTO counts VALUES (changes(), 'one');
+        %2$s INSERT INTO counts VALUES (changes(), 'several'), (0, 'update');
+        %2$s UPDATE counts SET n = changes() WHERE how = 'update';
+        %2$s CREATE TABLE made AS SELECT changes(), 'create';
+        %2$s CREATE TABLE other (x); INSERT INTO counts VALUES (changes(), 'after a create');
+        %2$s DELETE FROM counts WHERE 0; INSERT INTO counts VALUES (changes(), 'none');
+        %2$s INSERT INTO relay VALUES ('in a trigger');
+        """
+            .formatted(module, "INSERT INTO posts VALUES ('a'), ('b'), ('c');");
+
+    assertThat(new String(convert.dump(convert.load(script.getBytes(UTF_8))), UTF_8))
+        .contains(
+            "(3,'one')",
+            "(3,'several')",
+            "(3,'update')",
+            "(3,'create')",
+            "(3,'after a create')",
+            "(0,'none')",
+            "(0,'in a trigger')");
+  }
 }

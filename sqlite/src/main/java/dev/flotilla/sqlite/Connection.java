@@ -403,6 +403,21 @@ public final class Connection implements AutoCloseable {
     execute("DROP TABLE " + COUNTED);
   }
 
+  /**
+   * Runs statements that may have a full-text table write what it holds in memory, and keeps those
+   * writes out of {@code last_insert_rowid()} and {@code changes()}.
+   */
+  public void executeFlushing(String... statements) {
+    long rowid = lastInsertRowid();
+    long changes = changesInSql();
+    for (String sql : statements) {
+      execute(sql);
+    }
+    setLastInsertRowid(rowid);
+    inheritedAsOf = totalChanges();
+    inheritedChanges = changes;
+  }
+
   /** Call it after each INSERT, UPDATE or DELETE, even one that changed nothing. */
   public void onRowsChanged() {
     inheritedChanges = 0;
@@ -417,7 +432,7 @@ public final class Connection implements AutoCloseable {
     return api.lastInsertRowid.callLeaf(handle, 0);
   }
 
-  public void setLastInsertRowid(long rowid) {
+  private void setLastInsertRowid(long rowid) {
     api.setLastInsertRowid.callLeaf(handle, rowid);
   }
 
