@@ -58,3 +58,11 @@ it("a file that is cut short within its last page is refused", async () => {
   assert.equal((await importAs("cut", file)).status, 1);
   assert.deepEqual((await account.names()).includes("cut"), false);
 });
+
+it("and so it is with a journal beside it", async () => {
+  const script = "PRAGMA journal_mode = persist; CREATE TABLE t AS SELECT randomblob(100000) AS a";
+  const file = await makeFile("cut-beside", script);
+  assert.equal((await importAs("whole-beside", file)).status, 0);
+  await truncate(file, (await stat(file)).size - 100);
+  assert.match((await importAs("cut-beside", file)).stderr, /cut short/);
+});

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.stream.Stream;
@@ -41,9 +42,9 @@ final class SqliteFiles {
       source.setAutoCommit(false);
       read.execute("PRAGMA schema_version"); // From here on, it holds a read transaction.
       if (hasLog(path)) {
+        checkEndsWithPage(path, read);
         copyWithLog(source, copy);
       } else {
-        // SQLite would fill a last page that is cut short with zeros, and so hide the damage.
         copyBytes(path, copy);
       }
     } catch (SQLException e) {
@@ -68,6 +69,16 @@ final class SqliteFiles {
     }
     Files.write(copy, new byte[0]);
     return false;
+  }
+
+  /** SQLite would fill a last page that is cut short with zeros, and so hide the damage. */
+  private static void checkEndsWithPage(Path path, Statement read)
+      throws IOException, SQLException {
+    try (ResultSet pageSize = read.executeQuery("PRAGMA page_size")) {
+      if (Files.size(path) % pageSize.getInt(1) != 0) {
+        throw new IOException(path + " is cut short: it ends within a page");
+      }
+    }
   }
 
   /** Page for page. A VACUUM INTO may give rows other rowids. */

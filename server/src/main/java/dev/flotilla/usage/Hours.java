@@ -21,8 +21,8 @@ import java.util.function.BooleanSupplier;
  * A ledger shard's record of how each account's usage changed in each hour, counted from 1970.
  *
  * <p>A change goes to the hour in which the ledger counts it. So an hour that is over stays as it
- * was billed, the hours add up to the account's total, and a wrong clock can misplace usage but
- * neither lose nor repeat it.
+ * was billed, the hours add up to the account's total, and even if most clocks are wrong, usage is
+ * only misplaced, and neither lost nor repeated.
  */
 public final class Hours {
   /** Over a year of them. The oldest goes by this count, so no clock can make it go early. */

@@ -9,6 +9,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Batch;
@@ -67,6 +68,8 @@ public final class LedgerShard extends Shard {
   private final OverLimitSet overLimit;
   private final Hours hours;
   private final SizeAudit audit;
+  private final AgreedClock clock;
+  private CompletableFuture<Void> clockCheck = completedFuture(null);
   private int reportsInFlight;
 
   /** Until it is done, what this leader has may be from before a loss of entries. */
@@ -74,6 +77,7 @@ public final class LedgerShard extends Shard {
 
   public LedgerShard(NodeContext context, Replica replica) {
     super(context, replica);
+    this.clock = new AgreedClock(context, 0);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
     this.audit =
@@ -181,8 +185,13 @@ public final class LedgerShard extends Shard {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
+  /** By one wrong clock, it would change an hour that is over. */
   private CompletableFuture<Void> log(Report.Builder report) {
-    return propose(report.setTimeMillis(context.loop().wallMillis()).build());
+    if (clockCheck.isDone() && clock.isDue()) {
+      clockCheck = clock.check(replica.members());
+    }
+    return clockCheck.thenCompose(
+        _ -> propose(report.setTimeMillis(clock.now().latestMillis()).build()));
   }
 
   CompletableFuture<QuotaUpdate> quotas(long version) {

@@ -3,13 +3,19 @@ package dev.flotilla.usage;
 import static dev.flotilla.usage.LedgerRig.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.CommitClock;
+import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.Report;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HoursTest {
   private static final long ACCOUNT = 7;
@@ -45,6 +51,25 @@ class HoursTest {
     rig.report(total(1000, ACCOUNT, 3, 7, 0));
 
     assertThat(usage(0, 1).getWrites()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void oneWrongClockOfThreeMisplacesNothing(int hours) {
+    List<String> others = List.of("host", "other-host");
+    others.stream().map(rig.world::context).forEach(HoursTest::tellTime);
+    rig.report(total(1000, ACCOUNT, 1, 1, 0));
+    rig.members = List.of("ledger", "host", "other-host");
+    jump(hours);
+    rig.report(total(1000, ACCOUNT, 2, 3, 0));
+    jump(-hours);
+    rig.report(total(1000, ACCOUNT, 3, 7, 0));
+
+    assertThat(usage(0, 1).getWrites()).isEqualTo(7);
+  }
+
+  private static void tellTime(NodeContext host) {
+    new HistoryClock(host, new CommitClock(host)).start();
   }
 
   @Test

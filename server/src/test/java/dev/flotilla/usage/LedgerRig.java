@@ -40,6 +40,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   LedgerShard ledger;
   long index;
   long era;
+  List<String> members = List.of("ledger");
 
   LedgerRig() {
     for (String relay : List.of("relay-1", "relay-2")) {
@@ -135,7 +136,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
 
   @Override
   public List<String> members() {
-    return List.of("ledger");
+    return members;
   }
 
   @Override
