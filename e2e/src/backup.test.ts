@@ -5,15 +5,11 @@ import { cp, mkdir, readdir, readFile, rename, rm, symlink, writeFile } from "no
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
-import { Cluster, flotilla, LAUNCHER, type Status } from "./support/cluster.js";
+import { backedUp, backupStatus } from "./support/backup.js";
+import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { assertError, ok } from "./support/http.js";
 import { eventually, sleep } from "./support/wait.js";
-
-interface BackupStatus extends Status {
-  backed_up_as_of: string | null;
-  warnings: string[];
-}
 
 const cluster = await Cluster.plan("backup");
 const objects = join(cluster.dir, "objects");
@@ -34,16 +30,7 @@ const account = await cluster.newAccount();
 const TABLE = "CREATE TABLE t (a); INSERT INTO t VALUES (1)";
 const ROWS = "SELECT a FROM t ORDER BY rowid";
 
-const status = async (of = cluster) => ok(await of.admin<BackupStatus>("/status"));
 const command = (...args: string[]) => run([...args, "--dir", cluster.dir, "--org", account.slug]);
-
-/** Waits until the backup has all that has been acknowledged so far. */
-async function backedUp(of = cluster): Promise<void> {
-  const now = Date.now();
-  await eventually(async () => {
-    assert.ok(Date.parse((await status(of)).backed_up_as_of ?? "") > now);
-  });
-}
 
 async function restoredRows(name: string, copy: string, ...options: string[]): Promise<unknown[]> {
   const outcome = await command("backup", "restore", name, copy, ...options);
@@ -70,7 +57,7 @@ async function moment(): Promise<string> {
 
 describe("a database in the backup", () => {
   it("comes back as a new one, as of any time, also after a failover and its delete", async () => {
-    await backedUp();
+    await backedUp(cluster);
     const first = await account.create("shop", TABLE);
     const early = await moment();
     const leader = await cluster.leaderOf(first);
@@ -82,7 +69,7 @@ describe("a database in the backup", () => {
     const late = await moment();
     await account.create("shop", "CREATE TABLE t (a); INSERT INTO t VALUES (3)");
     await account.create("blank");
-    await backedUp();
+    await backedUp(cluster);
 
     assert.deepEqual(await restoredRows("shop", "early", "--at", early), [1]);
     assert.deepEqual(await restoredRows("shop", "deleted", "--at", late), [1, 2]);
@@ -101,7 +88,7 @@ describe("shards whose three disks are lost", () => {
     const { shard } = await cluster.locate(kept);
     const consent = { body: { accept_data_loss: true } };
     assertError(await cluster.admin(`/shards/${shard}/restore`, consent), 409, /has a copy/);
-    await backedUp();
+    await backedUp(cluster);
 
     await pointBackupAt(join(cluster.dir, "nowhere"));
     await kept.column("INSERT INTO t VALUES (2)");
@@ -109,7 +96,10 @@ describe("shards whose three disks are lost", () => {
     ok(await owner.call("/databases/rotated/auth/rotate", { method: "POST" }));
     const young = await owner.create("young", TABLE);
     await eventually(async () => {
-      assert.match((await status()).warnings.join(), /backup of shard \d+ is \d+ s behind.*folder/);
+      assert.match(
+        (await backupStatus(cluster)).warnings.join(),
+        /backup of shard \d+ is \d+ s behind.*folder/,
+      );
       assert.ok((await (await cluster.leaderOf(kept)).metric("flotilla_backup_lag_seconds")) > 10);
     });
 
@@ -135,7 +125,7 @@ describe("shards whose three disks are lost", () => {
 
 describe("verify", () => {
   it("passes the backup, and names an object with one wrong bit", async () => {
-    await backedUp();
+    await backedUp(cluster);
     assert.match((await command("backup", "verify")).stdout, /The backup is sound/);
 
     const names = await readdir(objects, { recursive: true });
@@ -175,7 +165,7 @@ describe("a fleet that is lost", () => {
     const usage = await owner.assertUsage({ databases: 1, rows_written: 2 });
     const other = await cluster.newAccount();
     const rotated = await other.create("rotated", TABLE);
-    await backedUp();
+    await backedUp(cluster);
     // One of two changes in a row would wait 4 s for its upload.
     ok(await other.call("/groups/default/auth/rotate", { method: "POST" }));
     await sleep(500);

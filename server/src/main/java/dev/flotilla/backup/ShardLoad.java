@@ -34,7 +34,11 @@ final class ShardLoad {
   private static final int BEGINNING_SECONDS = 20;
 
   /** A backup to look in. Not all entries in a lost fleet's count. */
-  record Origin(Supplier<Backup> backup, CatalogCut cut) {}
+  record Origin(Supplier<Backup> backup, CatalogCut cut) {
+    boolean isOwn() {
+      return cut.equals(CatalogCut.NONE);
+    }
+  }
 
   private final NodeContext context;
   private final LoopCalls onLoop;
@@ -63,6 +67,9 @@ final class ShardLoad {
         checkIsThere(backup);
       }
       if (backup.shard(shard).isBegun()) {
+        if (origin.isOwn() && !backup.catalog().forks().isEmpty()) {
+          throw aheadOfCatalog();
+        }
         restore(backup.shard(shard), origin);
         return;
       }
@@ -86,6 +93,12 @@ final class ShardLoad {
         "the backup has no snapshot of it, which leaves only the override");
   }
 
+  /** Such a catalog gives its numbers out again, and new databases would lie on old ones' pages. */
+  private static Failure aheadOfCatalog() {
+    return Code.CONFLICT.because(
+        "the backup has a later history than the fleet's catalog; use `flotilla fleet restore`");
+  }
+
   private void restore(Archive archive, Origin origin) {
     List<Point> snapshots = archive.snapshots();
     Point snapshot =
@@ -95,7 +108,7 @@ final class ShardLoad {
             .orElseThrow(ShardLoad::noSnapshot);
     Chain chain = archive.latestFrom(snapshot);
     load(chain, origin.cut());
-    catchUp();
+    catchUp(origin);
     onLoop.run(() -> {
       target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
       progress.setDone(true);
@@ -149,10 +162,15 @@ final class ShardLoad {
         });
   }
 
-  private void catchUp() {
+  private void catchUp(Origin origin) {
     long cursor = Shard.storedCursor(context.store(), shard);
+    ShardFeed feed = feed(cursor);
+    // The sequencer may not have left its note yet.
+    if (origin.isOwn() && cursor > feed.getLast()) {
+      throw aheadOfCatalog();
+    }
     apply(
-        new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed(cursor))
+        new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed)
             .commands().stream()
                 .map(command -> new Archive.Logged(++index, command.toByteString())));
   }

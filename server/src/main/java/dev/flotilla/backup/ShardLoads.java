@@ -34,6 +34,7 @@ public final class ShardLoads {
   public ShardLoads(
       NodeContext context,
       Replicas replicas,
+      @Nullable BackupSettings settings,
       @Nullable Backup own,
       @Nullable Ancestor ancestor,
       ThreadFactory threads) {
@@ -43,9 +44,13 @@ public final class ShardLoads {
     if (own != null) {
       origins.add(new ShardLoad.Origin(() -> own, CatalogCut.NONE));
     }
-    for (Ancestor next = ancestor; next != null; next = next.earlier()) {
-      Ancestor it = next;
-      origins.add(new ShardLoad.Origin(() -> it.backup().open(it.id()), it.cut()));
+    addOrigins(ancestor, settings);
+  }
+
+  private void addOrigins(@Nullable Ancestor ancestor, @Nullable BackupSettings successor) {
+    if (ancestor != null) {
+      origins.add(new ShardLoad.Origin(() -> ancestor.standInFor(successor), ancestor.cut()));
+      addOrigins(ancestor.earlier(), ancestor.backup());
     }
   }
 

@@ -119,6 +119,9 @@ public record FleetFile(
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);
     }
+    if (restoredFrom != null && backup != null) {
+      restoredFrom = restoredFrom.succeededAt(backup);
+    }
     ConfigJson.override(Limits.DEFAULT, limits);
     checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null && onlyFor == null);
     if (onlyFor == null || node(nodes, onlyFor).has(Role.EDGE)) {
@@ -170,7 +173,7 @@ public record FleetFile(
         .with(
             "restored_from",
             new Ancestor(
-                lost.id(), lost.requireBackup(), feedSequence, undone, lost.restoredFrom()));
+                lost.id(), lost.requireBackup(), feedSequence, undone, lost.restoredFrom(), null));
   }
 
   public BackupSettings requireBackup() {
