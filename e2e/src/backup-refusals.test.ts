@@ -1,15 +1,18 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { Account, Database } from "./support/account.js";
 import { backedUp } from "./support/backup.js";
-import { Cluster, flotilla } from "./support/cluster.js";
+import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { eventually } from "./support/wait.js";
 
 const first = await Cluster.plan("refusals");
 const second = await Cluster.plan("refusals-restored");
+const third = await Cluster.plan("refusals-short");
 const place = join(first.dir, "backup");
 first.options.push("--backup", place);
 await first.up();
@@ -80,4 +83,25 @@ it("an earlier fleet's backup does not stand in for one that has just changed it
     assert.equal((await restoreShards(second)).status, 0);
   });
   assert.deepEqual(await again.column("SELECT a FROM t ORDER BY a"), [1, 2]);
+  await second.down();
+});
+
+it("a plain `up` waits for the override of a shard that has no backup", async () => {
+  const shard = "1011";
+  const { id } = JSON.parse(await readFile(join(first.dir, "fleet.json"), "utf8")) as { id: string };
+  await rm(join(place, id, `shard-${shard}`), { recursive: true });
+  const up = [...third.upArguments, "--detach"];
+  assert.match((await run([...up, "--restore", first.dir])).stderr, /only the override/);
+
+  const plain = spawn(LAUNCHER, up, { stdio: ["ignore", "ignore", "pipe"] });
+  const ended = once(plain, "exit");
+  let said = "";
+  plain.stderr.on("data", (text: Buffer) => (said += text.toString()));
+  await eventually(() => {
+    assert.match(said, /only the override/);
+    return Promise.resolve();
+  });
+  await flotilla("shard", "override", shard, "--accept-data-loss", "--dir", third.dir);
+  assert.equal((await restoreShards(third)).status, 0);
+  assert.deepEqual(await ended, [0, null]);
 });

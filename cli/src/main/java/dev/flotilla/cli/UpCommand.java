@@ -9,6 +9,7 @@ import dev.flotilla.backup.Ancestor;
 import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
+import dev.flotilla.client.Reply;
 import dev.flotilla.node.EmbeddedCatalog;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.sqlite.Sqlite;
@@ -134,7 +135,7 @@ final class UpCommand implements Callable<Integer> {
     }
     try (Http http = new Http()) {
       if (isRestoring) {
-        nodes.restoreShards(http, cluster);
+        restoreShards(nodes, http, cluster);
       }
       nodes.awaitReady(http, cluster);
     }
@@ -145,6 +146,22 @@ final class UpCommand implements Callable<Integer> {
     }
     release(stopper);
     return 0;
+  }
+
+  /** With no {@code --restore}, the nodes run on, so that a refused shard can be overridden. */
+  private void restoreShards(LocalCluster nodes, Http http, ClusterFile cluster)
+      throws IOException, InterruptedException {
+    try {
+      nodes.restoreShards(http, cluster);
+    } catch (Reply.FailedException e) {
+      if (restore != null) {
+        throw e;
+      }
+      System.err.printf(
+          "%s%nWaiting for `flotilla shard override` of it, and `flotilla shard restore` of the"
+              + " rest.%n",
+          e.getMessage());
+    }
   }
 
   private static boolean succeeds(ClusterFolder folder, FleetFile lost) throws IOException {
