@@ -88,7 +88,9 @@ it("an earlier fleet's backup does not stand in for one that has just changed it
 
 it("a plain `up` waits for the override of a shard that has no backup", async () => {
   const shard = "1011";
-  const { id } = JSON.parse(await readFile(join(first.dir, "fleet.json"), "utf8")) as { id: string };
+  const { id } = JSON.parse(await readFile(join(first.dir, "fleet.json"), "utf8")) as {
+    id: string;
+  };
   await rm(join(place, id, `shard-${shard}`), { recursive: true });
   const up = [...third.upArguments, "--detach"];
   assert.match((await run([...up, "--restore", first.dir])).stderr, /only the override/);
@@ -104,4 +106,5 @@ it("a plain `up` waits for the override of a shard that has no backup", async ()
   await flotilla("shard", "override", shard, "--accept-data-loss", "--dir", third.dir);
   assert.equal((await restoreShards(third)).status, 0);
   assert.deepEqual(await ended, [0, null]);
+  await third.down();
 });
