@@ -52,6 +52,7 @@ final class Recovering implements Role {
   private long highestTerm;
   private int ticks;
   private boolean overriding;
+  private int leastEra;
   private boolean underMark;
 
   Recovering(Raft raft) {
@@ -70,13 +71,17 @@ final class Recovering implements Role {
     return recovering;
   }
 
-  /** The operator accepts the loss of whatever only the unreachable members hold. */
-  static boolean tryOverride(Raft raft) {
+  /**
+   * The operator accepts the loss of whatever only the unreachable members hold. That may be the
+   * whole era of an earlier override, so {@code leastEra} must be above it.
+   */
+  static boolean tryOverride(Raft raft, int leastEra) {
     if (raft.role() instanceof NonMember || !raft.role().leader().isEmpty()) {
       return false;
     }
     Recovering fresh = new Recovering(raft);
     fresh.overriding = true;
+    fresh.leastEra = leastEra;
     raft.become(fresh);
     return true;
   }
@@ -248,7 +253,7 @@ final class Recovering implements Role {
     if (committed.hasPosition()) {
       raft.isHeir = isHeir;
       finish(
-          HardState.firstTermOfNextEra(highestTerm),
+          Math.max(HardState.firstTermOf(leastEra), HardState.firstTermOfNextEra(highestTerm)),
           best.map(it -> it.getValue().getLast()).orElse(Positions.NONE));
     } else {
       overriding = false;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.OrderReceiver;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.protocol.ReplicaCalls;
@@ -450,7 +451,8 @@ public final class Replicas {
     validity.check();
     int shard = order.getShard();
     Member member = members.get(shard);
-    if (member != null && Recovering.tryOverride(member.raft)) {
+    int era = Shards.eraAt(context.loop().wallMillis());
+    if (member != null && Recovering.tryOverride(member.raft, era)) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
       member.settle();
     }

@@ -8,7 +8,18 @@ public final class Shards {
   /** The voters of a shard, in a fleet that has so many hosts. */
   public static final int MEMBERS = 3;
 
+  /** Shorter than it takes to lose a shard again, and long enough for an era to fit an int. */
+  private static final long ERA_MILLIS = 2_000;
+
   private Shards() {}
+
+  /**
+   * The least era for a shard that is overridden or founded anew at this time. No disk in reach may
+   * know the shard's last era, so the clock has to put the next one above it.
+   */
+  public static int eraAt(long wallMillis) {
+    return Math.toIntExact(wallMillis / ERA_MILLIS);
+  }
 
   public static boolean isLedger(int shard) {
     return shard < FIRST_DATA_SHARD;

@@ -46,9 +46,6 @@ public final class Refounding {
   private static final Logger LOG = LoggerFactory.getLogger(Refounding.class);
   private static final Duration TIMEOUT = Duration.ofMillis(800);
 
-  /** Shorter than it takes to lose a shard again, and long enough for an era to fit an int. */
-  private static final long ERA_MILLIS = 2_000;
-
   private final Epoch epoch;
   private final Sequencer sequencer;
   private final Network network;
@@ -124,8 +121,7 @@ public final class Refounding {
     }
     LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
     String first = restoredBy.isEmpty() ? members.getFirst() : restoredBy;
-    // No disk knows the shard's last era. The clock only has to put this one above it.
-    int era = Math.toIntExact(epoch.context.loop().wallMillis() / ERA_MILLIS);
+    int era = Shards.eraAt(epoch.context.loop().wallMillis());
     Found.Builder found =
         Found.newBuilder()
             .setShard(shard)
