@@ -1,5 +1,6 @@
 package dev.flotilla.consensus;
 
+import com.google.common.collect.Sets;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
@@ -37,6 +38,9 @@ final class Recovering implements Role {
   /** How long an override listens for the members that are within reach. */
   private static final int OVERRIDE_TICKS = 10;
 
+  /** An override is called off if a copy that was within reach stays silent for this long. */
+  private static final int CALL_OFF_TICKS = 300;
+
   private final Raft raft;
   private final long nonce;
 
@@ -47,6 +51,9 @@ final class Recovering implements Role {
 
   /** Hosts that have answered a lone voter that they have no log. That vouches for no promise. */
   private final Set<String> strangers = new LinkedHashSet<>();
+
+  /** The other nodes whose copies an override must weigh, however slow they are to answer. */
+  private final Set<String> copies = new LinkedHashSet<>();
 
   private Membership committed;
   private long highestTerm;
@@ -75,13 +82,16 @@ final class Recovering implements Role {
    * The operator accepts the loss of whatever only the unreachable members hold. That may be the
    * whole era of an earlier override, so {@code leastEra} must be above it.
    */
-  static boolean tryOverride(Raft raft, int leastEra) {
+  static boolean tryOverride(Raft raft, int leastEra, List<String> copies) {
     if (raft.role() instanceof NonMember || !raft.role().leader().isEmpty()) {
       return false;
     }
     Recovering fresh = new Recovering(raft);
     fresh.overriding = true;
     fresh.leastEra = leastEra;
+    fresh.copies.addAll(copies);
+    fresh.copies.remove(raft.node.name());
+    fresh.informants.addAll(fresh.copies);
     raft.become(fresh);
     return true;
   }
@@ -95,8 +105,10 @@ final class Recovering implements Role {
     if (ticks++ % PROBE_TICKS == 0) {
       probeAll();
     }
-    if (overriding && ticks >= OVERRIDE_TICKS) {
+    if (overriding && ticks >= OVERRIDE_TICKS && answers.keySet().containsAll(copies)) {
       finishByOverride();
+    } else if (overriding && ticks >= CALL_OFF_TICKS) {
+      raft.become(new Recovering(raft));
     } else {
       finishIfAllAnswered();
     }
@@ -120,6 +132,11 @@ final class Recovering implements Role {
   public Optional<String> stuck() {
     if (ticks <= Timing.STUCK_TICKS) {
       return Optional.empty();
+    }
+    if (overriding) {
+      return Optional.of(
+          "waits to hear from %s, whose copy the override must weigh"
+              .formatted(String.join(" and ", Sets.difference(copies, answers.keySet()))));
     }
     return Optional.of(
         "waits to hear from %s, because this node's disk %s"

@@ -452,7 +452,7 @@ public final class Replicas {
     int shard = order.getShard();
     Member member = members.get(shard);
     int era = Shards.eraAt(context.loop().wallMillis());
-    if (member != null && Recovering.tryOverride(member.raft, era)) {
+    if (member != null && Recovering.tryOverride(member.raft, era, order.getCopiesList())) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
       member.settle();
     }

@@ -2,6 +2,8 @@ package dev.flotilla.edge.manage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
@@ -30,7 +32,9 @@ import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.status.Suspect;
+import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -227,14 +231,37 @@ public final class Fleet {
 
   private CompletableFuture<List<String>> override(Placement shard, Deadline deadline) {
     deadline.check();
-    OverrideSafety order = OverrideSafety.newBuilder().setShard(shard.getShard()).build();
+    Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastSend().dividedBy(2));
+    return NodePoll.gather(holders(shard), node -> replicaAt(node, shard.getShard(), timeout))
+        .thenCompose(inReach -> override(shard, inReach, deadline));
+  }
+
+  /** It is all zeros if the node has none. */
+  private CompletableFuture<ReplicaStatus> replicaAt(String node, int shard, Duration timeout) {
+    return context
+        .network()
+        .call(node, NodeCalls.STATUS, Empty.getDefaultInstance(), timeout)
+        .thenApply(status ->
+            status.getReplicasList().stream()
+                .filter(replica -> replica.getShard() == shard)
+                .findFirst()
+                .orElse(ReplicaStatus.getDefaultInstance()));
+  }
+
+  /** Only those in reach get the order, so that none takes it whose copy the others pass over. */
+  private CompletableFuture<List<String>> override(
+      Placement shard, Map<String, ReplicaStatus> inReach, Deadline deadline) {
+    List<String> reached = List.copyOf(inReach.keySet());
+    OverrideSafety order =
+        OverrideSafety.newBuilder()
+            .setShard(shard.getShard())
+            .addAllCopies(Maps.filterValues(inReach, it -> it.getAppliedIndex() > 0).keySet())
+            .build();
     long expiryNanos = deadline.expiryNanos(context.loop());
-    List<String> holders = holders(shard);
     return NodePoll.gather(
-            holders, member -> orders.call(member, ReplicaCalls.OVERRIDE, order, expiryNanos))
+            reached, member -> orders.call(member, ReplicaCalls.OVERRIDE, order, expiryNanos))
         .thenCompose(answers -> {
-          List<String> absent =
-              holders.stream().filter(member -> !answers.containsKey(member)).toList();
+          List<String> absent = absent(shard, answers.keySet());
           if (answers.isEmpty()) {
             throw Code.OUTCOME_UNKNOWN.because(
                 "no member of shard " + shard.getShard() + " answered");
@@ -249,6 +276,10 @@ public final class Fleet {
               .thenCompose(_ -> awaitLeader(shard.getShard(), absent))
               .thenApply(_ -> List.copyOf(answers.keySet()));
         });
+  }
+
+  private static List<String> absent(Placement shard, Collection<String> present) {
+    return holders(shard).stream().filter(node -> !present.contains(node)).toList();
   }
 
   /** It looks twice, since an override and the election after it can outlast one search. */
