@@ -252,6 +252,14 @@ public final class Fleet {
   private CompletableFuture<List<String>> override(
       Placement shard, Map<String, ReplicaStatus> inReach, Deadline deadline) {
     List<String> reached = List.copyOf(inReach.keySet());
+    // A member that is cut off from a leader would take the order, and depose it when they meet.
+    if (inReach.values().stream().anyMatch(it -> !it.getLeader().isEmpty())) {
+      return awaitLeader(shard.getShard(), absent(shard, reached)).thenApply(_ -> reached);
+    }
+    if (!hasMajority(reached, shard.getMembersList())
+        && !hasMajority(reached, shard.getWantedMembersList())) {
+      throw stillStuck(shard.getShard(), absent(shard, reached));
+    }
     OverrideSafety order =
         OverrideSafety.newBuilder()
             .setShard(shard.getShard())
@@ -276,6 +284,10 @@ public final class Fleet {
               .thenCompose(_ -> awaitLeader(shard.getShard(), absent))
               .thenApply(_ -> List.copyOf(answers.keySet()));
         });
+  }
+
+  private static boolean hasMajority(List<String> present, List<String> members) {
+    return 2 * members.stream().filter(present::contains).count() > members.size();
   }
 
   private static List<String> absent(Placement shard, Collection<String> present) {
