@@ -21,6 +21,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.placer.Target;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Envelope;
@@ -202,6 +203,18 @@ public final class Replicas {
 
   public boolean isDiskHung() {
     return isDiskHung.getAsBoolean();
+  }
+
+  /** Of the shards that it leads, those whose logs may have lost a change of members. */
+  public List<Target> targetsInDoubt() {
+    return members.values().stream()
+        .filter(member -> member.leader() != null && member.era() > 0)
+        .map(member ->
+            Target.newBuilder()
+                .setShard(member.shard())
+                .addAllMembers(member.raft.log.membership().getTargetList())
+                .build())
+        .toList();
   }
 
   public List<LeaderLog> leaderLogs() {

@@ -294,6 +294,7 @@ public final class Host {
     return HostSummary.newBuilder()
         .setShortOfDisk(services.disks().isShort())
         .setSpareBytes(services.disks().spareBytes())
+        .addAllTargets(replicas.targetsInDoubt())
         .addAllShards(
             dataShards().stream().filter(DataShard::isServing).map(DataShard::load).toList())
         .build();

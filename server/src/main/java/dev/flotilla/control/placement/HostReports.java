@@ -11,6 +11,7 @@ import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.placer.SiteSummary;
+import dev.flotilla.wire.placer.Target;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,11 @@ public final class HostReports {
   /** What a host said in the last host poll, or null if it was silent. */
   @Nullable HostSummary summary(String host) {
     return summaries.get(host);
+  }
+
+  /** What the leaders of shards that may have lost entries said in the last host poll. */
+  List<Target> targets() {
+    return summaries.values().stream().flatMap(it -> it.getTargetsList().stream()).toList();
   }
 
   boolean isPresent(String host) {

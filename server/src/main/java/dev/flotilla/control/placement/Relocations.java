@@ -8,12 +8,14 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.placer.Target;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -65,6 +67,18 @@ final class Relocations {
             .clearWantedMembers()
             .addAllWantedMembers(wanted)
             .setHomeSite(home));
+  }
+
+  /**
+   * Begins a finished change again if the shard has forgotten it, as it does when an override goes
+   * on from an older copy. If only the report is old, the change ends at once.
+   */
+  Optional<CompletableFuture<Void>> remind(Target reported) {
+    return Optional.ofNullable(epoch.log.map().placementEntries().get(reported.getShard()))
+        .map(Entry::getPlacement)
+        .filter(it -> mayBegin(it.getShard()) && !isUnderWay(it))
+        .filter(it -> !Set.copyOf(it.getMembersList()).equals(Set.copyOf(reported.getMembersList())))
+        .map(it -> begin(it, it.getMembersList(), it.getHomeSite()));
   }
 
   private void resume(int shard) {
