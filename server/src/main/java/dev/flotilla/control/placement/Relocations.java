@@ -77,7 +77,8 @@ final class Relocations {
     return Optional.ofNullable(epoch.log.map().placementEntries().get(reported.getShard()))
         .map(Entry::getPlacement)
         .filter(it -> mayBegin(it.getShard()) && !isUnderWay(it))
-        .filter(it -> !Set.copyOf(it.getMembersList()).equals(Set.copyOf(reported.getMembersList())))
+        .filter(
+            it -> !Set.copyOf(it.getMembersList()).equals(Set.copyOf(reported.getMembersList())))
         .map(it -> begin(it, it.getMembersList(), it.getHomeSite()));
   }
 

@@ -180,7 +180,9 @@ final class ReplicaRebalancer {
         nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
       }
     }
-    hostReports.targets().forEach(target -> relocations.remind(target).ifPresent(review.begun::add));
+    hostReports
+        .targets()
+        .forEach(target -> relocations.remind(target).ifPresent(review.begun::add));
     return Futures.all(review.begun);
   }
 
