@@ -213,6 +213,7 @@ public final class Replicas {
             Target.newBuilder()
                 .setShard(member.shard())
                 .addAllMembers(member.raft.log.membership().getTargetList())
+                .setEra(Math.toIntExact(member.era()))
                 .build())
         .toList();
   }
@@ -464,7 +465,7 @@ public final class Replicas {
     validity.check();
     int shard = order.getShard();
     Member member = members.get(shard);
-    int era = Shards.eraAt(context.loop().wallMillis());
+    int era = Shards.nextEra(order.getLastEra(), context.loop().wallMillis());
     if (member != null && Recovering.tryOverride(member.raft, era, order.getCopiesList())) {
       LOG.warn("An operator has accepted that shard {} may lose writes", shard);
       member.settle();

@@ -14,11 +14,12 @@ public final class Shards {
   private Shards() {}
 
   /**
-   * The least era for a shard that is overridden or founded anew at this time. No disk in reach may
-   * know the shard's last era, so the clock has to put the next one above it.
+   * The least era for a shard that is overridden or founded anew. No disk in reach may know its
+   * last era. The catalog does, unless it has had no time to hear of it, and the clock covers for
+   * that.
    */
-  public static int eraAt(long wallMillis) {
-    return Math.toIntExact(wallMillis / ERA_MILLIS);
+  public static int nextEra(int lastInCatalog, long wallMillis) {
+    return Math.max(lastInCatalog + 1, Math.toIntExact(wallMillis / ERA_MILLIS));
   }
 
   public static boolean isLedger(int shard) {

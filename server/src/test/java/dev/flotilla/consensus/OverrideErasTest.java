@@ -43,7 +43,7 @@ final class OverrideErasTest {
     Image old = rig.machine("a").disk().copy();
     ALL.forEach(node -> rig.machine(node).crash());
     ALL.forEach(rig::restartEmpty);
-    int era = Shards.eraAt(rig.world.context("a").loop().wallMillis());
+    int era = Shards.nextEra(0, rig.world.context("a").loop().wallMillis());
     Found found = rig.founding(SHARD, "a", "b", "c").toBuilder().setEra(era).build();
     ALL.forEach(node -> rig.world.await(rig.driver(node).found(found)));
     rig.awaitLeader();
@@ -56,7 +56,7 @@ final class OverrideErasTest {
 
   @Test
   @ExpectedToFail("the earlier history has won")
-  void itGivesWayThoughTheClocksHaveGoneBack() {
+  void itGivesWayWithNoCatalogThoughTheClocksHaveGoneBack() {
     overrideWithoutA();
     ALL.forEach(node -> rig.machine(node).jumpWallClock(Duration.ofHours(-1)));
     overrideWithoutC();

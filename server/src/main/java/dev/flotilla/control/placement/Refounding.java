@@ -121,7 +121,7 @@ public final class Refounding {
     }
     LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
     String first = restoredBy.isEmpty() ? members.getFirst() : restoredBy;
-    int era = Shards.eraAt(epoch.context.loop().wallMillis());
+    int era = Shards.nextEra(placement.getEra(), epoch.context.loop().wallMillis());
     Found.Builder found =
         Found.newBuilder()
             .setShard(shard)

@@ -70,16 +70,24 @@ final class Relocations {
   }
 
   /**
-   * Begins a finished change again if the shard has forgotten it, as it does when an override goes
-   * on from an older copy. If only the report is old, the change ends at once.
+   * Notes the shard's era, so that its next one is later whatever the clocks say. Then begins a
+   * finished change again if the shard has forgotten it, as it does when an override goes on from
+   * an older copy. If only the report is old, that change ends at once.
    */
-  Optional<CompletableFuture<Void>> remind(Target reported) {
-    return Optional.ofNullable(epoch.log.map().placementEntries().get(reported.getShard()))
-        .map(Entry::getPlacement)
-        .filter(it -> mayBegin(it.getShard()) && !isUnderWay(it))
-        .filter(
-            it -> !Set.copyOf(it.getMembersList()).equals(Set.copyOf(reported.getMembersList())))
-        .map(it -> begin(it, it.getMembersList(), it.getHomeSite()));
+  Optional<CompletableFuture<Void>> reconcile(Target reported) {
+    Entry placed = epoch.log.map().placementEntries().get(reported.getShard());
+    if (placed == null || !mayBegin(reported.getShard())) {
+      return Optional.empty();
+    }
+    Placement placement = placed.getPlacement();
+    if (reported.getEra() > placement.getEra()) {
+      return Optional.of(publish(placement.toBuilder().setEra(reported.getEra())));
+    }
+    List<String> members = placement.getMembersList();
+    return isUnderWay(placement)
+            || Set.copyOf(members).equals(Set.copyOf(reported.getMembersList()))
+        ? Optional.empty()
+        : Optional.of(begin(placement, members, placement.getHomeSite()));
   }
 
   private void resume(int shard) {

@@ -182,7 +182,7 @@ final class ReplicaRebalancer {
     }
     hostReports
         .targets()
-        .forEach(target -> relocations.remind(target).ifPresent(review.begun::add));
+        .forEach(target -> relocations.reconcile(target).ifPresent(review.begun::add));
     return Futures.all(review.begun);
   }
 

@@ -263,6 +263,7 @@ public final class Fleet {
     OverrideSafety order =
         OverrideSafety.newBuilder()
             .setShard(shard.getShard())
+            .setLastEra(shard.getEra())
             .addAllCopies(Maps.filterValues(inReach, it -> it.getAppliedIndex() > 0).keySet())
             .build();
     long expiryNanos = deadline.expiryNanos(context.loop());

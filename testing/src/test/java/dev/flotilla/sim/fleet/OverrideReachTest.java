@@ -14,6 +14,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.status.ReplicaStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -136,6 +137,27 @@ class OverrideReachTest {
     world.runFor(ofSeconds(30));
 
     assertThat(replica(a).orElseThrow().getMembersList()).containsExactlyInAnyOrder(a, b, d);
+  }
+
+  @Test
+  void aSecondOverrideIsInALaterEraThoughTheClocksHaveGoneBack() {
+    world.machine(a).crash();
+    long first = termAfterLosingB(c);
+    world.machine(c).crash();
+    HOSTS.forEach(it -> world.machine(it).jumpWallClock(Duration.ofHours(-1)));
+    world.machine(a).restart();
+
+    assertThat(termAfterLosingB(a) >>> 32).isGreaterThan(first >>> 32);
+  }
+
+  private long termAfterLosingB(String survivor) {
+    world.machine(b).crash();
+    world.machine(b).disk().wipe();
+    world.machine(b).restart();
+    world.runFor(ofSeconds(10));
+    world.await(override(survivor));
+    world.runFor(ofSeconds(5));
+    return replica(survivor).orElseThrow().getTerm();
   }
 
   private CompletableFuture<?> override(String at) {
