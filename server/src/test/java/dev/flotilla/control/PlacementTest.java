@@ -141,6 +141,18 @@ class PlacementTest {
   }
 
   @Test
+  void crowdedShardsAreNamedBeforeThePlacerHearsThatTheSiteIsBack() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 2, 1), 3_000).withAccount();
+    SITE_TWO.forEach(host -> rig.world.machine(host).crash());
+    rig.world.runFor(CatalogRig.LOST_AFTER.multipliedBy(12));
+    rig.await(() -> rig.placements().stream().allMatch(it -> sites(rig, it) == 2));
+
+    SITE_TWO.forEach(host -> rig.world.machine(host).restart());
+
+    assertThat(rig.stuck()).anyMatch(line -> line.startsWith("27 shards have two members in one"));
+  }
+
+  @Test
   void aMoveThatWaitsForALostHostIsRedirectedThoughAllTurnsToCopyAreTaken() {
     Node first = ElasticRig.site("new-1", "region-1");
     Node second = ElasticRig.site("new-2", "region-1");

@@ -85,7 +85,9 @@ final class ReplicaRebalancer {
                         + " is lost; each of its shards needs a leader and a spare host"
                         + whereFor(host)
                         + " to replace it, and in a third site while one may return"));
-    int crowded = crowded(placements, hostReports::hasRoom).size();
+    // A silent host counts, since an edge may hear that it is back before the next host poll does.
+    int crowded =
+        crowded(placements, it -> hostReports.hasRoom(it) || !hostReports.isPresent(it)).size();
     if (crowded > 0) {
       status.addStuck(crowded + " shards have two members in one site, whose loss would stop them");
     }
