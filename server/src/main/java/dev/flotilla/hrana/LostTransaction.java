@@ -57,6 +57,16 @@ public final class LostTransaction {
     return answer;
   }
 
+  /** Whether its first statement is a {@code ROLLBACK} by itself. */
+  public static boolean beginsWithRollback(Buffer requests) {
+    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance());
+    WireReader all = new WireReader().open(requests);
+    if (all.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
+      var _ = lost.respond(new WireReader().enter(all));
+    }
+    return lost.ended && !lost.closed;
+  }
+
   private StreamResult respond(WireReader request) {
     StreamResult.Builder result = StreamResult.newBuilder();
     switch (request.next() ? request.field() : 0) {

@@ -54,15 +54,20 @@ final class TrackedTransactions {
   /**
    * Whether a request that has been read must hear of this failure within a 200. That a stream with
    * settings has expired is an HTTP error, which lets the client go on without them. So it is kept
-   * from a bare question, which the client sends by itself, and whose errors the app never sees.
+   * from a bare question, which the client sends by itself, and whose errors the app never sees,
+   * and from a {@code ROLLBACK}, whose errors an app ignores.
    */
   static boolean covers(String baton, Buffer requests, Failure failure) {
     if (!baton.startsWith(BatonMarks.TRACKED) || !mayPass(failure) || isTooMinor(baton, failure)) {
       return false;
     }
-    return (baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED)
-        ? new PipelinePeek().onlyAsksAutocommit(requests)
-        : new PipelinePeek().asksAutocommit(requests);
+    PipelinePeek peek = new PipelinePeek();
+    boolean isNews =
+        baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED;
+    return peek.asksAutocommit(requests)
+        && (!isNews
+            || peek.onlyAsksAutocommit(requests)
+            || LostTransaction.beginsWithRollback(requests));
   }
 
   static Buffer refuse(String baton, Buffer requests, Failure failure) {
@@ -141,7 +146,9 @@ final class TrackedTransactions {
             + " ROLLBACK by itself to go on");
   }
 
-  /** A stream with only a last rowid to lose gets the HTTP errors that invite no repeat. */
+  /**
+   * A stream with only a last rowid and counts to lose gets the HTTP errors that invite no repeat.
+   */
   private static boolean isTooMinor(String baton, Failure failure) {
     return baton.equals(BatonMarks.AUTOCOMMIT + BatonMarks.hostPart(baton))
         && failure.code().httpStatus() < Code.OVERLOADED.httpStatus();

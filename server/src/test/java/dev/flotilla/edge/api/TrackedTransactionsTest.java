@@ -117,6 +117,19 @@ class TrackedTransactionsTest {
     wire.runFor(Duration.ofSeconds(1));
   }
 
+  /** An error handler sends it, and must ignore its error, since no transaction may be open. */
+  @Test
+  void andARollbackDoesNotUseThatNewsUp() {
+    String dead = BatonMarks.afterRollback("t.a.k.s.open");
+    rig.peers.queryFailure = Optional.of(Code.STREAM_EXPIRED.because("gone"));
+
+    assertThat(post(script(dead, "ROLLBACK")).json().path("baton").asText()).isEqualTo(dead);
+    assertThat(wire.call("POST", CURSOR, token, cursor(dead, "ROLLBACK")).body()).contains(dead);
+    assertThat(post(script(dead, "BEGIN")).status()).isEqualTo(400);
+    assertThat(post(script(dead, "ROLLBACK; BEGIN")).status()).isEqualTo(400);
+    wire.runFor(Duration.ofSeconds(1));
+  }
+
   @Test
   void onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost() {
     rig.peers.queryFailure = Optional.of(Code.INTERNAL.because("who knows"));
