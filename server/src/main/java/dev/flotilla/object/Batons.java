@@ -51,6 +51,9 @@ final class Batons {
     } else if (stream.connection == null) {
       baton.setBesideStoredSql(stream.state.toBuilder().clearStoredSql());
     }
+    if (stream.bequest != null) {
+      baton.setDatabase(database).setBequest(stream.bequest);
+    }
     stream.baton = stream.mark + BatonMarks.encode(baton.build());
   }
 

@@ -9,7 +9,6 @@ import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.Request.State;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
-import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -17,7 +16,6 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.session.OlderSqliteException;
-import dev.flotilla.session.Session;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
@@ -610,25 +608,11 @@ public final class DatabaseObject {
 
   private void issueBaton(Request request, Stream stream) {
     if (stream.inTransaction) {
-      Session session = request.connection.session;
       stream.context = Batons.contextAfter(request.call.baton, request.requests);
-      stream.mark =
-          (node.resources.peek.asksAutocommit(request.requests) ? BatonMarks.TRACKED : "")
-              + (session.hasForeignKeysOff() ? BatonMarks.KEYS_OFF : "")
-              + (session.isTied() ? BatonMarks.TIED : "")
-              + (stream.holdsLock ? BatonMarks.WRITING : "");
-    } else {
-      if (stream.state.getStoredSqlCount() > 0) {
-        stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
-      }
-      boolean isTied = stream.connection != null;
-      String setting =
-          isTied ? BatonMarks.TIED : stream.state.getForeignKeysOff() ? BatonMarks.KEYS_OFF : "";
-      if ((!setting.isEmpty() || stream.state.getLastInsertRowid() != 0)
-          && node.resources.peek.asksAutocommit(request.requests)) {
-        stream.mark = BatonMarks.AUTOCOMMIT + setting;
-      }
+    } else if (stream.state.getStoredSqlCount() > 0) {
+      stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
     }
+    stream.markFor(node.resources.peek.asksAutocommit(request.requests));
     streams().issueBaton(stream, request.turn);
   }
 

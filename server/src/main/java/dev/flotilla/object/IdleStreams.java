@@ -108,10 +108,7 @@ final class IdleStreams {
     }
     Stream stream = new Stream(account, state.build());
     stream.context = context;
-    if (state.getForeignKeysOff()
-        && (own.startsWith(BatonMarks.TRACKED) || left.startsWith(BatonMarks.TRACKED))) {
-      stream.mark = BatonMarks.AUTOCOMMIT + BatonMarks.KEYS_OFF;
-    }
+    stream.markFor(own.startsWith(BatonMarks.TRACKED) || left.startsWith(BatonMarks.TRACKED));
     batons.issue(stream, null);
     suspend(stream);
     return stream.baton;

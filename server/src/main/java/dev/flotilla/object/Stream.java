@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
@@ -28,11 +29,14 @@ final class Stream {
   /** A version that it reads, and that no answer has waited for yet. The next one must. */
   long unshownVersion;
 
-  /** What its baton starts with. See {@link dev.flotilla.protocol.BatonMarks}. */
+  /** What its baton starts with. See {@link BatonMarks}. */
   String mark = "";
 
   /** See {@link dev.flotilla.wire.move.Baton}. */
   long context;
+
+  /** Likewise. */
+  @Nullable StreamState bequest;
 
   // While it is idle.
   String baton = "";
@@ -64,6 +68,37 @@ final class Stream {
     this.holdsLock = connection.isWriting();
     this.storedSqlBytes = connection.session.storedSqlBytes();
     this.memoryBytes = OWN_BYTES + connection.session.memoryBytes();
+  }
+
+  /**
+   * Sets its mark and its bequest. {@code isAsked} says that its last request ended by asking
+   * whether it is in autocommit.
+   */
+  void markFor(boolean isAsked) {
+    if (!isAsked && !inTransaction) {
+      return;
+    }
+    StreamState numbers =
+        connection == null
+            ? state.toBuilder().clearStoredSql().build()
+            : connection.session.numbers();
+    String keys = numbers.getForeignKeysOff() ? BatonMarks.KEYS_OFF : "";
+    boolean hasStoredSql = connection == null ? !fitsInBaton() : storedSqlBytes > 0;
+    // A new stream lacks the stored SQL, so only a setting is worth one.
+    boolean isWorthKeeping =
+        !keys.isEmpty() || (!hasStoredSql && !numbers.equals(StreamState.getDefaultInstance()));
+    if (connection != null && inTransaction) {
+      mark =
+          (isAsked ? BatonMarks.TRACKED : "")
+              + keys
+              + (connection.session.isTied() ? BatonMarks.TIED : "")
+              + (holdsLock ? BatonMarks.WRITING : "");
+    } else if (connection != null || isWorthKeeping) {
+      mark = BatonMarks.AUTOCOMMIT + (connection != null ? BatonMarks.TIED : keys);
+    }
+    if (isAsked && isWorthKeeping && !fitsInBaton()) {
+      bequest = numbers;
+    }
   }
 
   boolean wasLeftBy(Attempt attempt) {

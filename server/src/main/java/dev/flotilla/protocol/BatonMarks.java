@@ -11,8 +11,8 @@ import java.util.Base64;
 /** The starts of batons that mean something to an edge. The rest of a baton is its host's. */
 public final class BatonMarks {
   /**
-   * The stream is in a transaction or has a setting or a last rowid, and its last request ended by
-   * asking whether it is in autocommit.
+   * The stream is in a transaction or has a setting or has changed rows, and its last request ended
+   * by asking whether it is in autocommit.
    */
   public static final String TRACKED = "t.";
 
@@ -53,7 +53,7 @@ public final class BatonMarks {
 
   /**
    * What goes on once a lost transaction is rolled back, or a request outside one is refused. It
-   * never drops a setting in silence, and a refusal keeps the last rowid.
+   * never drops a setting in silence, and keeps the last rowid and the counts of changes.
    */
   public static String afterRollback(String baton) {
     if (has(baton, TIED)) {
@@ -64,8 +64,9 @@ public final class BatonMarks {
         ByteString.copyFrom(Hashing.sha256().hashString(baton, UTF_8).asBytes(), 0, NAME_BYTES);
     Baton.Builder next = Baton.newBuilder().setSecret(name);
     Baton last = parse(baton);
-    if (baton.startsWith(AUTOCOMMIT) && last.hasState()) {
-      next.setDatabase(last.getDatabase()).setState(last.getState());
+    if (last.hasBequest() || (baton.startsWith(AUTOCOMMIT) && last.hasState())) {
+      next.setDatabase(last.getDatabase());
+      next.setState(last.hasBequest() ? last.getBequest() : last.getState());
       return AUTOCOMMIT + (has(baton, KEYS_OFF) ? KEYS_OFF : "") + encode(next.build());
     }
     return has(baton, KEYS_OFF) ? NEW_WITH_KEYS_OFF + encode(next.build()) : "";

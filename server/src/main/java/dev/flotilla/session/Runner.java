@@ -518,17 +518,18 @@ final class Runner {
     if (inTransaction() || isTied()) {
       return false;
     }
-    Connection.History history = connection.history();
-    state
-        .setForeignKeysOff(!history.foreignKeys())
-        .setLastInsertRowid(history.lastInsertRowid())
-        .setChanges(history.changes())
-        .setTotalChanges(history.totalChanges());
+    state.mergeFrom(numbers());
     return true;
   }
 
-  boolean hasForeignKeysOff() {
-    return !connection.history().foreignKeys();
+  StreamState numbers() {
+    Connection.History history = connection.history();
+    return StreamState.newBuilder()
+        .setForeignKeysOff(!history.foreignKeys())
+        .setLastInsertRowid(history.lastInsertRowid())
+        .setChanges(history.changes())
+        .setTotalChanges(history.totalChanges())
+        .build();
   }
 
   boolean isTied() {

@@ -83,10 +83,12 @@ public interface Session extends AutoCloseable {
    */
   @Nullable StreamState pack();
 
-  /** Of a stream that is in a transaction. */
-  boolean hasForeignKeysOff();
+  /** The state, without stored SQL, of a stream that cannot be packed. */
+  StreamState numbers();
 
-  /** Whether such a stream also has temporary tables, or settings other than that one. */
+  /**
+   * Whether such a stream also has temporary tables, or settings other than {@code foreign_keys}.
+   */
   boolean isTied();
 
   /** Goes on with a stream that was packed. Call it on a new or reset session, before it starts. */

@@ -162,8 +162,8 @@ final class SqlSession implements Session {
   }
 
   @Override
-  public boolean hasForeignKeysOff() {
-    return runner != null && runner.hasForeignKeysOff();
+  public StreamState numbers() {
+    return runner == null ? StreamState.getDefaultInstance() : runner.numbers();
   }
 
   @Override

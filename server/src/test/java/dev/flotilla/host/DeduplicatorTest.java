@@ -215,7 +215,7 @@ class DeduplicatorTest extends OneDatabase {
   @Test
   void andAStreamWithASettingThatIsAskedAbout() {
     rig.run(database, INSERT);
-    assertThat(asked("", "UPDATE t SET rowid = rowid")).doesNotStartWith(BatonMarks.TRACKED);
+    assertThat(asked("", COUNT)).doesNotStartWith(BatonMarks.TRACKED);
     assertThat(BatonMarks.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
         .isEqualTo(BatonMarks.AUTOCOMMIT + BatonMarks.TIED + BatonMarks.DEAD);
 
@@ -236,13 +236,59 @@ class DeduplicatorTest extends OneDatabase {
       assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
       baton = BatonMarks.afterRollback(baton);
     }
-    asked(baton, "UPDATE t SET rowid = last_insert_rowid() + 1");
 
+    assertLastRowidIsSeven(baton);
+  }
+
+  @Test
+  void orHasOnlyChangedOne() {
+    rig.run(database, "INSERT INTO t (rowid) VALUES (7)");
+    String baton = asked("", "UPDATE t SET rowid = 8");
+    asked(BatonMarks.afterRollback(baton), "UPDATE t SET rowid = changes()");
+
+    assertThat(rig.number(database, "SELECT rowid FROM t")).isOne();
+  }
+
+  @Test
+  void theLastRowidOutlivesALostTransaction() {
+    String baton = asked(asked("", "INSERT INTO t (rowid) VALUES (7)"), "BEGIN");
+
+    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.LOST + baton));
+    assertThat(BatonMarks.afterRollback(asked("", "BEGIN"))).isEmpty();
+  }
+
+  @Test
+  void andTheRefusalThatFollowsAKeyedRepeat() {
+    String baton = "";
+    for (int sent = 0; sent < 2; sent++) {
+      baton = asked(rig.open(database, "INSERT INTO t (rowid) VALUES (7)").setIdempotencyKey("k"));
+    }
+
+    assertLastRowidIsSeven(BatonMarks.afterRollback(baton));
+  }
+
+  @Test
+  void aStreamWithStoredSqlIsMarkedOnlyForASetting() {
+    Query.Builder stores = rig.open(database, "INSERT INTO t (rowid) VALUES (7)");
+    stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    String baton = asked(stores);
+    assertThat(baton).doesNotStartWith(BatonMarks.TRACKED);
+
+    baton = BatonMarks.afterRollback(asked(baton, "PRAGMA foreign_keys = OFF"));
+    assertThat(foreignKeys(baton)).isZero();
+    assertLastRowidIsSeven(baton);
+  }
+
+  private void assertLastRowidIsSeven(String baton) {
+    asked(baton, "UPDATE t SET rowid = last_insert_rowid() + 1");
     assertThat(rig.number(database, "SELECT rowid FROM t")).isEqualTo(8);
   }
 
   private String asked(String baton, String sql) {
-    Query.Builder asks = rig.open(database, sql).setBaton(baton);
+    return asked(rig.open(database, sql).setBaton(baton));
+  }
+
+  private String asked(Query.Builder asks) {
     asks.addRequestsBuilder().getGetAutocommitBuilder();
     return rig.run(asks).getBaton();
   }

@@ -46,8 +46,8 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
-      public boolean hasForeignKeysOff() {
-        return session.hasForeignKeysOff();
+      public StreamState numbers() {
+        return session.numbers();
       }
 
       @Override
