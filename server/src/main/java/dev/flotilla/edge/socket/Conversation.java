@@ -144,6 +144,11 @@ final class Conversation implements SocketStream.Gate {
     return !streams.isEmpty();
   }
 
+  /** Whether a batch has run whose caller may not know it, since its cursor is still open. */
+  boolean hasCursorThatRan() {
+    return cursors.values().stream().anyMatch(Cursor::hasRun);
+  }
+
   /** Whether a stream has the write lock, and nothing to do until the client says more. */
   boolean awaitsLockHolder() {
     return streams.values().stream().anyMatch(stream -> stream.holdsLock() && stream.isIdle());

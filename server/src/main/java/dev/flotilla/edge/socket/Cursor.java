@@ -56,6 +56,10 @@ final class Cursor {
     return heldBytes;
   }
 
+  boolean hasRun() {
+    return hasRun;
+  }
+
   int stream() {
     return stream;
   }

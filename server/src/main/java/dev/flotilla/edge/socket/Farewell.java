@@ -94,7 +94,7 @@ final class Farewell {
   }
 
   private void release() {
-    if (isQuiet.getAsBoolean() && mayEndStreams()) {
+    if (isQuiet.getAsBoolean() && mayEndStreams() && !conversation.hasCursorThatRan()) {
       close.run();
     } else if (isLastCall && hasTime() && !conversation.hasStreams()) {
       // Queries that overlap come to rest only if no caller hears before the last one can.

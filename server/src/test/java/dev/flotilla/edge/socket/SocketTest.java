@@ -559,6 +559,27 @@ class SocketTest {
     wire.runFor(Duration.ofSeconds(3));
   }
 
+  @Test
+  void theGoodbyeWaitsUntilTheCursorOfABatchThatRanIsClosed() {
+    greet();
+    String open =
+        "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}";
+    send(OPEN, open);
+    receive(2);
+    var stopped = rig.stop();
+    wire.runFor(Duration.ofMillis(8_200));
+    assertThat(stopped).isNotDone();
+
+    send("{'type':'fetch_cursor','cursor_id':2,'max_count':9}");
+    assertThat(receive().at("/response/done").asBoolean()).isTrue();
+    wire.runFor(Duration.ofMillis(200));
+    send("{'type':'close_cursor','cursor_id':2}", open);
+
+    assertThat(receive().at("/response/type").asText()).isEqualTo("close_cursor");
+    assertGoodbye();
+    assertThat(queries).filteredOn(query -> query.getRequestsCount() > 0).hasSize(1);
+  }
+
   private void assertGoodbye() {
     assertThat(receive().at("/error/code").asText()).isEqualTo("UNAVAILABLE");
     assertThat(takeFrame(CLOSE).toStringUtf8()).contains("stopping");
