@@ -50,7 +50,7 @@ final class Farewell {
       lastCallNanos = loop.nanoTime();
     }
     isLastCall = lastCall;
-    if (!hasTime() && conversation.hasStreams()) {
+    if (!hasTime()) {
       // It may never be quiet by itself, and the exit would leave a COMMIT's outcome unknown.
       conversation.freeze();
     }

@@ -560,6 +560,43 @@ class SocketTest {
   }
 
   @Test
+  void soDoesOneWhoseQueriesOverlapWithoutEnd() {
+    greet();
+    var stopped = rig.stop();
+    wire.runFor(Duration.ofMillis(4_900));
+    rig.peers.queryTime = Duration.ofMillis(300);
+    for (int stream = 1; stream <= 38; stream++) {
+      send(on(stream, OPEN), on(stream, execute("INSERT")), on(stream, CLOSE_STREAM));
+      wire.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(stopped).isCompleted();
+    int answered = 0;
+    for (JsonNode reply = receive(); !reply.has("error"); reply = receive()) {
+      answered += reply.at("/response/type").asText().equals("execute") ? 1 : 0;
+    }
+    assertThat(takeFrame(CLOSE).toStringUtf8()).contains("stopping");
+    assertThat(statements()).hasSize(answered);
+  }
+
+  @Test
+  @ExpectedToFail("what the client heard before the exit")
+  void evenIfOneOfThemOutlastsTheStop() {
+    greet();
+    rig.peers.queryTime = Duration.ofSeconds(12);
+    send(OPEN, execute("slow"), CLOSE_STREAM);
+    var _ = rig.stop();
+    wire.runFor(Duration.ofMillis(8_500));
+    send(on(2, OPEN), on(2, execute("held back")), on(2, CLOSE_STREAM));
+    wire.runFor(Duration.ofMillis(450));
+    wire.channel.close();
+    String heard = wire.awaitClose();
+    wire.runFor(Duration.ofSeconds(10));
+
+    assertThat(heard).as("what the client heard before the exit").contains("UNAVAILABLE");
+  }
+
+  @Test
   void theGoodbyeWaitsUntilTheCursorOfABatchThatRanIsClosed() {
     greet();
     String open =
