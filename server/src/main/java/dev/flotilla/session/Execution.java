@@ -35,6 +35,7 @@ final class Execution {
   private boolean waiting;
   private boolean watched;
   private boolean adopting;
+  private boolean releasesWrites;
 
   /** A try that meets a busy lock may zero SQLite's count, which is then no longer the stream's. */
   private boolean adopted;
@@ -56,6 +57,7 @@ final class Execution {
     waiting = false;
     watched = false;
     adopted = false;
+    releasesWrites = statement.kind() == Kind.RELEASE && connection.isWriting();
   }
 
   boolean isUnderWay() {
@@ -66,8 +68,15 @@ final class Execution {
     return requireNonNull(prepared);
   }
 
+  /**
+   * Call it outside the sandbox's walls. When the commit of a RELEASE fails, SQLite rolls the
+   * transaction back and yet keeps it open, empty. This ends it, as a failed COMMIT does.
+   */
   void end() {
     prepared = null;
+    if (releasesWrites && !connection.isAutocommit() && !connection.isWriting()) {
+      connection.execute("ROLLBACK");
+    }
   }
 
   /**

@@ -36,6 +36,7 @@ final class Api {
   final NativeFunction errmsg;
   final NativeFunction errcode;
   final NativeFunction getAutocommit;
+  final NativeFunction txnState;
   final NativeFunction changes64;
   final NativeFunction totalChanges64;
   final NativeFunction lastInsertRowid;
@@ -102,6 +103,7 @@ final class Api {
     errmsg = find(library, "sqlite3_errmsg");
     errcode = find(library, "sqlite3_errcode");
     getAutocommit = find(library, "sqlite3_get_autocommit");
+    txnState = find(library, "sqlite3_txn_state");
     changes64 = find(library, "sqlite3_changes64");
     totalChanges64 = find(library, "sqlite3_total_changes64");
     lastInsertRowid = find(library, "sqlite3_last_insert_rowid");

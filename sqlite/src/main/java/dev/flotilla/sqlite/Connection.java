@@ -54,6 +54,7 @@ public final class Connection implements AutoCloseable {
   private static final int DBCONFIG_DQS_DDL = 1014;
   private static final int DBCONFIG_LEGACY_FILE_FORMAT = 1016;
   private static final int DBCONFIG_FP_DIGITS = 1023;
+  private static final int TXN_WRITE = 2;
   private static final int SHORT_REAL_DIGITS = 15;
   private static final int REAL_DIGITS = 17;
 
@@ -354,6 +355,11 @@ public final class Connection implements AutoCloseable {
 
   public boolean isAutocommit() {
     return (int) api.getAutocommit.callLeaf(handle, 0) != 0;
+  }
+
+  /** Whether it has the write lock of the main database or of the temporary one. */
+  public boolean isWriting() {
+    return (int) api.txnState.call(handle, NULL) == TXN_WRITE;
   }
 
   /** The rows that the last INSERT, UPDATE or DELETE changed itself. */
