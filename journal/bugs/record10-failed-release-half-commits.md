@@ -15,5 +15,8 @@ The storage limit, an almost full disk, `block_writes` and a page that could not
 **Fix.** If a `RELEASE` began with a write lock, and ends with none and outside autocommit, `Execution` sends `ROLLBACK`. From there it is treated as a failed `COMMIT`.
 A deferred violation and an unknown name keep the lock, and so the transaction.
 
-Five of the test's seven cases and the script failed before, and pass now. The other two check that the transaction stays open.
+**The same elsewhere.** A large commit's entries go to disk after SQLite has committed. A refusal there, of a `COMMIT` or a `RELEASE`, dropped the whole transaction but left the stream in autocommit.
+Now it is lost too. This was shown with a backing that refuses, not with a full disk.
+
+Seven of the test's nine cases and the script failed before, and pass now. The other two check that the transaction stays open.
 On a cluster, `RELEASE` and `COMMIT` gave the same answers, rows and `rows_written` under `size_limit`, the storage limit, `block_writes` and a rotation.

@@ -377,7 +377,15 @@ final class Runner {
       tally.follow(prepared.traits());
       endStatement(/* succeeded= */ true);
     }
-    settle();
+    try {
+      settle();
+    } catch (SqlFailure refusal) {
+      // A large commit needs room on disk after SQLite has made it.
+      if (wasInTransaction) {
+        lose(refusal);
+      }
+      throw refusal;
+    }
     return finished;
   }
 

@@ -125,6 +125,15 @@ class KeysInTransactionsTest extends OneDatabase {
   }
 
   @Test
+  void norByARelease() {
+    String baton = run(run("", "", "SAVEPOINT o"), "job", INSERT);
+    rig.run(request(baton, "release", "RELEASE o"));
+    baton = run(run("", "", "SAVEPOINT o"), "job", INSERT);
+    assertThat(failure(request(baton, "", "RELEASE o"))).isEqualTo(Code.BAD_REQUEST);
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
   void aTwinThatWaitedForTheLockIsNotApplied() {
     String first = run(begin(), "job", INSERT);
     var twin = rig.send(request(begin(), "job", INSERT));

@@ -30,6 +30,9 @@ final class MemoryDatabase {
 
   Runnable beforeProgress = () -> {};
 
+  /** It may throw, as when the disk has no room for a large commit's entries. */
+  Runnable beforeTakingCommit = () -> {};
+
   private List<byte[]> head = List.of();
   private long headId = IDS.incrementAndGet();
   private SchemaMemo headSchema = new SchemaMemo();
@@ -178,6 +181,7 @@ final class MemoryDatabase {
     @Override
     public void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged) {
       checkState(database.writer == this);
+      database.beforeTakingCommit.run();
       List<byte[]> next =
           new ArrayList<>(database.head.subList(0, Math.min(pageCount, database.head.size())));
       while (next.size() < pageCount) {

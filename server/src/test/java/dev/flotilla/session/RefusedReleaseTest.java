@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction that SAVEPOINT began, and whose RELEASE fails. */
@@ -36,6 +37,20 @@ class RefusedReleaseTest extends SessionFixture {
     database.unreadable = true;
     assertThat(client.error("RELEASE o")).startsWith("SQLITE_IOERR");
     database.unreadable = false;
+    assertLostAndUnbilled(client);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SAVEPOINT o, RELEASE o", "BEGIN, COMMIT"})
+  void soDoesADiskThatFillsOnceSqliteHasCommitted(String begin, String end) {
+    Client client = connect(SCHEMA);
+    client.run(begin, DEBIT, "CREATE TABLE u (a)");
+    database.beforeTakingCommit =
+        () -> {
+          throw SqlFailure.Code.SQLITE_FULL.because("no room");
+        };
+    assertThat(client.error(end)).startsWith("SQLITE_FULL");
+    database.beforeTakingCommit = () -> {};
     assertLostAndUnbilled(client);
   }
 
