@@ -138,10 +138,8 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
-    CommitTime now = commitTime();
-    return services
-        .context()
-        .offload(() -> commit.next(pages, now))
+    return settled(commitTime())
+        .thenCompose(now -> services.context().offload(() -> commit.next(pages, now)))
         .thenCompose(part -> replicate(part.command()));
   }
 
@@ -403,6 +401,11 @@ final class Leadership implements ShardPort, ShardLeader {
   @Override
   public CommitTime commitTime() {
     return services.commitClock().now();
+  }
+
+  @Override
+  public CompletableFuture<CommitTime> settled(CommitTime time) {
+    return services.commitClock().settled(time);
   }
 
   @Override

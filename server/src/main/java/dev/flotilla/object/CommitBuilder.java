@@ -91,9 +91,10 @@ final class CommitBuilder {
   private Commit encode(
       StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, CommitTime now) {
     byte[] header = headerAfter(written.get(1), pageCount);
+    long millis = now.isProvisional() ? now.earliestMillis() : now.latestMillis();
     Revision revision =
         CommitWriter.next(
-            previous.revision, pageCount, pageCount - Header.freePages(header), now.latestMillis());
+            previous.revision, pageCount, pageCount - Header.freePages(header), millis);
     writer.begin(pages.reader, revision, now.earliestMillis());
     int[] free = Freelist.leaves(header, written::get);
     addChanged(written, free);
@@ -109,7 +110,7 @@ final class CommitBuilder {
     Version.Changes changes = new Version.Changes(previous, numbers, changed, count, spill);
     Version version = new Version(revision, pages.newContentId(), schema, changes);
     version.header = header;
-    return new Commit(version, parts, grows, keys);
+    return new Commit(version, parts, grows, keys, now);
   }
 
   /**

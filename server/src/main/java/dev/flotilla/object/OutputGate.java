@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -69,7 +71,7 @@ final class OutputGate {
   private long bytesInLog;
   private long lastSentVersion;
 
-  /** The first unsent part is being fetched or refused. */
+  /** The first unsent part is being fetched, dated or refused. */
   private boolean paused;
 
   private boolean closed;
@@ -211,7 +213,12 @@ final class OutputGate {
         fetch((OnDisk) first);
         return;
       }
+      if (part.isLast && part.commit.time().isProvisional()) {
+        settleTime(part);
+        return;
+      }
       unsent.removeFirst();
+      ByteString command = part.isLast ? dated(part) : part.command;
       if (part.isLast) {
         part.request.permit.unsentCommits--;
         lastSentVersion = part.commit.version().number;
@@ -220,11 +227,38 @@ final class OutputGate {
         }
       }
       bytesInLog += part.command().size();
-      database
-          .shard
-          .replicate(part.command())
-          .whenComplete((_, lost) -> onSettled(part, lost == null));
+      database.shard.replicate(command).whenComplete((_, lost) -> onSettled(part, lost == null));
     }
+  }
+
+  /** Waits for a time that the first unsent commit can be logged with, and goes on. */
+  private void settleTime(Part part) {
+    paused = true;
+    Futures.on(
+        context.loop(),
+        database.shard.settled(part.commit.time()),
+        time -> {
+          if (!closed) {
+            // Rounded up, as by OpenDatabase.nextTime.
+            Commit commit = part.commit.at(time.plusMillis(1));
+            unsent.removeFirst();
+            unsent.addFirst(new Part(part.request, commit, part.command, /* isLast= */ true));
+            resume();
+          }
+        });
+  }
+
+  /** A commit is put later if its time, or an earlier commit's, was settled after it was made. */
+  private static ByteString dated(Part last) {
+    Version version = last.commit.version();
+    CommitTime time = last.commit.time();
+    Version previous = requireNonNull(version.changes).previous();
+    long millis = Math.max(time.latestMillis(), previous.revision.getTimeMillis());
+    if (millis <= version.revision.getTimeMillis()) {
+      return last.command;
+    }
+    version.revision = version.revision.toBuilder().setTimeMillis(millis).build();
+    return new CommitEntry(last.command).commandAt(millis, time.earliestMillis());
   }
 
   /** The listener drops requests, so it is not called from within a turn's end. */

@@ -46,6 +46,9 @@ public interface ShardPort {
   /** The time to give a commit. For any thread. */
   CommitTime commitTime();
 
+  /** The time to log in place of one that may be provisional. */
+  CompletableFuture<CommitTime> settled(CommitTime time);
+
   /** For any thread. */
   long diskReserveBytes();
 

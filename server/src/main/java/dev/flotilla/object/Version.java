@@ -25,7 +25,9 @@ final class Version {
 
   final long number;
   final int pageCount;
-  final Revision revision;
+
+  /** Its time may be put later, until its commit is given to the log. */
+  volatile Revision revision;
 
   /** See {@link dev.flotilla.session.Backing#contentId}. */
   final long contentId;

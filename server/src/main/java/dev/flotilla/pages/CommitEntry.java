@@ -83,6 +83,18 @@ public final class CommitEntry {
     return unsafeWrap(whole);
   }
 
+  /** What to propose for another time. The commit may be from {@code earliestMillis} on. */
+  public ByteString commandAt(long timeMillis, long earliestMillis) {
+    ByteBuffer whole = ByteBuffer.wrap(command.toByteArray()).order(LITTLE_ENDIAN);
+    whole.putLong(TIME, timeMillis).putLong(CLOCK, clockOf(timeMillis, earliestMillis));
+    return unsafeWrap(whole.array());
+  }
+
+  /** See {@link #clockMillis}. */
+  static long clockOf(long timeMillis, long earliestMillis) {
+    return VolumeState.isBehind(earliestMillis, timeMillis) ? earliestMillis : 0;
+  }
+
   /** Without the receipt. */
   public int size() {
     return bytes.getInt(RECEIPT);

@@ -68,7 +68,7 @@ public final class CommitWriter {
 
   /** Gives the parts from here on another time. The last part's is the commit's. */
   public void stamp(Revision revision, long nowMillis) {
-    describe(revision, VolumeState.isBehind(nowMillis, revision.getTimeMillis()) ? nowMillis : 0);
+    describe(revision, CommitEntry.clockOf(revision.getTimeMillis(), nowMillis));
   }
 
   /**

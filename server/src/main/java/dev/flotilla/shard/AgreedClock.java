@@ -2,6 +2,7 @@ package dev.flotilla.shard;
 
 import static dev.flotilla.pages.VolumeState.isBehind;
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.BinaryOperator.minBy;
 
 import com.google.protobuf.Empty;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,12 @@ public final class AgreedClock {
 
   private final NodeContext context;
   private volatile @Nullable Verdict verdict;
+
+  /** The check that provisional times wait for. */
+  private CompletableFuture<Void> checkOfJump = completedFuture(null);
+
+  /** The verdict that such a check has failed to replace. No more times wait while it stands. */
+  private volatile @Nullable Verdict unreplaced;
 
   /**
    * The slowest clock that had not gone back, when most last agreed. A clock that is behind it is
@@ -106,8 +114,31 @@ public final class AgreedClock {
     }
     // A jump ahead is right if the machine has slept, which only the next check can tell.
     boolean hasJumpedAhead = isBehind(last.own.expectedAt(now), own);
-    return new CommitTime(
-        earliest, hasJumpedAhead ? Math.max(latest, own) : latest, last.disputedMillis);
+    return hasJumpedAhead && own > latest
+        ? new CommitTime(earliest, own, last.disputedMillis, !last.equals(unreplaced))
+        : new CommitTime(earliest, latest, last.disputedMillis);
+  }
+
+  /**
+   * A time from {@link #now} that is no longer provisional, which may take a check. Unless that
+   * refutes the jump, the time that was jumped over stays in doubt.
+   */
+  public CompletableFuture<CommitTime> settled(CommitTime time, Supplier<List<String>> hosts) {
+    if (!time.isProvisional()) {
+      return completedFuture(time);
+    }
+    if (checkOfJump.isDone() && now().isProvisional()) {
+      Verdict before = verdict;
+      checkOfJump = check(hosts.get()).thenRun(() -> unreplaced = before);
+    }
+    return checkOfJump.thenApply(_ -> {
+      CommitTime now = now();
+      long earliest =
+          isBehind(now.latestMillis(), time.latestMillis())
+              ? now.earliestMillis()
+              : Math.min(time.earliestMillis(), now.earliestMillis());
+      return new CommitTime(earliest, now.latestMillis(), now.disputedMillis());
+    });
   }
 
   /** It ends as soon as most of the hosts agree, or else when the rest have had their time. */

@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.sim.World;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +65,50 @@ class CommitTimeTest extends OneDatabase {
     if (!snapshot.isCompletedExceptionally()) {
       assertThat(rig.number(rig.branch(snapshot.join()), COUNT)).as("rows at that time").isOne();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeadersShortJumpAheadDatesNoCommit(boolean oneIsSilent) {
+    world.runFor(Duration.ofSeconds(5));
+    if (oneIsSilent) {
+      world.machine("c").powerLoss();
+    }
+    world.machine("a").jumpWallClock(Duration.ofHours(11));
+    rig.run(database, INSERT, fill(300), INSERT);
+    world.machine("a").jumpWallClock(Duration.ofHours(-11));
+    world.runFor(Duration.ofSeconds(5));
+    var take = TakeSnapshot.newBuilder().setAtMillis(trueMillis());
+    world.runFor(Duration.ofSeconds(1));
+    rig.run(database, "DELETE FROM t");
+
+    assertThat(rig.number(rig.branch(world.await(rig.snapshot(database, take))), COUNT))
+        .isEqualTo(302);
+  }
+
+  /** Its clocks read as if the wall clock had jumped ahead, but that one is right. */
+  @Test
+  void commitsAfterAllHostsHaveSleptAreNotBackdated() {
+    world.runFor(Duration.ofSeconds(5));
+    long version = rig.snapshot(database).getRevision().getVersion();
+    HostRig.HOSTS.forEach(host -> world.machine(host).suspend());
+    world.runFor(Duration.ofMinutes(2));
+    HostRig.HOSTS.forEach(host -> world.machine(host).resume());
+    long awake = trueMillis();
+    rig.run(database, INSERT, INSERT);
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(rig.snapshot(database).getRevision().getTimeMillis())
+        .isBetween(awake, awake + 1_000);
+    var asleep = TakeSnapshot.newBuilder().setAtMillis(awake - 5_000);
+    assertThat(world.awaitFailure(rig.snapshot(database, asleep))).hasMessageContaining("jumped");
+    var after = TakeSnapshot.newBuilder().setAtMillis(awake + 2_000);
+    assertThat(world.await(rig.snapshot(database, after)).getRevision().getVersion())
+        .isEqualTo(version + 2);
+  }
+
+  private long trueMillis() {
+    return World.wallTime(world.nanos()).toEpochMilli();
   }
 
   @Test

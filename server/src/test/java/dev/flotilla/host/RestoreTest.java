@@ -71,6 +71,17 @@ class RestoreTest extends OneDatabase {
   }
 
   @Test
+  void aLeadersJumpAheadDoesNotDateARestore() {
+    Snapshot before = rig.snapshot(database);
+    rig.run(database, INSERT);
+    world.machine("a").jumpWallClock(Duration.ofHours(11));
+    world.await(restore(before));
+
+    assertThat(rig.snapshot(database).getRevision().getTimeMillis())
+        .isLessThan(world.context("b").loop().wallMillis() + 1_000);
+  }
+
+  @Test
   void aRestoreIsOneWriteThatCanBeUndone() {
     Snapshot empty = rig.snapshot(rig.create());
     rig.run(database, fill(300));

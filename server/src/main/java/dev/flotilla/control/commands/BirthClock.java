@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.shard.AgreedClock;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The time at which a database is born: the sequencer's, as far as the hosts' clocks allow it. No
@@ -22,16 +23,23 @@ public final class BirthClock {
   }
 
   public void start() {
-    List<String> hosts =
-        epoch.context.topology().active(Role.HOST).stream()
-            .limit(Shards.MEMBERS)
-            .map(Topology.Node::name)
-            .toList();
-    epoch.after(agreed.check(hosts), _ -> epoch.after(AgreedClock.PERIOD, this::start));
+    epoch.after(agreed.check(hosts()), _ -> epoch.after(AgreedClock.PERIOD, this::start));
+  }
+
+  private List<String> hosts() {
+    return epoch.context.topology().active(Role.HOST).stream()
+        .limit(Shards.MEMBERS)
+        .map(Topology.Node::name)
+        .toList();
   }
 
   public AgreedClock agreed() {
     return agreed;
+  }
+
+  /** It is done unless the sequencer's clock has jumped ahead, and has yet to be compared. */
+  CompletableFuture<Void> settling() {
+    return agreed.settled(agreed.now(), this::hosts).thenAccept(_ -> {});
   }
 
   long millis() {

@@ -69,6 +69,7 @@ public final class Databases {
     Entry latest = map.database(create.getAccount(), name);
     CompletableFuture<Void> settled =
         latest == null ? completedFuture(null) : sequencer.settling(latest);
+    CompletableFuture<Void> clock = births.settling();
     if (first != null && first.hasRefusal()) {
       refusals.repeat(request, first);
     } else if (first != null && !first.getUnborn()) {
@@ -84,6 +85,8 @@ public final class Databases {
           create,
           null,
           Code.CONFLICT.because("a database named " + name + " already exists"));
+    } else if (!clock.isDone()) {
+      request.decideAfter(clock, () -> create(request, create));
     } else {
       createUnderFreeName(request, create.hasSeed() ? followingSource(create) : create, key);
     }

@@ -11,7 +11,6 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Divergence;
 import dev.flotilla.pages.Page;
@@ -219,9 +218,9 @@ final class Restore {
     differing.clear(pageCount + 1, Math.max(pageCount + 1, differing.length()));
     writer.begin(leader.state().volumes.reader(sequence, volume), after(head, 0), 0);
     return Futures.whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
-        .thenCompose(_ -> {
+        .thenCompose(_ -> leader.settled(leader.commitTime()))
+        .thenCompose(now -> {
           checkedRecord();
-          CommitTime now = leader.commitTime();
           writer.stamp(after(head, now.latestMillis()), now.earliestMillis());
           return propose(writer.end(0));
         })

@@ -23,6 +23,9 @@ public final class CommitClock {
   private final NodeContext context;
   private final AgreedClock agreed;
 
+  /** Those of the last check or tick. */
+  private List<String> members = List.of();
+
   public CommitClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
     this.context = context;
@@ -42,6 +45,11 @@ public final class CommitClock {
     return agreed.now();
   }
 
+  /** See {@link AgreedClock#settled}. */
+  public CompletableFuture<CommitTime> settled(CommitTime time) {
+    return agreed.settled(time, () -> members);
+  }
+
   /** Until it is, the host must date no commit. */
   public boolean isChecked() {
     return agreed.isChecked();
@@ -49,11 +57,13 @@ public final class CommitClock {
 
   /** It leaves the clock unchecked if too few of the members answer. */
   public CompletableFuture<Void> check(List<String> members) {
+    this.members = members;
     return agreed.check(members);
   }
 
   /** Call it about once a second, with the members of one of the host's shards. */
   public void tick(List<String> members) {
+    this.members = members;
     if (agreed.isDue()) {
       agreed.check(members);
     }

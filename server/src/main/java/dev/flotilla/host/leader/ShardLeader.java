@@ -25,8 +25,11 @@ public interface ShardLeader {
 
   ShardState state();
 
-  /** The time to give a commit. */
+  /** The time by the clocks that date commits. */
   CommitTime commitTime();
+
+  /** The time to log in place of one that may be provisional. */
+  CompletableFuture<CommitTime> settled(CommitTime time);
 
   /** The earliest such time, less any leap of the clocks that the log may not have yet. */
   long millisBeforeUnloggedLeaps();

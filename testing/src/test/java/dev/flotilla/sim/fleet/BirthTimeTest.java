@@ -37,6 +37,17 @@ class BirthTimeTest {
   }
 
   @Test
+  void aSequencerWhoseClockHasJustJumpedAheadComparesItFirst() {
+    fleet.awaitHealth();
+    world.runFor(ofSeconds(5));
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    List.of("control-1", "control-2").forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
+
+    assertABirthIsOnTime(edge, account);
+  }
+
+  @Test
   void oneSlowHostDoesNotBackdateItWhileAnotherIsDown() {
     fleet.awaitHealth();
     world.machine("site-2-a").jumpWallClock(ofMinutes(-10));
@@ -78,8 +89,10 @@ class BirthTimeTest {
   private void assertABirthIsOnTime() {
     world.runFor(ofSeconds(5));
     Edge edge = fleet.edge(world.machine("site-1-a"));
-    Claims.Api account = newAccount(edge);
+    assertABirthIsOnTime(edge, newAccount(edge));
+  }
 
+  private void assertABirthIsOnTime(Edge edge, Claims.Api account) {
     Database born = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
 
     assertThat(born.getCreatedAtMillis())
