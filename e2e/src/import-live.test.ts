@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { stat, truncate } from "node:fs/promises";
+import { cp, stat, truncate } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
@@ -65,4 +65,18 @@ it("and so it is with a journal beside it", async () => {
   assert.equal((await importAs("whole-beside", file)).status, 0);
   await truncate(file, (await stat(file)).size - 100);
   assert.match((await importAs("cut-beside", file)).stderr, /cut short/);
+});
+
+it("and one that lacks a whole page which is not in its WAL", async () => {
+  const script = "CREATE TABLE u (a); CREATE TABLE t AS SELECT randomblob(100000) AS a";
+  const file = await makeFile("cut-page", `PRAGMA journal_mode = wal; ${script}`);
+  const growth = "INSERT INTO u VALUES (zeroblob(50000)); DELETE FROM u";
+  const keepWal = ".dbconfig no_ckpt_on_close on";
+  await promisify(execFile)("sqlite3", ["-bail", file, keepWal, `BEGIN; ${growth}; COMMIT`]);
+  await cp(`${file}-wal`, `${file}.cut-wal`);
+  await cp(file, `${file}.cut`);
+  await truncate(`${file}.cut`, (await stat(file)).size - 4096);
+
+  assert.equal((await importAs("whole-pages", file)).status, 0);
+  assert.match((await importAs("cut-page", `${file}.cut`)).stderr, /cut short/);
 });

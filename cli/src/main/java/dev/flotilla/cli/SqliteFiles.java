@@ -6,6 +6,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -14,6 +16,8 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.core.Codes;
@@ -25,6 +29,12 @@ final class SqliteFiles {
 
   /** The byte of the header that is 2 in WAL mode. */
   private static final int READ_VERSION = 19;
+
+  /** The page that holds this byte is kept for locks. */
+  private static final long LOCK_OFFSET = 1L << 30;
+
+  private static final int WAL_HEADER_BYTES = 32;
+  private static final int FRAME_HEADER_BYTES = 24;
 
   private SqliteFiles() {}
 
@@ -42,7 +52,7 @@ final class SqliteFiles {
       source.setAutoCommit(false);
       read.execute("PRAGMA schema_version"); // From here on, it holds a read transaction.
       if (hasLog(path)) {
-        checkEndsWithPage(path, read);
+        checkHasEveryPage(path, read);
         copyWithLog(source, copy);
       } else {
         copyBytes(path, copy);
@@ -71,14 +81,40 @@ final class SqliteFiles {
     return false;
   }
 
-  /** SQLite would fill a last page that is cut short with zeros, and so hide the damage. */
-  private static void checkEndsWithPage(Path path, Statement read)
+  /** SQLite would fill what is cut off the file with zeros, and so hide the damage. */
+  private static void checkHasEveryPage(Path path, Statement read)
       throws IOException, SQLException {
-    try (ResultSet pageSize = read.executeQuery("PRAGMA page_size")) {
-      if (Files.size(path) % pageSize.getInt(1) != 0) {
-        throw new IOException(path + " is cut short: it ends within a page");
+    long pageSize = pragma(read, "page_size");
+    long pageCount = pragma(read, "page_count");
+    Set<Long> logged = pagesInWal(Path.of(path.toRealPath() + "-wal"), pageSize);
+    long neverWritten = LOCK_OFFSET / pageSize + 1;
+    for (long page = Files.size(path) / pageSize + 1; page <= pageCount; page++) {
+      if (page != neverWritten && !logged.contains(page)) {
+        throw new IOException(path + " is cut short: it lacks page " + page);
       }
     }
+  }
+
+  private static long pragma(Statement read, String name) throws SQLException {
+    try (ResultSet row = read.executeQuery("PRAGMA " + name)) {
+      return row.getLong(1);
+    }
+  }
+
+  /** Those of every frame, committed or not. A frame begins with its page's number. */
+  private static Set<Long> pagesInWal(Path wal, long pageSize) throws IOException {
+    Set<Long> pages = new HashSet<>();
+    if (Files.exists(wal)) {
+      try (FileChannel log = FileChannel.open(wal)) {
+        ByteBuffer number = ByteBuffer.allocate(Integer.BYTES);
+        long frame = WAL_HEADER_BYTES;
+        while (log.read(number.clear(), frame) == Integer.BYTES) {
+          pages.add(Integer.toUnsignedLong(number.getInt(0)));
+          frame += FRAME_HEADER_BYTES + pageSize;
+        }
+      }
+    }
+    return pages;
   }
 
   /** Page for page. A VACUUM INTO may give rows other rowids. */
