@@ -195,3 +195,29 @@ A review by a non-author read these diffs, the manual's and the bug files'. It r
 | A stopping edge rolls back a WebSocket's write transaction after 8 s | Within O14. |
 
 Each bug that these commits touched, and that is open or partly fixed, has a test that is expected to fail and a row in the known issues.
+
+## Tests changed after 24b50b2e, up to 33ffa8eb
+
+A review by a non-author read these diffs, the manual's and the bug files'. It ran only the cases marked *run*. No judge or known bug's script changed.
+
+| Test | Verdict |
+|---|---|
+| `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, now ordinary | **Weaker:** its fake has a witness that can always tell, and a ledger shard has none. Restored as `evenByALedgerShardWhichHasNoWitness`, which fails as expected (*run*). |
+| `aViewOfTheAppsIsKeptWhateverItsName`, now ordinary, in `IndexBacklogTest` | **Weaker:** it no longer demanded that the view is all that the schema holds. It does again, and passes (*run*). |
+| `DeduplicatorTest.andAStreamWithASettingThatIsAskedAbout` | As exact. It no longer demands that a stream which has updated is untracked. That was meant to change, and `orHasOnlyChangedOne` demands the opposite. |
+| `IndexBacklogTest.anIndexThatNoRequestHasTimeForHoldsUpOneOnly`, `CopiesTest.aKeyOutlivesTheUpgradeThatItsRequestBeganWith` | As strict: their lists have the new column. 923f892 wrote no such list. |
+| `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote` | As strict: with the witness on, it would pass without the wait. |
+| All others, and the rigs | New helpers or cases. No expectation changed. |
+
+| Where the manual now promises less | Verdict |
+|---|---|
+| A client that ends its requests with `get_autocommit` gets 429 and 5xx inside a 200 after an `UPDATE` or a `DELETE` too | **Narrower** again than D5 and P13. It keeps `changes()` in return. |
+| A stream with stored SQL loses its last rowid with a lost transaction | A wrong answer with no error, and **short of** D15. It is now a known issue. |
+| An `UPDATE` is refused beside an imported or upgraded column that embeds written JSON | **Short of** P15, and a known issue. |
+| A WebSocket is cut at the exit if a request still runs or a cursor is open | 923f892 kept no WebSocket through a stop. A known issue. |
+| An override waits for each copy in reach, needs a majority to answer, and may take effect after its 409 | Within O24. |
+| `shard restore` refuses a backup that is ahead of the catalog, or may be in an earlier place | More refusals than O31 names, each in place of damage or a stale state. |
+
+Four cases that these commits leave open had no test. Each now has one that fails as expected (*run*): that last rowid, that `UPDATE`, the open cursor, and usage that most clocks misplace.
+The first and the last had no row either, and their bugs are now partly fixed. The row on a replaced backup lacked ledger shards and the bounds of the look back.
+No test shows those bounds, the catalog's part of that bug, or a backup's place that was changed before the upgrade from 0.2.0. The manual keeps no diary.

@@ -2,7 +2,7 @@
 
 - **Promise:** P17, D4
 - **State:** open
-- **Test:** `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, expected to fail
+- **Test:** `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson`, expected to fail
 - **Cost:** none
 
 **Found by** a review of changed tests, and an independent test. Two tests that demanded a successful `UPDATE` after `CREATE INDEX` had been changed to expect our refusal. Their old forms are the first two above.

@@ -2,7 +2,7 @@
 
 - **Promise:** O27, O33
 - **State:** partly fixed
-- **Test:** `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`, `aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `CommitWitnessTest`; expected to fail: `CommitWitnessTest.aLostCommitShowsThoughItsDatabaseHasGivenUpThatHistory`
+- **Test:** `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`, `aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `CommitWitnessTest`; expected to fail: `CommitWitnessTest.aLostCommitShowsThoughItsDatabaseHasGivenUpThatHistory`, `UploaderTest.evenByALedgerShardWhichHasNoWitness`
 - **Cost:** A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later, and first reads back to the last commit that it can check: mostly one object, and about 128 MiB at most.
 
 An independent test of the operator's tools set a fleet back with the backup's folder not mounted for a minute. The catalog's backup began anew, and `fleet restore` joined it to the shards of the lost history: all 12 backed-up databases were gone.

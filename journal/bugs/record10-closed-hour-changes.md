@@ -1,8 +1,8 @@
 # One host's wrong clock changed an organization's usage in an hour that was over
 
 - **Promise:** U7, F2
-- **State:** fixed
-- **Test:** `HoursTest.oneWrongClockOfThreeMisplacesNothing`
+- **State:** partly fixed
+- **Test:** `HoursTest.oneWrongClockOfThreeMisplacesNothing`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail
 - **Cost:** a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent
 
 An independent record of clients set one host's wall clock back by two hours for 3 s. Accounts whose ledger shard it led then had writes in a period before the fleet existed, for good, and the usage by database disagreed.

@@ -2,7 +2,7 @@
 
 - **Promise:** O14
 - **State:** partly fixed
-- **Test:** `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop`, expected to fail
+- **Test:** `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail
 - **Cost:** no socket runs anything new in a stop's last second
 
 An independent test of streams found it, as a gap in [an earlier fix](streams8-busy-socket-cut-at-stop.md). One socket of `@libsql/client`, with `concurrency` raised, carried an `INSERT` every 4 ms and a slow read every 300 ms.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -310,6 +311,16 @@ class UploaderTest {
     assertThat(archive.latest().end()).as("the backup's end").isEqualTo(end);
     assertThat(uploader.problem()).contains("a later history");
     assertThat(source.openWitnesses).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("the backup's end")
+  void evenByALedgerShardWhichHasNoWitness() {
+    Point end = setBackAndCutWhileTheStoreIsAway();
+    source.hasWitness = false;
+    run(20);
+
+    assertThat(archive.latest().end()).as("the backup's end").isEqualTo(end);
   }
 
   @Test

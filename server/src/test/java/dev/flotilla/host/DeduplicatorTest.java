@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.host.state.Receipts;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -277,6 +278,16 @@ class DeduplicatorTest extends OneDatabase {
     baton = BatonMarks.afterRollback(asked(baton, "PRAGMA foreign_keys = OFF"));
     assertThat(foreignKeys(baton)).isZero();
     assertLastRowidIsSeven(baton);
+  }
+
+  @Test
+  @ExpectedToFail("expected: 8L")
+  void itsLastRowidOutlivesALostTransactionToo() {
+    Query.Builder stores = rig.open(database, "INSERT INTO t (rowid) VALUES (7)");
+    stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
+    String baton = asked(asked(stores), "BEGIN");
+
+    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.LOST + baton));
   }
 
   private void assertLastRowidIsSeven(String baton) {

@@ -141,7 +141,7 @@ class IndexBacklogTest extends SessionFixture {
     connect().run("CREATE VIEW \"%s\" %s".formatted(IndexBacklog.VIEW, definition));
     connect().run("SELECT 1");
 
-    assertThat(connect().query(LISTS)).as("views left").isEqualTo("1");
+    assertThat(connect().query("SELECT name FROM sqlite_schema")).isEqualTo(IndexBacklog.VIEW);
   }
 
   @ParameterizedTest

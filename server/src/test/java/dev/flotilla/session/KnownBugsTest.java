@@ -188,6 +188,16 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
+  @ExpectedToFail("x = json(x)")
+  void anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson() throws IOException {
+    Client client = open("sqlite-3.40-json.db");
+
+    client.run("UPDATE indexed SET n = 2");
+
+    assertThat(client.query("PRAGMA integrity_check(indexed)")).isEqualTo("ok");
+  }
+
+  @Test
   @ExpectedToFail("foreign key mismatch")
   void aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside() throws IOException {
     Client client = open("sqlite-3.40-parent.db");

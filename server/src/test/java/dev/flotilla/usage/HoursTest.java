@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.PeriodQuery;
@@ -66,6 +67,19 @@ class HoursTest {
     rig.report(total(1000, ACCOUNT, 3, 7, 0));
 
     assertThat(usage(0, 1).getWrites()).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail("writes in an hour that was over")
+  void norDoThreeThatAreWrongAlike() {
+    List.of("host", "other-host").forEach(host -> tellTime(rig.world.context(host)));
+    rig.report(total(1000, ACCOUNT, 1, 1, 0));
+    rig.members = List.of("ledger", "host", "other-host");
+    rig.members.forEach(host -> rig.world.machine(host).jumpWallClock(Duration.ofHours(-2)));
+    rig.report(total(1000, ACCOUNT, 2, 3, 0));
+    rig.members.forEach(host -> rig.world.machine(host).jumpWallClock(Duration.ofHours(2)));
+
+    assertThat(usage(-9, 0).getWrites()).as("writes in an hour that was over").isZero();
   }
 
   private static void tellTime(NodeContext host) {

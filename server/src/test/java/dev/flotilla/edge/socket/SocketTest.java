@@ -617,6 +617,25 @@ class SocketTest {
     assertThat(queries).filteredOn(query -> query.getRequestsCount() > 0).hasSize(1);
   }
 
+  @Test
+  @ExpectedToFail("what the client heard before the exit")
+  void aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun() {
+    greet();
+    send(
+        OPEN,
+        "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}");
+    receive(2);
+    var _ = rig.stop();
+    wire.runFor(Duration.ofMillis(8_500));
+    send(on(2, OPEN), on(2, execute("held back")), on(2, CLOSE_STREAM));
+    wire.runFor(Duration.ofMillis(450));
+    wire.channel.close();
+    String heard = wire.awaitClose();
+    wire.runFor(Duration.ofSeconds(10));
+
+    assertThat(heard).as("what the client heard before the exit").contains("UNAVAILABLE");
+  }
+
   private void assertGoodbye() {
     assertThat(receive().at("/error/code").asText()).isEqualTo("UNAVAILABLE");
     assertThat(takeFrame(CLOSE).toStringUtf8()).contains("stopping");
