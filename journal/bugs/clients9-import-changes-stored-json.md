@@ -3,7 +3,7 @@
 - **Promise:** P19, D4
 - **State:** fixed
 - **Test:** `ConversionTest.aStoredValueThatEmbedsWrittenJsonIsImportedAsItIs`, `StoredColumnsTest.theUpgradeKeepsWrittenJsonAndStillComputesOlderJsonAgain`
-- **Cost:** if an index, a `CHECK`, a key or a full-text index rests on the column, the table gets our trigger. That [refuses](last8-stored-column-refusals.md) an `UPDATE` of such a row unless it changes the input or sets it as JSON. The table's older values are then kept too. One more scan of a stale column; not measured
+- **Cost:** if an index, a `CHECK`, a key, a trigger or a full-text index may read the column, the table gets our trigger. That [refuses](last8-stored-column-refusals.md) an `UPDATE` of such a row unless it changes the input or sets it as JSON. The table's older values are then kept too. One more scan of a stale column; not measured
 
 **Found by** an independent test of clients, whose script was lost. A new one imports eight kinds of column to real nodes: with no index, one on the column, and a partial one elsewhere.
 Each goes in as a file and as a dump of the shells of 3.40.1 and 3.53.4, as our export and our dump, and as a script.

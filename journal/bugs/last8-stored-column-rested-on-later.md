@@ -13,6 +13,6 @@
 The usual setup makes the virtual table before its triggers, so our trigger is dropped again once those keep the index up and nothing else needs it.
 Both kinds of full-text setup are now recognized.
 
-It missed [a dropped trigger, a later view and a rename](sql10-stored-column-search-relinked.md).
+It misses [a dropped trigger, a later view and a rename](sql10-stored-column-search-relinked.md).
 
 The first two tests fail without the fix. A script on real nodes failed before and holds now.

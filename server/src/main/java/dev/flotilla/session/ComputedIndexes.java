@@ -97,10 +97,15 @@ public final class ComputedIndexes {
         && (storeAnew(table) || storeAnewAroundConflicts(table));
   }
 
-  /** The app may go on writing such values, so no UPDATE is refused that would break nothing. */
+  /**
+   * The app may go on writing such values, so they are protected only if something may read them.
+   */
   private void protectWhatIsRestedOn(GeneratedColumns generated, StoredValueCopies copies) {
     Set<Integer> restedOn = new HashSet<>(copies.unfollowedByUpdates(generated));
     restedOn.addAll(generated.storedBehindIndexes());
+    if (copies.mayExist(generated)) {
+      restedOn.addAll(generated.stored());
+    }
     List<Integer> stale = generated.stale().stream().filter(restedOn::contains).toList();
     if (!stale.isEmpty()) {
       new WriteStops(sql, generated.table()).protect(stale);

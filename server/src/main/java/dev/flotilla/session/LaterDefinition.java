@@ -26,25 +26,14 @@ record LaterDefinition(Runnable start, Consumer<LaterStops> followUp) implements
     if (index != null) {
       return stops -> stops.afterIndex(index);
     }
-    String text = started.statement().sql();
-    String view = started.traits().newView();
-    if (!view.isEmpty() && SqlTokens.ofStatement(text).skip("CREATE", "VIEW")) {
-      return stops -> stops.afterView(view);
-    }
     String table = started.traits().definedTable();
     if (table == null) {
       return null;
     }
+    String text = started.statement().sql();
     SqlTokens tokens = SqlTokens.ofStatement(text);
-    if (tokens.skip("ALTER", "TABLE")) {
-      return followUpOfAlter(table, text, tokens);
-    }
-    if (started.traits().kind() == Traits.Kind.DROP) {
-      // Dropping one of ours is how its owner mends a table.
-      return tokens.skip("DROP", "TRIGGER")
-              && !started.traits().droppedTrigger().startsWith("flotilla: ")
-          ? stops -> stops.protectVirtualTablesOver(table)
-          : null;
+    if (tokens.skip("ALTER")) {
+      return SqlTokens.words(text).contains("add") ? stops -> stops.afterAlter(table, text) : null;
     }
     tokens.next();
     if (tokens.isAt("VIRTUAL")) {
@@ -54,19 +43,6 @@ record LaterDefinition(Runnable start, Consumer<LaterStops> followUp) implements
       return StoredValueCopies.isOnUpdate(text) ? stops -> stops.afterTrigger(table, text) : null;
     }
     return SqlTokens.words(text).contains("stored") ? LaterStops::protectCopies : null;
-  }
-
-  /** The tokens are at the table's name. */
-  private static @Nullable Consumer<LaterStops> followUpOfAlter(
-      String table, String text, SqlTokens tokens) {
-    do {
-      tokens.next();
-    } while (tokens.skip("."));
-    if (tokens.skip("RENAME")) {
-      String renamed = tokens.skip("TO") ? SqlTokens.unquote(tokens.next()) : table;
-      return stops -> stops.protectVirtualTablesOver(renamed);
-    }
-    return tokens.isAt("ADD") ? stops -> stops.afterAlter(table, text) : null;
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.flotilla.sqlite.Quote;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
 
 /**
  * Keeps the {@link WriteStops} of stored columns in step with the schema. It scans a table only for
@@ -34,29 +33,9 @@ record LaterStops(UpkeepSql sql) {
   }
 
   void afterVirtualTable(String virtualTable) {
-    protectVirtualTables(
-        GeneratedColumns.withStored(sql), (copies, table) -> copies.mayRead(virtualTable, table));
-  }
-
-  /** A virtual table may have named it before it was there. */
-  void afterView(String view) {
-    protectVirtualTables(
-        GeneratedColumns.withStored(sql), (copies, table) -> copies.isViewOver(view, table));
-  }
-
-  /** A table has lost a trigger that may have kept one up, or has a name that one may read. */
-  void protectVirtualTablesOver(String table) {
-    protectVirtualTables(GeneratedColumns.withStored(sql, table), (_, _) -> true);
-  }
-
-  private void protectVirtualTables(
-      List<GeneratedColumns> tables, BiPredicate<StoredValueCopies, String> isConcerned) {
-    if (tables.isEmpty()) {
-      return;
-    }
     StoredValueCopies copies = new StoredValueCopies(sql);
-    for (GeneratedColumns generated : tables) {
-      if (isConcerned.test(copies, generated.table())) {
+    for (GeneratedColumns generated : GeneratedColumns.withStored(sql)) {
+      if (copies.mayRead(virtualTable, generated.table())) {
         protectIfStale(generated, copies.unfollowedInVirtualTables(generated));
       }
     }

@@ -46,7 +46,7 @@ public final class SqlTokens {
   }
 
   /** Starts past the empty statements that may come first. */
-  static SqlTokens ofStatement(String sql) {
+  public static SqlTokens ofStatement(String sql) {
     SqlTokens tokens = new SqlTokens(sql);
     while (tokens.isAt(";")) {
       tokens.next();

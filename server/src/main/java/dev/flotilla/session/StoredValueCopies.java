@@ -145,10 +145,6 @@ final class StoredValueCopies {
         .anyMatch(reader -> Ascii.equalsIgnoreCase(reader.name(), virtualTable));
   }
 
-  boolean isViewOver(String view, String table) {
-    return viewsOver(Ascii.toLowerCase(table)).contains(Ascii.toLowerCase(view));
-  }
-
   private Set<Reader> virtualTablesOver(String table) {
     Set<Reader> found = new HashSet<>(virtualTablesByWord.get(table));
     viewsOver(table).forEach(view -> found.addAll(virtualTablesByWord.get(view)));

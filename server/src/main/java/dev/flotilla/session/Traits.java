@@ -47,8 +47,6 @@ final class Traits {
   private String savepoint = "";
   private @Nullable String newIndex;
   private @Nullable String definedTable;
-  private String definedName = "";
-  private boolean fillsSchemaRow;
   private boolean hasPragma;
   private boolean inspects;
   private boolean checksIntegrity;
@@ -151,13 +149,7 @@ final class Traits {
       case INSERT -> observeWrite(Kind.INSERT, subject, schema);
       case UPDATE -> observeWrite(Kind.UPDATE, subject, schema);
       case DELETE -> observeWrite(Kind.DELETE, subject, schema);
-      case DROP -> {
-        if (kind == Kind.PLAIN && schema.equals("main") && !detail.isEmpty()) {
-          definedTable = detail;
-          definedName = subject;
-        }
-        decide(Kind.DROP);
-      }
+      case DROP -> decide(Kind.DROP);
       case CREATE_TEMPORARY -> {
         decide(Kind.DEFINE);
         createsTemporary = true;
@@ -167,8 +159,6 @@ final class Traits {
         // ALTER TABLE has the schema as its subject. REINDEX and CREATE VIEW have no table.
         if (!detail.isEmpty() && (schema.isEmpty() ? subject : schema).equals("main")) {
           definedTable = detail;
-        } else if (schema.equals("main")) {
-          definedName = subject;
         }
       }
       case ANALYZE -> {
@@ -228,7 +218,6 @@ final class Traits {
       editsMainSchema |= table.equals("sqlite_master");
       editsTemporarySchema |= table.equals("sqlite_temp_master");
       // CREATE TABLE IF NOT EXISTS goes on to fill in the schema's row only if the table is new.
-      fillsSchemaRow |= write == Kind.UPDATE;
       createsTableOrIndex |= namesNewTable && write == Kind.UPDATE;
       return;
     }
@@ -319,22 +308,9 @@ final class Traits {
     return newIndex;
   }
 
-  /**
-   * The table of the main database that it creates, alters, gives a trigger, or takes a trigger or
-   * an index from.
-   */
+  /** The table of the main database that it creates, alters or gives a trigger. */
   @Nullable String definedTable() {
     return namesNewTable && !createsTableOrIndex ? null : definedTable;
-  }
-
-  /** The view that a CREATE VIEW adds to the main database, or empty. */
-  String newView() {
-    return fillsSchemaRow ? definedName : "";
-  }
-
-  /** The trigger that a DROP TRIGGER takes from {@link #definedTable}. */
-  String droppedTrigger() {
-    return definedName;
   }
 
   boolean hasDeferredSetting() {

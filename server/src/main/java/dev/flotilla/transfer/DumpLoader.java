@@ -236,7 +236,7 @@ final class DumpLoader {
   }
 
   private void execute(Statement statement, String fills, String creates) {
-    boolean changesRows = effects.writesRows && !effects.editsSchema;
+    boolean changesRows = changesRows(statement);
     boolean callsChanges = effects.callsChanges;
     if (inOwnTransaction && (callsChanges || !changesRows)) {
       flushFullText();
@@ -261,6 +261,14 @@ final class DumpLoader {
     if (inOwnTransaction && hasFts3) {
       flushFullText();
     }
+  }
+
+  /** The writes that were heard may be those of ANALYZE, or of a virtual table as it connects. */
+  private boolean changesRows(Statement statement) {
+    return effects.writesRows
+        && !effects.editsSchema
+        && !statement.isReadOnly()
+        && (!effects.fills.isEmpty() || !SqlTokens.ofStatement(statement.sql()).isAt("ANALYZE"));
   }
 
   /** As a commit would. A later statement's flush would change the counters that it may ask for. */

@@ -76,4 +76,28 @@ class ScriptTest {
             "(0,'none')",
             "(0,'in a trigger')");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ANALYZE p",
+        "; /* a view */ analyze v",
+        "ALTER TABLE z RENAME TO y; SELECT * FROM boxes"
+      })
+  void theCountOfChangesOutlastsWhatSqliteCompilesForItself(String between) throws IOException {
+    String script =
+        """
+        CREATE TABLE p (b UNIQUE); CREATE TABLE z (x); CREATE VIEW v AS SELECT 1;
+        CREATE TABLE counts (n NOT NULL, how NOT NULL);
+        CREATE VIRTUAL TABLE boxes USING rtree (id, low, high);
+        ANALYZE;
+        INSERT INTO p VALUES ('a'), ('b'), ('c');
+        %s;
+        INSERT INTO counts VALUES (changes(), 'after');
+        """
+            .formatted(between);
+
+    assertThat(new String(convert.dump(convert.load(script.getBytes(UTF_8))), UTF_8))
+        .contains("(3,'after')");
+  }
 }
