@@ -196,7 +196,7 @@ A review by a non-author read these diffs, the manual's and the bug files'. It r
 
 Each bug that these commits touched, and that is open or partly fixed, has a test that is expected to fail and a row in the known issues.
 
-## Tests changed after 24b50b2e, up to 33ffa8eb
+## Tests changed after 24b50b2e, up to 0ddf409b
 
 A review by a non-author read these diffs, the manual's and the bug files'. It ran only the cases marked *run*. No judge or known bug's script changed.
 
@@ -207,17 +207,18 @@ A review by a non-author read these diffs, the manual's and the bug files'. It r
 | `DeduplicatorTest.andAStreamWithASettingThatIsAskedAbout` | As exact. It no longer demands that a stream which has updated is untracked. That was meant to change, and `orHasOnlyChangedOne` demands the opposite. |
 | `IndexBacklogTest.anIndexThatNoRequestHasTimeForHoldsUpOneOnly`, `CopiesTest.aKeyOutlivesTheUpgradeThatItsRequestBeganWith` | As strict: their lists have the new column. 923f892 wrote no such list. |
 | `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote` | As strict: with the witness on, it would pass without the wait. |
+| `StoredColumnsTest`: a dropped trigger, and four cases of `whatComesToRestOnAnOlderStoredValueLaterIsProtected` | As exact, but now expected to fail, since their fix was undone. They came with that fix. The bug is open, and a known issue. |
 | All others, and the rigs | New helpers or cases. No expectation changed. |
 
 | Where the manual now promises less | Verdict |
 |---|---|
 | A client that ends its requests with `get_autocommit` gets 429 and 5xx inside a 200 after an `UPDATE` or a `DELETE` too | **Narrower** again than D5 and P13. It keeps `changes()` in return. |
 | A stream with stored SQL loses its last rowid with a lost transaction | A wrong answer with no error, and **short of** D15. It is now a known issue. |
-| An `UPDATE` is refused beside an imported or upgraded column that embeds written JSON | **Short of** P15, and a known issue. |
+| An `UPDATE` is refused beside an imported or upgraded column that embeds written JSON, or a text that could be | **Short of** P15, and known issues. |
 | A WebSocket is cut at the exit if a request still runs or a cursor is open | 923f892 kept no WebSocket through a stop. A known issue. |
 | An override waits for each copy in reach, needs a majority to answer, and may take effect after its 409 | Within O24. |
 | `shard restore` refuses a backup that is ahead of the catalog, or may be in an earlier place | More refusals than O31 names, each in place of damage or a stale state. |
 
-Four cases that these commits leave open had no test. Each now has one that fails as expected (*run*): that last rowid, that `UPDATE`, the open cursor, and usage that most clocks misplace.
+Each bug that these commits leave open or partly fixed has a test that is expected to fail and a row in the known issues. Four cases had no test. Each now has one that fails as expected (*run*): that last rowid, that `UPDATE`, the open cursor, and usage that most clocks misplace.
 The first and the last had no row either, and their bugs are now partly fixed. The row on a replaced backup lacked ledger shards and the bounds of the look back.
 No test shows those bounds, the catalog's part of that bug, or a backup's place that was changed before the upgrade from 0.2.0. The manual keeps no diary.
