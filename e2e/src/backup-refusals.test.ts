@@ -74,7 +74,7 @@ it("an earlier fleet's backup does not stand in for one that has just changed it
 
   await restartWith(second.dir);
   await eventually(async () => {
-    assert.match((await restoreShards(second)).stderr, /its earlier place may/);
+    assert.match((await restoreShards(second)).stderr, /an earlier place may/);
   });
 
   await Promise.all(second.nodes.map((node) => node.kill()));

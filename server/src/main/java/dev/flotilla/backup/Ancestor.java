@@ -40,8 +40,8 @@ public record Ancestor(
     if (successorPlace != null
         && (successor == null || !successor.place().equals(successorPlace))) {
       throw Code.CONFLICT.because(
-          "the backup has nothing of it, but its earlier place may; name %s in the fleet file again"
-              .formatted(successorPlace));
+          "the backup has nothing of it, but an earlier place may;"
+              + " see \"Objects that are missing\" in docs/operate/backups.md");
     }
     return backup.open(id);
   }

@@ -361,7 +361,7 @@ public final class Host {
       int number = replica.shard();
       Shard shard =
           Shards.isLedger(number)
-              ? new LedgerShard(context, replica)
+              ? new LedgerShard(context, replica, services.commitClock()::now)
               : new DataShard(services, replica);
       shards.put(number, shard);
       return shard;

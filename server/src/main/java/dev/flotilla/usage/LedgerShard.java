@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
@@ -69,14 +70,16 @@ public final class LedgerShard extends Shard {
   private final Hours hours;
   private final SizeAudit audit;
   private final AgreedClock clock;
+  private final Supplier<CommitTime> hostTime;
   private CompletableFuture<Void> clockCheck = completedFuture(null);
   private int reportsInFlight;
 
   /** Until it is done, what this leader has may be from before a loss of entries. */
   private CompletableFuture<Void> recounted = completedFuture(null);
 
-  public LedgerShard(NodeContext context, Replica replica) {
+  public LedgerShard(NodeContext context, Replica replica, Supplier<CommitTime> hostTime) {
     super(context, replica);
+    this.hostTime = hostTime;
     this.clock = new AgreedClock(context, 0);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
@@ -190,8 +193,13 @@ public final class LedgerShard extends Shard {
     if (clockCheck.isDone() && clock.isDue()) {
       clockCheck = clock.check(replica.members());
     }
-    return clockCheck.thenCompose(
-        _ -> propose(report.setTimeMillis(clock.now().latestMillis()).build()));
+    return clockCheck.thenCompose(_ -> propose(report.setTimeMillis(nowMillis()).build()));
+  }
+
+  /** Where the members leave a doubt, the host may have seen which of their clocks jumped. */
+  private long nowMillis() {
+    CommitTime span = clock.now();
+    return Math.clamp(hostTime.get().latestMillis(), span.earliestMillis(), span.latestMillis());
   }
 
   CompletableFuture<QuotaUpdate> quotas(long version) {

@@ -82,6 +82,16 @@ class HoursTest {
     assertThat(usage(-9, 0).getWrites()).as("writes in an hour that was over").isZero();
   }
 
+  @Test
+  void aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime() {
+    tellTime(rig.host);
+    rig.world.machine("host").jumpWallClock(Duration.ofHours(2));
+    rig.members = List.of("ledger", "host", "other-host");
+    rig.report(total(1000, ACCOUNT, 1, 5, 0));
+
+    assertThat(usage(0, 1).getWrites()).isEqualTo(5);
+  }
+
   private static void tellTime(NodeContext host) {
     new HistoryClock(host, new CommitClock(host)).start();
   }

@@ -8,6 +8,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.pages.CommitTime;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
@@ -49,7 +50,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     world
         .machine("ledger")
         .boot(context -> {
-          ledger = new LedgerShard(context, this);
+          ledger = new LedgerShard(context, this, () -> CommitTime.at(context.loop().wallMillis()));
           ledger.onLeading();
           Ledger.serve(context, _ -> ledger);
         });
