@@ -284,7 +284,13 @@ final class Rig {
   }
 
   void override(int shard, List<String> nodes) {
-    OverrideSafety request = OverrideSafety.newBuilder().setShard(shard).build();
+    override(shard, nodes, List.of());
+  }
+
+  /** Each of {@code nodes} must hear from all of {@code copies}. */
+  void override(int shard, List<String> nodes, List<String> copies) {
+    OverrideSafety request =
+        OverrideSafety.newBuilder().setShard(shard).addAllCopies(copies).build();
     for (String node : nodes) {
       NodeContext context = world.context(node);
       long deadlineNanos = context.loop().nanoTime() + CALL_TIMEOUT.toNanos();
