@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public final class BirthClock {
   private final Epoch epoch;
   private final AgreedClock agreed;
+  private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
 
   public BirthClock(Epoch epoch) {
     this.epoch = epoch;
@@ -23,7 +24,12 @@ public final class BirthClock {
   }
 
   public void start() {
-    epoch.after(agreed.check(hosts()), _ -> epoch.after(AgreedClock.PERIOD, this::start));
+    epoch.after(
+        agreed.check(hosts()),
+        _ -> {
+          firstCheck.complete(null);
+          epoch.after(AgreedClock.PERIOD, this::start);
+        });
   }
 
   private List<String> hosts() {
@@ -37,9 +43,11 @@ public final class BirthClock {
     return agreed;
   }
 
-  /** It is done unless the sequencer's clock has jumped ahead, and has yet to be compared. */
+  /** It is done unless the clock has yet to be compared, at first or after a jump ahead. */
   CompletableFuture<Void> settling() {
-    return agreed.settled(agreed.now(), this::hosts).thenAccept(_ -> {});
+    return firstCheck.isDone()
+        ? agreed.settled(agreed.now(), this::hosts).thenAccept(_ -> {})
+        : firstCheck;
   }
 
   long millis() {

@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,13 +11,16 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +52,33 @@ class BirthTimeTest {
   }
 
   @Test
+  void andSoDoesAFastOneThatHasJustTakenOver() {
+    fleet.awaitHealth();
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    List.of("control-1", "control-2").forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
+    world.runFor(ofSeconds(5));
+
+    world.network().setLatency((from, to) -> ofMillis(isFar(from) || isFar(to) ? 50 : 1).toNanos());
+    List<CompletableFuture<Database>> creates = new ArrayList<>();
+    for (String name : List.of("control-1", "control-2")) {
+      var _ = fleet.handOver(world.machine(name));
+      for (int i = 0; i < 400; i++) {
+        creates.add(NewDatabases.create(edge, account, NewDatabases.empty(name + "-" + i)));
+        world.runFor(ofMillis(5));
+      }
+      world.machine(name).crash();
+      world.machine(name).restart();
+      world.runFor(ofSeconds(10));
+    }
+
+    assertThat(creates)
+        .filteredOn(it -> !it.isCompletedExceptionally())
+        .hasSizeGreaterThan(400)
+        .allMatch(it -> it.resultNow().getCreatedAtMillis() < edge.context().loop().wallMillis());
+  }
+
+  @Test
   void oneSlowHostDoesNotBackdateItWhileAnotherIsDown() {
     fleet.awaitHealth();
     world.machine("site-2-a").jumpWallClock(ofMinutes(-10));
@@ -74,6 +105,11 @@ class BirthTimeTest {
     NewDatabase past = NewDatabases.restore("past", "", "copy", before);
     assertThat(world.awaitFailure(NewDatabases.create(edge, account, past)).code())
         .isEqualTo(Code.BAD_REQUEST);
+  }
+
+  /** Two of the hosts whose clocks a sequencer asks for. */
+  private static boolean isFar(Topology.Node node) {
+    return List.of("site-2-a", "site-3-a").contains(node.name());
   }
 
   private Claims.Api newAccount(Edge edge) {
