@@ -8,13 +8,16 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
+There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
+| [An override that is called off leaves a sound replica distrusting its disk](core11-called-off-override.md) | O9, B7 | open | `OverrideLimitsTest.twoSoundMembersElectALeaderAfterAnOverrideIsCalledOff`, expected to fail | none |
+| [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | open | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten`, expected to fail | none |
+| [The override cannot go on from a copy of before two members were replaced](core11-override-two-moves.md) | O24 | open | `OverrideLimitsTest.itGoesOnFromACopyOfBeforeTwoMembersWereReplaced`, expected to fail | none |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
@@ -23,17 +26,20 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
 | [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
-| [A view of the app's is dropped if it has the name of our list of indexes](last8-backlog-view-name.md) | D4 | open | `session.KnownBugsTest.aViewOfTheAppsIsKeptWhateverItsName`, expected to fail | none |
-| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | open | `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, expected to fail | none |
-| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | open | `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, expected to fail | none |
+| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | open | `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `soDoesAnExpressionThatEmbedsIt`, expected to fail | none |
+| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | open | `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
+| [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | open | `BirthTimeTest.andItDatesAnExpiryByThemToo`, expected to fail | none |
+| [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | open | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`, expected to fail; `andWhileTheLastIs` is its control | none |
+| [After DROP TRIGGER, CREATE VIEW or a rename, an UPDATE takes an older stored value out of a search](sql10-stored-column-search-relinked.md) | D4, O19 | open | `StoredColumnsTest.aFullTextIndexIsProtectedWhileTheTriggerThatKeptItUpIsGone`, `soIsOneWhoseViewComesLater`, `orWhoseViewsViewDoes`, `orWhoseTableGetsItsNameLater`, `orWhoseColumnDoes`, expected to fail | none |
 | [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
 | [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
+| [Two overrides of one shard shared an era, and a returning member undid acknowledged writes](core10-two-overrides-one-era.md) | O24, B5, B8, B9 | partly fixed | `OverrideErasTest`, `OverrideReachTest.aSecondOverrideIsInALaterEraThoughTheClocksHaveGoneBack`. `OverrideErasTest.itGivesWayWithNoCatalogThoughTheClocksHaveGoneBack` is expected to fail | a shard's term after an override is near 2^62, as after a restore; one catalog entry for each new era |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | partly fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
@@ -52,17 +58,22 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's first host trusted a mark that it had left on an earlier machine](lone-host-trusts-left-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `consensus.KnownBugsTest.aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost`, expected to fail | A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched. |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
+| [A move just after slow clocks were put right lost history](move-before-leap-is-logged.md) | U25, F2 | partly fixed | `SlowSpellsTest.byAMoveJustAfterTheLeap`, `byTheShardsMoveJustAfterTheLeap`, `byANewLeadersMoveJustAfterTheLeap`; expected to fail: `byNewDisksWithinSecondsOfTheLeap` | A leader also asks for the time when its members change, or its time for commits leaps. If a host that has been down hands a database over in its first second or two as leader, that history outstays its period by the time that it was down, or by one period at most. |
 | [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
-| [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | partly fixed | `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`; expected to fail: `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt` | A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later. |
+| [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | partly fixed | `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`, `aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `CommitWitnessTest`; expected to fail: `CommitWitnessTest.aLostCommitShowsThoughItsDatabaseHasGivenUpThatHistory`, `UploaderTest.evenByALedgerShardWhichHasNoWitness` | A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later, and first reads back to the last commit that it can check: mostly one object, and about 128 MiB at most. |
+| [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | partly fixed | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
 | [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | partly fixed | `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes |
 | [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | partly fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
 | [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | partly fixed | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
+| [One JSON column left a trigger's copy unprotected, and makes an UPDATE be refused](sql11-json-guess-unprotects.md) | D4, O19, P19 | partly fixed | `StoredColumnsTest.aTriggersCopyIsProtectedBesideWhatMayBeWrittenJson`; `anyUpdateWorksBesideAnInputThatOnlyLooksLikeJson`, expected to fail | such a table [refuses](last8-stored-column-refusals.md) an `UPDATE` of a stale row if a trigger may read a stored column, as other tables do |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
 | [A migration's copy of an older stored column was not protected, or took the old table's trigger](sql8-copied-stored-column-unprotected.md) | D4, O19 | partly fixed | `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`, `StoredColumnsTest.aCopyIsProtectedThoughItsIndexIsOlderThanItsSources`, `aCopyWithOnlyACheckIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; for what is left, `session.KnownBugsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, expected to fail | a table with the layout of a protected one gets the trigger if anything rests on its stored columns, even if it never gets an old value |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
+| [A busy WebSocket with no open stream was cut at a clean stop, with no goodbye](streams10-open-loop-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail | no socket runs anything new in a stop's last second |
+| [Four more ways in which a repeat after a 503 stored 0 for `last_insert_rowid()` or `changes()`](streams10-serverless-rowid-still-lost.md) | D5, D17 | partly fixed | `DeduplicatorTest.orHasOnlyChangedOne`, `theLastRowidOutlivesALostTransaction`, `andTheRefusalThatFollowsAKeyedRepeat`, `aStreamWithStoredSqlIsMarkedOnlyForASetting`; for what is left, `itsLastRowidOutlivesALostTransactionToo`, expected to fail | a client that asks about autocommit gets 429 and 5xx as Hrana errors in a 200 once it has updated or deleted a row too. Its transactions' batons have a new field, and are up to 50 characters longer. |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | partly fixed | `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
@@ -111,6 +122,7 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [`changes()` gave 0 in a write that had waited for a change of the schema](clients7-changes-zero-after-schema-change.md) | D16, P15 | fixed | `ChangesTest.outlastsATransactionsWaitOnTheStreamsOwnConnection` | none |
 | [A large write that ran out of time was taken for a runaway](clients7-slow-rollback-ends-streams.md) | U19, D19, D20, D9 | fixed | `OverdueTest` | Such a request is answered when its rollback ends, about 0.25 s for each 100 MB after its time |
 | [A drain cut off a long statement that began while it waited for a script](clients7-statement-cut-behind-script.md) | D9, F21 | fixed | `StreamHandoffTest.soIsOneThatBeginsWhileScriptsAreWaitedFor` | with long scripts and long statements in one shard, a planned change of leader can come minutes later |
+| [An import changed a stored column that embeds JSON](clients9-import-changes-stored-json.md) | P19, D4 | fixed | `ConversionTest.aStoredValueThatEmbedsWrittenJsonIsImportedAsItIs`, `StoredColumnsTest.theUpgradeKeepsWrittenJsonAndStillComputesOlderJsonAgain` | if an index, a `CHECK`, a key, a trigger or a full-text index may read the column, the table gets our trigger. That [refuses](last8-stored-column-refusals.md) an `UPDATE` of such a row unless it changes the input or sets it as JSON. The table's older values are then kept too. One more scan of a stale column; not measured |
 | [An imported script stored 0 for `last_insert_rowid()` beside an FTS4 index](clients9-import-last-rowid.md) | P20 | fixed | `ScriptTest` | A script with no `BEGIN` flushes an FTS3 or FTS4 index after each statement: 100,000 inserts into one took 3.9 s, against 1.4 s for FTS5, in one run. |
 | [`db import` of a file that a program was writing imported half of its transactions](clients9-import-live-file.md) | P19 | fixed | `e2e/src/import-live.test.ts` | Every SQLite file is first copied to the temporary folder, which needs room for it, even one that is then refused as too large. Outside WAL mode, the program's commits wait for that copy. |
 | [The serverless driver lost its settings in silence, and a repeated migration deleted child rows](clients9-refusal-drops-settings.md) | D5, D15 | fixed | `TrackedTransactionsTest.onlyARequestOfTheAppsHearsThatItsSettingsAreLost` | none |
@@ -125,6 +137,10 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [Two hosts that started with a fast wall clock destroyed history at once](core-restart-fast-clock-expires-history.md) | U25 | fixed | `HistoryTest.hostsThatStartWithFastClocksExpireNothingEarly`, `historyStillExpiresAfterTheFleetHasBeenOff` | After two of a shard's hosts have been down, history outstays its period by that time, or by one period at most |
 | [A restore to a time kept a write that was sent just after that time](core-restore-same-millisecond.md) | C16, C20 | fixed | `HistoryTest.aTimeBetweenAnAnswerAndTheNextWriteTellsThemApartEvenWithinAMillisecond` | A write that is stored within the millisecond in which it committed waits 1 ms for its answer |
 | [With a leader's wall clock steadily off, a restore to a time gave another state](core-skewed-leader-restore.md) | C16, C17, C20 | fixed | `HistoryTest.aLeaderWhoseClockIsOffTimesCommitsByItsPeers` | Nothing beyond [routing-slow-clock-expires-history](routing-slow-clock-expires-history.md) |
+| [The status was clean for a moment while every shard had two members in one site](core10-clean-while-crowded.md) | O9 | fixed | `PlacementTest.crowdedShardsAreNamedBeforeThePlacerHearsThatTheSiteIsBack` | none |
+| [After an override from a copy of before a drain, the shard stayed on two voters](core10-override-forgets-move.md) | O7, O24 | fixed | `OverrideReachTest.aMoveThatTheCopyHasNotSeenIsMadeAgain` | a host poll carries the members of each shard that has ever been overridden or founded anew |
+| [A shard that had a leader did not ignore the override](core10-override-of-led-shard.md) | O24, B7 | fixed | `OverrideReachTest.aFollowerThatIsCutOffDoesNotDeposeItsLeader` | an override that reaches no majority of the members, or of the wanted members, gets 409 and changes nothing |
+| [The override threw away the one sound copy if its disk was slow](core10-override-skips-slow-best.md) | O24, F3, B8 | fixed | `OverrideReachTest.theSoundCopyWinsThoughItsDiskIsSlow` | an override first asks each member for its status, for 1 s at most. A member that answers, has a copy, and whose disk hangs must be stopped before the shard can go on without it. |
 | [Branches counted at full size, so a drain never found room](core3-branches-stop-repair.md) | O4, O7, F21 | fixed | `FullDisksTest.pagesThatBranchesShareNeedRoomOnlyOnce` | One estimate by RocksDB every 4 s, off the loop, for each shard of over 64 MiB that a host leads. |
 | [A drain put two members in one site for want of room](core3-drain-crowds-site.md) | O7, F8, F9 | fixed | `FullDisksTest.aDrainWaitsForRoomRatherThanPutTwoMembersInOneSite` | Such a drain waits, and the status says so. |
 | [A leader's drain waited for good, and the status said nothing](core3-drain-waits-silently.md) | O4, O9, F21 | fixed | `FullDisksTest.aLeaderIsDrainedToAnotherSiteIfItsNeighbourLacksRoom` | none |
@@ -201,6 +217,7 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [Idempotency keys never aged in a shard whose leader changed every few minutes](keys-never-age-under-short-terms.md) | D24 | fixed | `DeduplicatorTest.keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod` | None. |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
 | [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`, `transactionSpillsOnceItHasGrownASmallDatabase` | in `SessionBenchmark`, two runs each at a load average of 50, a small database's update went from 7.7 and 8.3 µs to 9.9 and 15.5, and from 14 KB of garbage to 39. One that changes over 256 KiB of its pages now uses a scratch file. |
+| [A view of the app's was dropped if it had the name of our list of indexes](last8-backlog-view-name.md) | D4 | fixed | `IndexBacklogTest.aViewOfTheAppsIsKeptWhateverItsName`, `theListTakesAnotherNameIfTheAppHasItsOwn`, `StoredColumnsTest.aTriggerOfTheAppsIsKeptWhateverItsName` | the list's column has another name. No release has written such a list |
 | [An older stored value changed in a dump's import, or at ALTER COLUMN of another column](last8-dump-import-recomputes.md) | P17, P24 | fixed | `ConversionTest.anOlderStoredValueWithAnIndexComesBackFromADump`, `StoredColumnsTest.alterColumnKeepsTheOlderStoredValuesThatDoNotRestOnItsColumn` | an imported table that keeps a stale value under an index gets our trigger. An `ALTER COLUMN` that rewrites a table with stored columns checks it once more; not measured |
 | [A request on an open stream was sent after its client had hung up](last8-hang-up-with-baton.md) | D30 | fixed | `DeliveryTest.aWriteOnAnOpenStreamGivesWayToACloseOnceItsClientHasHungUp`, `aKeyedWriteLeavesItsStreamToItsRepeat`, `SocketTest.aDisconnectAlsoDropsWhatWaitsAheadOfAStreamsClose` | a keyed request that is dropped so leaves its transaction to a repeat, or to the idle limit |
 | [ALTER COLUMN was refused for good beside stored JSON, in a new database too](last8-json-column-blocks-alter.md) | P17 | fixed | `StoredColumnsTest.noValueOfANewDatabaseIsTakenForAnOlderOne`, `ConversionTest.storedJsonOfStoredJsonIsDumpedAsPlainSql` | a second scan of a column that rests on generated JSON; not measured |
@@ -235,6 +252,9 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [A fleet on older or empty disks replaced its own later backup](ops-set-back-fleet-takes-backup.md) | O27, O30, O33, O34 | fixed | UploaderTest.fleetThatWasSetBackLeavesItsBackupAloneHoweverFarItGoesOn | two more lists in each review; such a fleet has no backup until an operator acts |
 | [After a shard's restore, a branch got a lost commit's content](ops-stale-template.md) | C13, D1 | fixed | DatabasesTest.aTemplateOfALostCommitDoesNotServeTheNextOfItsVersion | none |
 | [An API token of a drill, or of a restore's lost seconds, could not be revoked](ops-unlisted-api-token.md) | S9, C10, O33 | fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn | see the main entry |
+| [A restored fleet that changed its backup's place could get a shard from the first fleet's backup](ops10-new-place-restores-ancestor.md) | O31, O33 | fixed | `e2e/src/backup-refusals.test.ts`, "an earlier fleet's backup does not stand in for one that has just changed its place" | `restored_from` in the fleet file gains `successor_place`. Shards that a restored fleet has not yet restored cannot be had while it names another place, even a corrected typo, until that field is deleted. |
+| [`shard restore` loaded a backup that was ahead of the catalog, and later databases were damaged](ops10-shard-restore-across-fork.md) | O31, O32, B4, B8 | fixed | `e2e/src/backup-refusals.test.ts`, "no shard is restored under a catalog that is older than its backup" | such a fleet needs `fleet restore`, where `shard restore` seemed to work |
+| [After `up --restore` refused a shard, every `up` stopped the nodes before the override could be run](ops10-up-cannot-reach-override.md) | O1, O25 | fixed | `e2e/src/backup-refusals.test.ts`, "a plain `up` waits for the override of a shard that has no backup" | none |
 | [A central outage just after a snapshot left a gap in the catalog's backup](ops3-catalog-gap-after-outage.md) | O27, O30 | fixed | RestoreTest.hostBringsTheLogUpToSnapshotThatWasAheadOfIt | none |
 | [A dump could not be imported if a virtual column failed for one row](ops3-dump-virtual-column.md) | P22, P24 | fixed | `ConversionTest.virtualColumnThatFailsHidesNoMisfit`, `virtualColumnThatFailsHidesNoTornIndex`, `ConversionTest.whatCannotBeReadOrComputedComesBack` | a dump computes every virtual column once; not measured |
 | [A fleet's restore lost a database that had just moved](ops3-fleet-restore-loses-moved.md) | O33, B4, B8 | fixed | FleetRestoreTest | `fleet restore` reads the catalog's backup once more, and the log of each shard that took a move since its last snapshot (not timed). The restored fleet's file lists the moves that were taken back. A database token that was minted after such a move costs a look at the catalog for each request, until the database moves again. |
@@ -282,6 +302,9 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [A drain ended streams with stored SQL once the idle ones passed 1 MiB](record-many-idle-streams.md) | D17, D18, C30, F21 | fixed | `ManyIdleStreamsTest.allStoredSqlFollowsAMove`, `allStoredSqlFollowsAHandOver` | a move or a hand-over holds requests for one more round trip for each 4 MiB of stored SQL; two new fields in the protocol of moves |
 | [A keyed write that was repeated at once got 503](record-repeat-dies-with-first.md) | D9, D6 | fixed | `WaitingRequestsTest.aRepeatOutlivesAFirstRequestWhoseClientHasGone` | none |
 | [A short restore in place refused the queries that were under way](record-restore-refuses-queries.md) | C22 | fixed | `RestoreTest.aWriteThatWaitsForTheLockIsToBeSentAgainAndThenRuns` | a long read that a restore stops runs again from its start |
+| [Half a transaction committed after a refused `RELEASE`](record10-failed-release-half-commits.md) | D3, D14 | fixed | `RefusedReleaseTest` | a call or two into SQLite for each `RELEASE`; not measured |
+| [A leader's clock that was 11 h ahead for 3 s ended restores to a time for 11 h](record10-fast-clock-ends-restores.md) | C17, C21, U25 | fixed | `CommitTimeTest.aLeadersShortJumpAheadDatesNoCommit`, `host.RestoreTest.aLeadersJumpAheadDoesNotDateARestore`, `BirthTimeTest.aSequencerWhoseClockHasJustJumpedAheadComparesItFirst` | After a node's clock jumps ahead, its commits and creates wait for one comparison: a round trip to both other members, or 1 s if one is silent. |
+| [A standby with a fast clock took over, and its first creates were dated ahead](record11-fast-new-sequencer.md) | C17, U25 | fixed | `BirthTimeTest.andSoDoesAFastOneThatHasJustTakenOver` | a new sequencer's first creates wait for a round trip to the hosts, or 1 s if too few answer |
 | [A keyed write was applied twice if its repeat was spelled otherwise](record2-key-depends-on-argument-order.md) | D24, D6 | fixed | `FingerprintsTest`; `DeduplicatorTest.aRepeatIsKnownByItsFormerKeyAndWithoutItsClose` | a second hash and look-up for each keyed request; not measured |
 | [Another transaction's COMMIT under the same key was acknowledged, and lost](record2-keyed-commit-of-other-transaction.md) | B8, D2, D3 | fixed | `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame`, `norDoesAStatementRepeatOneWhoseStoredTextWasAnother` | a hash of each request that leaves a transaction open; not measured |
 | [One account's large answers pushed out the receipts of another's writes](record2-neighbour-evicts-receipts.md) | O14, D7, S15 | fixed | `RecentWritesTest.largeAnswersPushOutNoOtherReceipt` | up to 2 MiB more for each replica of a shard |
@@ -329,6 +352,13 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [PRAGMA data_version missed other streams' commits](sql-data-version.md) | P16, D16 | fixed | `RequestsTest.dataVersionChangesWithTheCommitsOfOtherStreamsAlone` | a stream that has read it keeps its connection, so it ends with its leader and holds a move off |
 | [A refused ALTER COLUMN made inserts fail in other databases](sql-refused-alter-lingers.md) | D8, D16 | fixed | `UndoneSchemaTest` | see [streams-failed-add-column](streams-failed-add-column.md) |
 | [An undone ALTER COLUMN corrupted indexes, in other databases too](sql-undone-alter-corrupts.md) | D3, D4, D16 | fixed | `UndoneSchemaTest` | see [streams-failed-add-column](streams-failed-add-column.md) |
+| [`db import` took a file that was cut short, if a log lay beside it](sql10-cut-file-with-log.md) | P19, P21 | fixed | `e2e/src/import-live.test.ts`, "and so it is with a journal beside it", and the case after it | a read of each frame's header in the WAL |
+| [An imported script stored a wrong `changes()` beside a full-text index](sql10-import-changes-count.md) | P20 | fixed | `ScriptTest.soDoesTheCountOfChanges` | in a script with no `BEGIN`, a `CREATE` or a write that calls `changes()` flushes the full-text indexes first. That write may also put that many rows in a temporary table; not measured |
+| [The dump of a UTF-16 database came back with other stored values](sql10-utf16-dump-stored.md) | P24 | fixed | `ConversionTest.theStoredValuesOfAUtf16DatabaseComeBackFromADump` | the dump of a UTF-16 database with a stored column needs `writable_schema`. Its import protects a value that UTF-8 would change as it does [an older SQLite's](last8-stored-column-refusals.md), and the error blames that |
+| [One stored column made a migration of many views run out of time](sql11-create-view-quadratic.md) | P1, D9 | fixed | `StoredColumnsTest.aNewViewCostsNoScanOfATableWithAStoredColumn` | [the bug that the follow-up had fixed](sql10-stored-column-search-relinked.md) is open again |
+| [Removing a search left a table that refused UPDATE and DROP COLUMN](sql11-drop-trigger-leaves-stop.md) | P1, D8 | fixed | `StoredColumnsTest.aSearchsTriggerCanBeReplacedAndTheSearchRemoved` | [the bug that the follow-up had fixed](sql10-stored-column-search-relinked.md) is open again |
+| [DROP TRIGGER lost the last rowid and the count of changes](sql11-drop-trigger-zeroes-rowid.md) | D16, P1 | fixed | `StoredColumnsTest.droppingATriggerKeepsTheLastRowidAndTheCountOfChanges` | [the bug that the follow-up had fixed](sql10-stored-column-search-relinked.md) is open again |
+| [An imported script stored 0 for `changes()` after ANALYZE](sql11-import-analyze-zeroes-changes.md) | P20 | fixed | `ScriptTest.theCountOfChangesOutlastsWhatSqliteCompilesForItself` | the loader reads the text of an `UPDATE` or `DELETE` once more; not measured |
 | [A full database refused every statement after the upgrade](sql2-full-database-never-opens.md) | O19, B17 | fixed | `IndexUpgradeTest.databaseThatWasInUseOpensEvenIfNothingCanBeCommitted` | none |
 | [A used connection called a sound FTS5 table corrupt](sql2-pooled-fts-integrity.md) | D4, D16 | fixed | `ConnectionPoolTest.integrityCheckSeesNoIndexThatAFullTextTableRemembers`, `ReuseDifferentialTest` | a check of a database with virtual tables or statistics loads the schema again; not measured |
 | [Computing stored columns again corrupted an ordinary index](sql2-second-look-breaks-index.md) | D4 | fixed | `ConversionTest.storingColumnsAnewHarmsNothingElse` | none |
@@ -363,6 +393,8 @@ There are 381 files: 325 fixed, 37 partly fixed and 19 open. Some share a cause.
 | [A tenant's SELECT halted the node](streams-select-halts-node.md) | S18, D9, B7 | fixed | `SqlFuzzTest` | part of the cost of a warm read in [streams-failed-add-column](streams-failed-add-column.md) |
 | [A statement that met value_bytes kept the rows it had changed](streams-toobig-keeps-rows.md) | U16 | fixed | `LimitsTest.limitNeverLeavesAStatementHalfDone`, `LimitsTest.valueThatIsRefusedBeforeAnyRowHasChangedLeavesTheTransactionOpen` | such a statement now loses its transaction; time not measured |
 | [Streams that were not closed got every move called off](streams-unclosed-streams.md) | D17, C30 | fixed | `ManyIdleStreamsTest.plainOnesDoNotHoldAMoveOff` | none |
+| [At a clean stop, a cursor's batch failed as "not run" though it was committed](streams10-cursor-applied-at-stop.md) | D5, O14 | fixed | `SocketTest.theGoodbyeWaitsUntilTheCursorOfABatchThatRanIsClosed` | a socket that keeps such a cursor open holds the stop for all of its 9 s, and is then cut with no `hello_error` |
+| [A `ROLLBACK` in an error handler used up the news of lost settings, and a repeated migration deleted child rows](streams10-serverless-rollback-eats-news.md) | D5, D15 | fixed | `TrackedTransactionsTest.andARollbackDoesNotUseThatNewsUp` | none |
 | [At a drain, a database that once had a slow read waited for another tenant's](streams4-drain-holds-bystander.md) | S15, F21 | fixed | `StreamHandoffTest.aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers` | with several databases whose long requests leave no gap, a hand-over may take more attempts |
 | [One tenant's long read made a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | fixed | `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped` | such a stop holds the shard's streams twice, for up to 1.5 s each time |
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
@@ -434,6 +466,18 @@ Each was made by a model that had written none of the code, on real processes.
 | | Clients and connectors | 4, `clients9-*`, and one from its leads | 355,000 statements beside SQLite; 2,000 round trips and 2,400 imports; five clients through 23 faults; the console | `changes()` after `DROP TABLE` with foreign keys; `integrity_check` zeroes the last rowid after an FTS4 write; a shell's dump with a NUL in full-text content is refused; Prisma and `drizzle-kit` |
 | | The operator's tools | 6, `ops9-*` | Folders of 0.1.0 and 0.2.0 after `kill -9`, and backups of 0.2.0; drills; restores with PostgreSQL in a drain; keys and certificates under load; about 40 commands of the manual | S3 and systemd; `shard restore` after a change of `prefix` may load the earlier fleet's state; one shard that cannot be restored stops the rest |
 | | A record of clients | 1, `record9-*` | 860,000 requests through 92 episodes, most with TLS, with faults between clients and edges; no lost, doubled or misread write. One checker missed 1 or 2 of 19 planted lies. | With TLS, on cores that were 80 to 100% busy, one node stalled for up to 4.4 s and creates took 7.4 s, in two runs, for no cause that was found; clock jumps; delay |
+| Sixth, on 8edfeefc, 45 to 55 minutes each, half of it on the fixes after the fifth | The core | 5, `core10-*` | 354,924 operations through 48 faults with partitions and drains; 38,090 writes through drains and lost sites. Only read: large deletes at once, and the vote of a member that avoids leading. | A leader with no state could remove a leaver that has the only copy; hourly scrubs |
+| | Streams and clients | 4, `streams10-*` | 45,000 operations, most through Drizzle, Kysely and Prisma, under kills, pauses, stops, drains and moves; 1,166 half-closed or pipelined writes. Only read: the ageing of keys. | A drain took 145 s under long writes; 574 scripts that read and then write made almost no progress under overload; partitions |
+| | SQL and imports | 4, `sql10-*`, of which one is `clients9-import-changes-stored-json` | 647 random schemas with round trips; 21 imports of files being written; dumps on a full disk under faults | A second byte-order mark breaks the shell's splitting; `ADD COLUMN … REFERENCES` over an older stored value orphaned rows, once |
+| | The operator's tools | 3, `ops10-*` | Folders of 0.1.0 and 0.2.0 after `kill -9`, and a backup of 0.2.0; chains of four restores; a log of 1,154 objects in MinIO; the README, the example app and about 20 commands | `shard restore` reads only the first member's place; PostgreSQL and systemd |
+| | A record of clients | 3, `record10-*` | 594,000 requests through 145 episodes; one run judged 239 rules, and caught 8,166 of 8,166 planted lies | Not traced: a move that was not called off, and a `BEGIN IMMEDIATE` of 3.1 s in a central fault |
+| After it, 22 to 28 minutes each | The fixes of stored columns and imports | 6, `sql11-*`, all brought by those fixes | 18 migrations and 57 scripts, beside the parent commit and the shell | The same in an upgrade |
+| | The fixes of backups and the ledger's clock | 3, `ops11-*`, written up as failed tries of those fixes | Five changes of place under 6,353 writes; two fleet restores. Only read: slow clocks before a move. | A note of a fork from one start on empty disks may block later restores of shards; a plain `up` suggests the override for a backup that is only out of reach |
+| | The fixes of the override | 3, `core11-*`, one brought by them | Four runs of two overrides, with wrong clocks; usage, tokens and limits afterward | The check for a majority after a move that was cut short; a second era within a recount |
+| | The fixes of streams and `RELEASE` | None | 47,000 statements with savepoints beside SQLite; 1,983 writes of the serverless driver under faults; six stops | `ROLLBACK TO` may still use up the news of lost settings; temporary tables after a late refusal |
+| | The fix for a clock's jump | 3, `record11-*` | 28,000 writes and 1,344 branches to a time | A move may log a slow spell from a provisional time |
+
+The four fixes that answered those tests had no independent test of their own: 3a22092c, 0ddf409b, 6dacbce2 and e00d114c.
 
 Two soaks of 23 minutes ran on 4afa7e79, on four cores each, beside other work. Both failed, and neither lost a write or gave a stale read.
 
@@ -456,6 +500,15 @@ Two more ran on eight cores each. Neither lost a write or gave a wrong answer.
 |---|---|---|---|
 | Seed 301, `five_sites`, `--megabytes 40`, 20 minutes, on f73aa52b | 802,580 | 102 | Two reads of a whole database took 3.8 and 5.6 s. [One dump](dump-on-nearly-full-edge.md) was refused. |
 | Seed 303, `three_sites`, `--rate 800`, on 3b5150b1, ended after 9 of 15 minutes | 633,393 | 37 | A drain took over the harness's 90 s, for no cause that was found. 2,418 of the two `available`s; those shown are [waits for the hot database's lock](record-lock-queue-busy.md) during it. |
+
+Four more ran on four cores each of a machine whose others were overloaded, the first three on 8edfeefc. All failed on time alone.
+
+| Soak | Operations | Faults | Violations |
+|---|---|---|---|
+| Seed 172, `pairs`, 15 minutes | 379,201 | 57 | 271 of the two `available`s; those shown are the wait for the hot database's lock. |
+| Seed 64, `pairs`, ended after 20 of 23 minutes | 519,694 | 75 | 353 of the two `available`s, all that wait. A drain took over the harness's 90 s; about 43 s of it were the scrubs that must precede a removal. |
+| Seed 52, `five_sites`, 23 minutes | 586,143 | 92 | 1,061 of the two `available`s; those shown are that wait, and reads of 4 to 9 s at one moment, which were not traced. A delete got 504 after 3.1 s. |
+| Seed 171, `split_roles`, 15 minutes, on 800e9745 | 385,647 | 69 | 7 of the two `available`s, all that wait |
 
 On 3514d2c8, 4 of 1,500 seeds of the simulator failed: two for [a lone host's wait](lone-host-waits-for-centre.md), and two for [a slow rotation](rotation-outlasts-deadline.md).
 On f908cf8f, seeds 1 to 1,500 were clean. The lone host's wait is still open, so some later seeds will fail. On two builds between those, seed 150 failed `PLACER_RESTS`: with very small shards,

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.flotilla.auth.Claims;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -19,14 +21,15 @@ import dev.flotilla.wire.catalog.Database;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class BirthTimeTest {
-  private final Fleet fleet = new Globe(1, 3, 1).boot(1);
-  private final World world = fleet.world();
+  private Fleet fleet = new Globe(1, 3, 1).boot(1);
+  private World world = fleet.world();
 
   @AfterEach
   void close() {
@@ -79,6 +82,28 @@ class BirthTimeTest {
   }
 
   @Test
+  @ExpectedToFail("time of expiry")
+  void andItDatesAnExpiryByThemToo() {
+    List.of("control-1", "control-2").forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
+    world.runFor(ofSeconds(5));
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    NewDatabase brief =
+        new NewDatabase(
+            "app",
+            AccountMap.DEFAULT_GROUP,
+            "",
+            NewDatabases.empty("app").configuration(),
+            Optional.empty(),
+            ofSeconds(5));
+
+    Database born = world.await(NewDatabases.create(edge, newAccount(edge), brief));
+
+    assertThat(born.getExpiry().getAtMillis())
+        .as("time of expiry")
+        .isCloseTo(born.getCreatedAtMillis() + 5_000, within(1_000L));
+  }
+
+  @Test
   void oneSlowHostDoesNotBackdateItWhileAnotherIsDown() {
     fleet.awaitHealth();
     world.machine("site-2-a").jumpWallClock(ofMinutes(-10));
@@ -105,6 +130,31 @@ class BirthTimeTest {
     NewDatabase past = NewDatabases.restore("past", "", "copy", before);
     assertThat(world.awaitFailure(NewDatabases.create(edge, account, past)).code())
         .isEqualTo(Code.BAD_REQUEST);
+  }
+
+  @Test
+  @ExpectedToFail("time of birth")
+  void aJumpIsComparedWhileTheFirstSiteIsDown() {
+    assertAJumpIsComparedWithout("site-1");
+  }
+
+  @Test
+  void andWhileTheLastIs() {
+    assertAJumpIsComparedWithout("site-4");
+  }
+
+  private void assertAJumpIsComparedWithout(String site) {
+    fleet.close();
+    fleet = new Globe(1, 4, 2).boot(1);
+    world = fleet.world();
+    fleet.awaitHealth();
+    Edge edge = fleet.edge(world.machine("site-3-a"));
+    Claims.Api account = newAccount(edge);
+    List.of("-a", "-b").forEach(node -> world.machine(site + node).crash());
+    world.runFor(ofSeconds(6));
+    List.of("control-1", "control-2").forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
+
+    assertABirthIsOnTime(edge, account);
   }
 
   /** Two of the hosts whose clocks a sequencer asks for. */
