@@ -8,6 +8,7 @@ import com.google.protobuf.CodedOutputStream;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.TermOpening;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -82,9 +83,17 @@ final class Entry {
     return kind == LogEntry.SCRUB_FIELD_NUMBER;
   }
 
+  boolean isOpening() {
+    return kind == LogEntry.OPENING_FIELD_NUMBER;
+  }
+
   /** A view, not a copy. */
   ByteString payload() {
     return bytes.substring(payloadStart);
+  }
+
+  TermOpening opening() {
+    return Records.parse(TermOpening.parser(), payload());
   }
 
   Membership membership() {

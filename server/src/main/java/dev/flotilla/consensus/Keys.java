@@ -11,7 +11,8 @@ import java.nio.ByteBuffer;
  * LOG    'b' shard        LogStart
  * LOG    'a' shard        the applied index, in eight bytes
  * LOG    'e' shard index  LogEntry, if it has been spilled
- * STATE  shard ...        the state machine's own
+ * STATE  shard '~' ~index the Stamp of the entry that opened a term
+ * STATE  shard ...        under any other tag, the state machine's own
  * </pre>
  */
 final class Keys {
@@ -39,6 +40,16 @@ final class Keys {
 
   static byte[] entry(int shard, long index) {
     return new Key().tag('e').int32(shard).int64(index).bytes();
+  }
+
+  /** They sort last, so an election does not outdate the start of a snapshot that is half sent. */
+  static byte[] terms(int shard) {
+    return new Key().int32(shard).tag('~').bytes();
+  }
+
+  /** Later terms sort first, so a scan from any index finds the term of that index. */
+  static byte[] termOpenedAt(int shard, long index) {
+    return new Key().int32(shard).tag('~').int64(~index).bytes();
   }
 
   static byte[] state(int shard) {

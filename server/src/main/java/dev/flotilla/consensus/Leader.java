@@ -9,6 +9,7 @@ import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.TermOpening;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +33,9 @@ final class Leader implements Role {
   /** The entry that opens the term. Earlier ones are committed only along with it. */
   private final long firstIndex;
 
+  /** See {@link Terms}. */
+  final long termId;
+
   private long syncedIndex;
   private long lastRound;
   private boolean isRoundWanted;
@@ -52,6 +56,7 @@ final class Leader implements Role {
     this.log = raft.log;
     this.handover = new Handover(raft, followers.values());
     this.firstIndex = log.lastIndex() + 1;
+    this.termId = Terms.drawId(raft.node.random());
   }
 
   static void takeOffice(Raft raft) {
@@ -59,7 +64,7 @@ final class Leader implements Role {
     raft.become(leader);
     raft.onElected();
     leader.trackMembers();
-    leader.append(LogEntry.newBuilder());
+    leader.append(LogEntry.newBuilder().setOpening(TermOpening.newBuilder().setId(leader.termId)));
     leader.sendHeartbeats();
   }
 

@@ -10,6 +10,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -80,6 +82,28 @@ final class Member implements Replica {
   @Override
   public long era() {
     return HardState.era(raft.term());
+  }
+
+  @Override
+  public Stamp appliedStamp() {
+    return stampOf(raft.log.positionAt(raft.log.applied()));
+  }
+
+  @Override
+  public boolean hasApplied(Stamp stamp) {
+    Position applied = raft.log.positionAt(raft.log.applied());
+    return Terms.eraOf(stamp) == HardState.era(applied.getTerm())
+        && stamp.getPosition().getIndex() <= applied.getIndex()
+        && stampOf(stamp.getPosition()).equals(stamp);
+  }
+
+  /** The stamp of an applied entry. For its own term, a leader need not read the store. */
+  Stamp stampOf(Position position) {
+    return Terms.stamp(
+        position,
+        raft.role() instanceof Leader leader && position.getTerm() == raft.term()
+            ? leader.termId
+            : Terms.idAt(context.store(), shard(), position.getIndex()));
   }
 
   @Override
@@ -360,6 +384,8 @@ final class Member implements Replica {
     hasUnstagedState = false;
     if (entry.isCommand()) {
       machine.apply(index, entry.payload(), batch);
+    } else if (entry.isOpening()) {
+      Terms.apply(shard(), index, entry, batch);
     }
     raft.log.markApplied(batch);
     context.store().entryLog().stage(batch);

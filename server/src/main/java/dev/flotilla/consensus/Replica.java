@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.raft.Stamp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +27,16 @@ public interface Replica {
 
   /** It rises whenever an override or a restore may have cost the log committed entries. */
   long era();
+
+  /** Names the last entry that this member has applied, which is therefore committed. */
+  Stamp appliedStamp();
+
+  /**
+   * Whether this member's state has come through the entry that a stamp names. It needs no log. It
+   * is false for an entry that is still to be applied here, and for any of another era than the
+   * last applied one, since an override or a restore may have given that entry up.
+   */
+  boolean hasApplied(Stamp stamp);
 
   /** The names of the voting members. */
   List<String> members();

@@ -11,9 +11,9 @@ import java.util.function.Supplier;
  * What a Raft group replicates. Every method runs on the loop.
  *
  * <p>All of its durable state is in {@link Space#STATE}, under keys that start with the shard's
- * number, and only {@link #apply} and {@link #checkpoint} change them. A snapshot is a copy of that
- * key range, so a state machine has no snapshot code: it is closed before one is installed, and
- * opened anew afterward.
+ * number, and only {@link #apply} and {@link #checkpoint} change them. The tag {@code ~} is taken
+ * by {@link Terms}. A snapshot is a copy of that key range, so a state machine has no snapshot
+ * code: it is closed before one is installed, and opened anew afterward.
  */
 public interface StateMachine {
   /** Opens a shard's state machine on what the store holds for it, which may be nothing. */

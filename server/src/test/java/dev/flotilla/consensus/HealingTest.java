@@ -220,7 +220,7 @@ final class HealingTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy(boolean reboot) {
-    Map<ByteString, ByteString> sound = rig.state("c", SHARD);
+    Map<ByteString, ByteString> sound = rig.tallyState("c");
     corrupt("a", 1);
     rig.restartEmpty("b");
     rig.awaitAgreement("a", "b");
@@ -230,7 +230,7 @@ final class HealingTest {
     }
     rig.runSeconds(120);
 
-    assertThat(rig.state("c", SHARD)).isEqualTo(sound);
+    assertThat(rig.tallyState("c")).isEqualTo(sound);
     assertThat(rig.status("a").getStuckList())
         .containsExactly(
             "shard 1000 has copies that differ, and no independent majority agrees:"
@@ -249,12 +249,12 @@ final class HealingTest {
   @ParameterizedTest
   @ValueSource(strings = {"a d e", "d e"})
   void theLastSoundCopyDoesNotLeaveAShardWhoseOthersCameFromAFlippedOne(String target) {
-    Map<ByteString, ByteString> sound = rig.state("c", SHARD);
+    Map<ByteString, ByteString> sound = rig.tallyState("c");
     corrupt("a", 1);
     rig.world.await(rig.changeMembers(SHARD, List.of(target.split(" "))));
     rig.runSeconds(120);
 
-    assertThat(List.of("b", "c")).anyMatch(node -> rig.state(node, SHARD).equals(sound));
+    assertThat(List.of("b", "c")).anyMatch(node -> rig.tallyState(node).equals(sound));
     assertThat(rig.status(rig.awaitLeader()).getStuck(0)).contains("copies that differ");
   }
 

@@ -262,7 +262,7 @@ final class ReplicationTest {
     rig.loseNoMessages();
 
     rig.awaitAgreement("a", "b", "c");
-    assertThat(rig.state("c", SHARD)).hasSize(41);
+    assertThat(rig.tallyState("c")).hasSize(41);
   }
 
   /** Leaves c with part of a snapshot, and gives the number of its keys. */

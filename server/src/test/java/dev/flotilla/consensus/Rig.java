@@ -202,6 +202,13 @@ final class Rig {
     return state;
   }
 
+  /** The state without the terms, of which each election adds one. */
+  Map<ByteString, ByteString> tallyState(String node) {
+    Map<ByteString, ByteString> state = state(node, SHARD);
+    state.keySet().removeIf(key -> key.startsWith(ByteString.copyFrom(Keys.terms(SHARD))));
+    return state;
+  }
+
   NodeStatus status(String node) {
     NodeStatus.Builder status = NodeStatus.newBuilder();
     driver(node).describe(status);

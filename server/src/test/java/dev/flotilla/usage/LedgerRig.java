@@ -16,6 +16,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
@@ -108,6 +109,16 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     return completedFuture(null);
+  }
+
+  @Override
+  public Stamp appliedStamp() {
+    return Stamp.getDefaultInstance();
+  }
+
+  @Override
+  public boolean hasApplied(Stamp stamp) {
+    return stamp.equals(appliedStamp());
   }
 
   @Override
