@@ -27,6 +27,7 @@ final class Compiler {
   private final Freshness freshness;
   private final Limits limits;
   private final Planning planning;
+  private final UnreportedReads unreportedReads;
 
   Compiler(
       Connection connection,
@@ -40,6 +41,7 @@ final class Compiler {
     this.freshness = freshness;
     this.limits = limits;
     this.planning = new Planning(connection);
+    this.unreportedReads = new UnreportedReads(sandbox.guard(), freshness);
   }
 
   /** The one statement of a text that is not in the cache, to be run. */
@@ -162,8 +164,14 @@ final class Compiler {
       if (statement == null) {
         return null;
       }
-      planning.afterCompiling(statement, traits, schema);
-      return new Prepared(statement, traits);
+      try {
+        unreportedReads.addTo(traits, statement);
+        planning.afterCompiling(statement, traits, schema);
+        return new Prepared(statement, traits);
+      } catch (RuntimeException e) {
+        statement.close();
+        throw e;
+      }
     } catch (SqliteException e) {
       if (e.code() == ResultCode.TOOBIG) {
         throw SQLITE_TOOBIG.because(

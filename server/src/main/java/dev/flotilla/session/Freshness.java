@@ -76,6 +76,11 @@ final class Freshness {
     return strayed || definedInMain;
   }
 
+  /** Whether the connection may have loaded another stream's change of {@link #schema}. */
+  boolean hasStrayed() {
+    return strayed;
+  }
+
   void beforeStatement() {
     strayed |= file.takeStrayed();
     boolean changed = !file.isSchemaAsSeen();

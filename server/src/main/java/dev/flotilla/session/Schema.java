@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unindexings of its triggers
  * @param isRemembered whether a page belongs to one of those other tables
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
+ * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param mayStoreColumns whether the text of any table says {@code STORED}
  * @param hasBacklog whether it has the view of an {@link IndexBacklog}
@@ -27,12 +28,14 @@ record Schema(
     ImmutableSet<Unindexing> unindexings,
     IntPredicate isRemembered,
     boolean mayHavePartialIndex,
+    boolean mayJoinByName,
     boolean mayIgnoreCase,
     boolean mayStoreColumns,
     boolean hasBacklog) {
   /** One that is malformed or too large to read, so that any page may matter. */
   static final Schema UNKNOWN =
-      new Schema(null, ImmutableSet.of(), ImmutableSet.of(), _ -> true, true, true, true, true);
+      new Schema(
+          null, ImmutableSet.of(), ImmutableSet.of(), _ -> true, true, true, true, true, true);
 
   boolean isPlain() {
     return hash != null;

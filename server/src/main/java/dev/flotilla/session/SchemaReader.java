@@ -37,6 +37,7 @@ final class SchemaReader {
   private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
   private int usableBytes;
   private boolean mayHavePartialIndex;
+  private boolean mayJoinByName;
   private boolean mayIgnoreCase;
   private boolean mayStoreColumns;
   private boolean hasBacklog;
@@ -84,6 +85,7 @@ final class SchemaReader {
         unindexings.build(),
         ImmutableSet.copyOf(pagesRead)::contains,
         mayHavePartialIndex,
+        mayJoinByName,
         mayIgnoreCase,
         mayStoreColumns,
         hasBacklog);
@@ -108,6 +110,7 @@ final class SchemaReader {
     int sql = root + (rootBytes <= Integer.BYTES ? (int) rootBytes : 0);
     String text = Ascii.toUpperCase(charset.decode(row.slice(sql, row.limit() - sql)));
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
+    mayJoinByName |= UnreportedReads.mayJoinByName(text);
     mayIgnoreCase |= text.contains("NOCASE");
     mayStoreColumns |= kind.equals("table") && text.contains("STORED");
     hasBacklog |= kind.equals("view") && IndexBacklog.isList(text);

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a statement does, learned from the authorizer while SQLite compiles it. The first action
- * that says anything gives the kind; those of triggers and cascades come later.
+ * that says anything gives the kind; those of triggers and cascades come later. {@link
+ * UnreportedReads} adds what the authorizer leaves out.
  */
 final class Traits {
   enum Kind {
@@ -80,6 +81,10 @@ final class Traits {
   /** {@code unindexes} says whether a trigger's inserts into a table are an {@link Unindexing}. */
   Traits(BiPredicate<String, String> unindexes) {
     this.unindexes = unindexes;
+  }
+
+  void readTable() {
+    readsTable = true;
   }
 
   void useVirtualTable() {

@@ -300,7 +300,12 @@ class RequestsTest extends SessionFixture {
   @Test
   void dataVersionChangesWithTheCommitsOfOtherStreamsAlone() {
     Client writer = connect("CREATE TABLE t (a)");
-    for (String sql : new String[] {"PRAGMA data_version", "SELECT * FROM pragma_data_version"}) {
+    for (String sql :
+        new String[] {
+          "PRAGMA data_version",
+          "SELECT * FROM pragma_data_version",
+          "SELECT 1 FROM (SELECT 2 AS data_version) NATURAL JOIN pragma_data_version"
+        }) {
       Client reader = connect();
       String first = reader.query(sql);
       assertThat(reader.session.pack()).as("no other connection has its count").isNull();

@@ -52,6 +52,7 @@ final class Api {
   final NativeFunction sql;
   final NativeFunction stmtReadonly;
   final NativeFunction stmtIsexplain;
+  final NativeFunction stmtExplain;
   final NativeFunction stmtStatus;
   final NativeFunction bindParameterCount;
   final NativeFunction bindParameterName;
@@ -119,6 +120,7 @@ final class Api {
     sql = find(library, "sqlite3_sql");
     stmtReadonly = find(library, "sqlite3_stmt_readonly");
     stmtIsexplain = find(library, "sqlite3_stmt_isexplain");
+    stmtExplain = find(library, "sqlite3_stmt_explain");
     stmtStatus = find(library, "sqlite3_stmt_status");
     bindParameterCount = find(library, "sqlite3_bind_parameter_count");
     bindParameterName = find(library, "sqlite3_bind_parameter_name");

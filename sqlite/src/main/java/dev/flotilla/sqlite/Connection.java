@@ -414,11 +414,14 @@ public final class Connection implements AutoCloseable {
    * writes out of {@code last_insert_rowid()} and {@code changes()}.
    */
   public void executeFlushing(String... statements) {
+    keepingLastChange(() -> Stream.of(statements).forEach(this::execute));
+  }
+
+  /** Does work that must not show in {@code last_insert_rowid()} and {@code changes()}. */
+  void keepingLastChange(Runnable work) {
     long rowid = lastInsertRowid();
     long changes = changesInSql();
-    for (String sql : statements) {
-      execute(sql);
-    }
+    work.run();
     setLastInsertRowid(rowid);
     inheritedAsOf = totalChanges();
     inheritedChanges = changes;

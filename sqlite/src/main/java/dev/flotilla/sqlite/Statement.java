@@ -5,6 +5,7 @@ import static dev.flotilla.sqlite.Memory.NULL;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled statement. As in SQLite, parameters are numbered from 1 and columns from 0. */
@@ -58,6 +59,28 @@ public final class Statement implements AutoCloseable {
 
   public boolean isExplain() {
     return (int) api.stmtIsexplain.callLeaf(handle, 0) != 0;
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  /** Shows the statement's program as the rows of {@code EXPLAIN}, and runs none of it. */
+  void forEachInstruction(Consumer<Statement> action) {
+    // Resetting a write zeroes changes(), even if it was only explained.
+    connection.keepingLastChange(() -> {
+      connection.enter();
+      connection.check(api.stmtExplain.call(handle, 1));
+      try {
+        while (step() == Step.ROW) {
+          action.accept(this);
+        }
+      } finally {
+        api.reset.call(handle);
+        // This way it never compiles again, and so cannot fail.
+        api.stmtExplain.call(handle, 0);
+      }
+    });
   }
 
   public int parameterCount() {

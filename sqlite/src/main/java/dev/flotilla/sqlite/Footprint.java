@@ -1,0 +1,108 @@
+package dev.flotilla.sqlite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The tables and indexes that a compiled statement really opens, with those of its views, triggers
+ * and foreign keys. It comes from the program that {@code EXPLAIN} would list, and so includes what
+ * the authorizer does not report. A table or an index is known by its root page.
+ */
+public final class Footprint {
+  // The columns of EXPLAIN.
+  private static final int OPCODE = 1;
+  private static final int ROOT_PAGE = 3;
+  private static final int DATABASE = 4;
+  private static final int VIRTUAL_TABLE = 5;
+  private static final int FLAGS = 6;
+
+  private static final int MAIN = 0;
+
+  /** The flag of a b-tree that the statement itself creates, whose root page is not yet known. */
+  private static final int ROOT_IN_REGISTER = 0x10;
+
+  private final Connection connection;
+  private final Set<Integer> read = new HashSet<>();
+  private final Set<Integer> written = new HashSet<>();
+
+  /** A program names a virtual table only by its address on the connection. */
+  private final Set<String> virtualTables = new HashSet<>();
+
+  private boolean readsTemporary;
+
+  private Footprint(Connection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Reads the program of a statement that is not running and is no PRAGMA. If arguments are bound,
+   * it is the plan for those. SQLite may compile the statement again, and the whole costs as much
+   * as two compilations, so ask only where the answer matters (journal/what-a-statement-opens.md).
+   */
+  public static Footprint of(Statement statement) {
+    Footprint footprint = new Footprint(statement.connection());
+    statement.forEachInstruction(footprint::note);
+    return footprint;
+  }
+
+  private void note(Statement instruction) {
+    switch (text(instruction, OPCODE)) {
+      case "OpenRead", "ReopenIdx" -> {
+        readsTemporary |= instruction.getLong(DATABASE) != MAIN;
+        addRootPage(instruction, read);
+      }
+      case "OpenWrite" -> addRootPage(instruction, written);
+      case "VOpen" -> virtualTables.add(text(instruction, VIRTUAL_TABLE));
+      default -> {}
+    }
+  }
+
+  private static void addRootPage(Statement instruction, Set<Integer> rootPages) {
+    if (instruction.getLong(DATABASE) == MAIN
+        && (instruction.getLong(FLAGS) & ROOT_IN_REGISTER) == 0) {
+      rootPages.add((int) instruction.getLong(ROOT_PAGE));
+    }
+  }
+
+  private static String text(Statement instruction, int column) {
+    return new String(instruction.getText(column), UTF_8);
+  }
+
+  /** Whether it opens this table or index of the main database for reading. */
+  public boolean reads(int rootPage) {
+    return read.contains(rootPage);
+  }
+
+  /**
+   * Whether it opens this table or index of the main database for writing. It may then search it as
+   * well. A {@code DELETE} with no condition may empty a table without opening it.
+   */
+  public boolean writes(int rootPage) {
+    return written.contains(rootPage);
+  }
+
+  /** Whether it opens any table or index for reading, be it temporary or virtual. */
+  public boolean readsAnything() {
+    return !read.isEmpty() || readsTemporary || opensVirtualTable();
+  }
+
+  /** Whether it reads any virtual table, which may be a table-valued function. */
+  public boolean opensVirtualTable() {
+    return !virtualTables.isEmpty();
+  }
+
+  /** Whether it reads this virtual table, which must exist. Finding out compiles a query of it. */
+  public boolean opensVirtualTable(String name) {
+    if (!opensVirtualTable()) {
+      return false;
+    }
+    try (Script script = Script.of("SELECT 1 FROM " + Quote.name(name));
+        Statement query = requireNonNull(connection.prepareNext(script))) {
+      return !Collections.disjoint(virtualTables, of(query).virtualTables);
+    }
+  }
+}
