@@ -1,8 +1,8 @@
 # Four more ways in which a repeat after a 503 stored 0 for `last_insert_rowid()` or `changes()`
 
 - **Promise:** D5, D17
-- **State:** partly fixed
-- **Test:** `DeduplicatorTest.orHasOnlyChangedOne`, `theLastRowidOutlivesALostTransaction`, `andTheRefusalThatFollowsAKeyedRepeat`, `aStreamWithStoredSqlIsMarkedOnlyForASetting`; for what is left, `itsLastRowidOutlivesALostTransactionToo`, expected to fail
+- **State:** fixed
+- **Test:** `DeduplicatorTest.orHasOnlyChangedOne`, `theLastRowidOutlivesALostTransaction`, `andTheRefusalThatFollowsAKeyedRepeat`, `aStreamWithStoredSqlIsMarkedOnlyForASetting`, `itsLastRowidOutlivesALostTransactionToo`
 - **Cost:** a client that asks about autocommit gets 429 and 5xx as Hrana errors in a 200 once it has updated or deleted a row too. Its transactions' batons have a new field, and are up to 50 characters longer.
 
 An independent test of streams found them, after [the first fix](serverless-forgets-last-rowid.md). Each connection wrote, its next write was refused while two hosts were down, and it repeated that.
@@ -19,4 +19,5 @@ A stream with stored SQL and no setting is not marked, so it gets the HTTP error
 
 The four tests failed before the fix, and the script stored four zeros. It now stores the right value in three cases. The stream with stored SQL gets 503, and then `STREAM_EXPIRED`, since it ends with its leader.
 
-**Left.** A stream with stored SQL and foreign keys on gets no bequest. After the `ROLLBACK` of a lost transaction it goes on with 0, and no error says so. A review showed it in a unit test; no fix was tried.
+**Second fix.** A stream with stored SQL and foreign keys on got no bequest, so after the `ROLLBACK` of a lost transaction it went on with 0.
+One condition had decided both whether to mark a baton and whether to put the numbers in it. The numbers now go in whenever they differ from those of a new stream.

@@ -35,7 +35,10 @@ final class Stream {
   /** See {@link dev.flotilla.wire.move.Baton}. */
   long context;
 
-  /** Likewise. */
+  /**
+   * The counters and the {@code foreign_keys} value that the baton carries, so that the stream can
+   * continue if its transaction is lost.
+   */
   @Nullable StreamState bequest;
 
   // While it is idle.
@@ -84,9 +87,9 @@ final class Stream {
             : connection.session.numbers();
     String keys = numbers.getForeignKeysOff() ? BatonMarks.KEYS_OFF : "";
     boolean hasStoredSql = connection == null ? !fitsInBaton() : storedSqlBytes > 0;
+    boolean hasNumbers = !numbers.equals(StreamState.getDefaultInstance());
     // A new stream lacks the stored SQL, so only a setting is worth one.
-    boolean isWorthKeeping =
-        !keys.isEmpty() || (!hasStoredSql && !numbers.equals(StreamState.getDefaultInstance()));
+    boolean isWorthKeeping = !keys.isEmpty() || (!hasStoredSql && hasNumbers);
     if (connection != null && inTransaction) {
       mark =
           (isAsked ? BatonMarks.TRACKED : "")
@@ -96,7 +99,7 @@ final class Stream {
     } else if (connection != null || isWorthKeeping) {
       mark = BatonMarks.AUTOCOMMIT + (connection != null ? BatonMarks.TIED : keys);
     }
-    if (isAsked && isWorthKeeping && !fitsInBaton()) {
+    if (isAsked && hasNumbers && !fitsInBaton()) {
       bequest = numbers;
     }
   }

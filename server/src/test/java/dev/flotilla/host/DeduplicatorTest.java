@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.host.state.Receipts;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -281,7 +280,6 @@ class DeduplicatorTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("expected: 8L")
   void itsLastRowidOutlivesALostTransactionToo() {
     Query.Builder stores = rig.open(database, "INSERT INTO t (rowid) VALUES (7)");
     stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
