@@ -8,6 +8,7 @@ import dev.flotilla.host.history.HistoryClock;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.HoldingsScan;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
@@ -88,6 +89,9 @@ final class Billing {
   void start() {
     if (!started) {
       started = true;
+      if (leader.state().summary().getFormat() < ShardState.FORMAT) {
+        leader.propose(DataCommand.newBuilder().setFormat(ShardState.FORMAT));
+      }
       if (hour() == 0) {
         leader.propose(DataCommand.newBuilder().setHour(Stays.UNKNOWN_HOUR));
       }

@@ -82,6 +82,7 @@ public final class Ranking {
         .flatMap(part -> part.getMovedList().stream())
         .sorted(Comparator.comparingLong(DatabaseUsage::getSequence))
         .forEach(stay -> moved.merge(stay.getId(), stay, Ranking::joinStays));
+    moved.values().removeIf(it -> it.getCameLater() && !it.getDeleted());
     return moved.values();
   }
 
@@ -109,16 +110,29 @@ public final class Ranking {
 
   /** A stay that a move ended keeps its last sizes, which count until a later stay is heard of. */
   private static DatabaseUsage joinStays(DatabaseUsage earlier, DatabaseUsage later) {
-    // The stays that format 2 stored may repeat each other's counts, with no sign of it.
-    Usage before =
-        later.hasInherited()
-            ? Usages.leastCounts(earlier.getUsage(), later.getInherited())
-            : earlier.getUsage();
-    Usage counts = later.getWhole() ? later.getUsage() : Usages.sum(before, later.getUsage());
-    return later.toBuilder()
+    Usage repeated = repeatedBefore(later, earlier.getInAllPeriods());
+    Usage counts = later.getUsage();
+    Usage inAllPeriods = later.getInAllPeriods();
+    if (!later.getWhole()) {
+      counts = Usages.sum(counts, Usages.countsBeyond(earlier.getUsage(), repeated));
+      inAllPeriods = Usages.replace(earlier.getInAllPeriods(), repeated, inAllPeriods);
+    }
+    DatabaseUsage atPeriodsEnd = later.getCameLater() ? earlier : later;
+    return atPeriodsEnd.toBuilder()
         .setDeleted(earlier.getDeleted() || later.getDeleted())
-        .setUsage(Usages.withSizes(counts, later.getUsage()))
+        .setUsage(Usages.withSizes(counts, atPeriodsEnd.getUsage()))
+        .setInAllPeriods(inAllPeriods)
         .build();
+  }
+
+  /**
+   * What the stays before this one count twice. Those that format 2 stored may repeat the counts of
+   * a database's first hour, which shows only in that they add up to more than it arrived with.
+   */
+  private static Usage repeatedBefore(DatabaseUsage stay, Usage ofEarlierStays) {
+    return stay.hasInherited()
+        ? Usages.countsBeyond(ofEarlierStays, stay.getInherited())
+        : Usages.NONE;
   }
 
   private static long count(Usage usage, Order order) {

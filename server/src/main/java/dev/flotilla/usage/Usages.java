@@ -12,12 +12,12 @@ public final class Usages {
     return replace(one, NONE, other);
   }
 
-  /** The lesser of each count, with no sizes. */
-  public static Usage leastCounts(Usage one, Usage other) {
+  /** By how much each count of one exceeds the other's, or else 0, with no sizes. */
+  static Usage countsBeyond(Usage one, Usage other) {
     return Usage.newBuilder()
-        .setWrites(Math.min(one.getWrites(), other.getWrites()))
-        .setRowsWritten(Math.min(one.getRowsWritten(), other.getRowsWritten()))
-        .setRowsRead(Math.min(one.getRowsRead(), other.getRowsRead()))
+        .setWrites(Math.max(0, one.getWrites() - other.getWrites()))
+        .setRowsWritten(Math.max(0, one.getRowsWritten() - other.getRowsWritten()))
+        .setRowsRead(Math.max(0, one.getRowsRead() - other.getRowsRead()))
         .build();
   }
 

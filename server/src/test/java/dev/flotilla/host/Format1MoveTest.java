@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
@@ -26,12 +25,15 @@ import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move that format 1 handed over, when shards had no hours, and a later release ends. */
@@ -52,28 +54,62 @@ class Format1MoveTest {
   }
 
   @Test
-  @ExpectedToFail("rows read by database")
   void theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted() {
     theDatabaseCountsOnceIfRelease020HasMovedItAgain();
+    apply(2, DataCommand.newBuilder().setFormat(ShardState.FORMAT));
     write(batch -> shards.get(2).delete(index, at(2), batch));
 
     assertThat(sum().getRowsRead()).as("rows read by database").isEqualTo(ONCE.getRowsRead());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 100, 5", "0, 101, 7", "0, 102, 10", "0, 200, 10", "100, 101, 2", "101, 200, 3"})
+  void itCountsOnceInEveryPeriod(int fromHour, int toHour, long rowsRead) {
+    write(batch -> shards.get(0).create(index, at(0), batch));
+    read(0, 5);
+    handOver(0, 1, 5);
+    beginHour(100);
+    end(0, 1);
+    read(1, 2);
+    beginHour(101);
+    read(1, 3);
+    beginHour(102);
+    handOver(1, 2, 10);
+    end(1, 2);
+    staysAreOfFormat2 = true;
+
+    assertThat(sum(fromHour, toHour)).isEqualTo(ONCE.toBuilder().setRowsRead(rowsRead).build());
+  }
+
+  /** Another replica may have applied the same delete under release 0.3.0. */
+  @Test
+  void aDeleteBeforeTheFormatIsLoggedStoresWhatItAlwaysDid() {
+    theDatabaseCountsOnceAlsoAfterAnotherMove();
+    write(batch -> shards.get(2).delete(index, at(2), batch));
+
+    assertThat(ask(query(0, 200)).get(2).getMoved(0).hasInherited()).isFalse();
+  }
+
+  @Test
+  void aLeaderLogsTheFormat(@TempDir Path temporary) {
+    HostRig rig = new HostRig(temporary, 1 << 20);
+    rig.create();
+
+    assertThat(rig.summary("a").getFormat()).isEqualTo(ShardState.FORMAT);
+  }
+
   @Test
   void theDatabaseCountsOnceAlsoAfterAnotherMove() {
     write(batch -> shards.get(0).create(index, at(0), batch));
-    apply(
-        0,
-        DataCommand.newBuilder().setRowsRead(RowsRead.newBuilder().putDatabases(sequence(0), 5)));
-    handOver(0, 1);
-    List.of(0, 1, 2).forEach(it -> apply(it, DataCommand.newBuilder().setHour(100)));
+    read(0, 5);
+    handOver(0, 1, 5);
+    beginHour(100);
     assertThat(sum()).isEqualTo(ONCE);
 
     end(0, 1);
     assertThat(sum()).isEqualTo(ONCE);
 
-    handOver(1, 2);
+    handOver(1, 2, 5);
     end(1, 2);
     assertThat(sum()).isEqualTo(ONCE);
   }
@@ -83,9 +119,7 @@ class Format1MoveTest {
   void targetThatLostTheDatabaseLeavesItsEarlierUsage(boolean isCaughtUp) {
     List.of(0, 1).forEach(it -> apply(it, DataCommand.newBuilder().setHour(100)));
     write(batch -> shards.get(0).create(index, at(0), batch));
-    apply(
-        0,
-        DataCommand.newBuilder().setRowsRead(RowsRead.newBuilder().putDatabases(sequence(0), 5)));
+    read(0, 5);
     Database moving = freeze(0, 1);
     end(0, 1);
 
@@ -115,10 +149,10 @@ class Format1MoveTest {
     return moving;
   }
 
-  private void handOver(int from, int to) {
+  private void handOver(int from, int to, long rowsRead) {
     Database moving = freeze(from, to);
     write(batch -> shards.get(to).moves.expect(moving, batch));
-    var handover = Handover.newBuilder().setVolume(Volumes.empty(0)).setRowsRead(5);
+    var handover = Handover.newBuilder().setVolume(Volumes.empty(0)).setRowsRead(rowsRead);
     var parcel = Parcel.newBuilder().setHandover(handover);
     apply(
         to,
@@ -131,11 +165,27 @@ class Format1MoveTest {
     write(batch -> shards.get(from).moves.vacate(index, ended.build(), batch));
   }
 
+  private void read(int shard, long rows) {
+    var read = RowsRead.newBuilder().putDatabases(sequence(shard), rows);
+    apply(shard, DataCommand.newBuilder().setRowsRead(read));
+  }
+
+  private void beginHour(int hour) {
+    List.of(0, 1, 2).forEach(it -> apply(it, DataCommand.newBuilder().setHour(hour)));
+  }
+
+  private static BreakdownQuery.Builder query(int fromHour, int toHour) {
+    return BreakdownQuery.newBuilder()
+        .setPeriod(PeriodQuery.newBuilder().setAccount(1).setFromHour(fromHour).setToHour(toHour))
+        .setLimit(10);
+  }
+
   private Usage sum() {
-    var query =
-        BreakdownQuery.newBuilder()
-            .setPeriod(PeriodQuery.newBuilder().setAccount(1).setToHour(Integer.MAX_VALUE))
-            .setLimit(10);
+    return sum(0, Integer.MAX_VALUE);
+  }
+
+  private Usage sum(int fromHour, int toHour) {
+    var query = query(fromHour, toHour);
     query.addAllApart(Ranking.inDoubt(ask(query)));
     Breakdown all = Ranking.join(query.build(), ask(query), Set.of());
     assertThat(all.getFirstCount()).isOne();

@@ -37,6 +37,7 @@ import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
@@ -284,6 +285,11 @@ final class HostRig {
   /** What a host does before a clean stop. */
   CompletableFuture<Void> handOver(String host) {
     return requireNonNull(hosts.get(host)).replicas().handOver();
+  }
+
+  /** The host must lead the first shard. */
+  SummaryOrBuilder summary(String host) {
+    return requireNonNull(hosts.get(host)).leader(SHARD).state().summary();
   }
 
   /** Whether a host takes itself for the leader of {@link #SHARD}. */

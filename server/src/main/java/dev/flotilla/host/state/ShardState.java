@@ -67,6 +67,13 @@ public final class ShardState {
     default void onOlder() {}
   }
 
+  /**
+   * The latest rules for applying entries. Replicas are upgraded at different points of the log, so
+   * a rule that stores other bytes for an old kind of entry holds only once a leader has logged its
+   * format.
+   */
+  public static final int FORMAT = 4;
+
   /** About a fifth of a millisecond. */
   private static final int STORED_AT_A_TIME = 64;
 
@@ -267,6 +274,7 @@ public final class ShardState {
       }
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
+      case FORMAT -> sums.advanceFormat(command.getFormat());
       case HOUR -> sums.advanceHour(command.getHour());
       case SLOW_SPELL -> sums.addSlowSpell(command.getSlowSpell());
       case EXPIRY -> expire(index, command.getExpiry(), batch);

@@ -56,6 +56,11 @@ final class ShardSums {
     changed = true;
   }
 
+  void advanceFormat(int format) {
+    sums.setFormat(Math.max(format, sums.getFormat()));
+    changed = true;
+  }
+
   void addSlowSpell(SlowSpell spell) {
     List<SlowSpell> all = SlowSpells.joined(sums.getSlowSpellsList(), List.of(spell));
     sums.clearSlowSpells().addAllSlowSpells(all);

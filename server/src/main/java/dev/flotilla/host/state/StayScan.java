@@ -67,7 +67,7 @@ public final class StayScan {
             .filter(record -> !record.hasArrival())
             .filter(record -> !ObjectRecords.isFrozen(record) || reachesPeriod(Stays.of(record)))
             .ifPresent(record ->
-                add(present(record), ObjectRecords.isFrozen(record), unlogged(record), marks));
+                add(Stays.of(record), ObjectRecords.isFrozen(record), unlogged(record), marks));
       }
       while (ended.next()) {
         Stay stay = Records.parse(Stay.parser(), ended.value());
@@ -80,15 +80,6 @@ public final class StayScan {
       }
     }
     return ranking.result().addAllMoved(moved).build();
-  }
-
-  private static Stay present(ObjectRecord record) {
-    Stay.Builder stay = Stays.of(record).toBuilder();
-    // A lost database has forgotten what it had used.
-    if (record.hasInherited() && !record.getLost()) {
-      stay.getDatabaseBuilder().setInherited(record.getInherited());
-    }
-    return stay.build();
   }
 
   private void addLost() {
@@ -118,12 +109,12 @@ public final class StayScan {
   private void add(Stay stay, boolean hasLeft, long unlogged, View.Scan marks) {
     DatabaseUsage database = stay.getDatabase();
     boolean inGroup = query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup());
-    // A later stay adds nothing to the period, but may know that the database has been deleted.
-    boolean deletedLater =
-        stay.getMoved()
-            && database.getDeleted()
-            && Hours.of(database.getCreatedAtMillis()) < period.getToHour();
-    if (!inGroup || (stay.getFirstHour() >= period.getToHour() && !deletedLater)) {
+    boolean cameLater = stay.getFirstHour() >= period.getToHour();
+    // A later stay adds nothing to the period. But it knows what the earlier stays add up to, and
+    // whether the database has been deleted.
+    boolean followsStayInPeriod =
+        stay.getMoved() && Hours.of(database.getCreatedAtMillis()) < period.getToHour();
+    if (!inGroup || (cameLater && !followsStayInPeriod)) {
       return;
     }
     Usage atEnd = usageBefore(period.getToHour(), stay, marks);
@@ -133,10 +124,11 @@ public final class StayScan {
     usage.setRowsRead(usage.getRowsRead() + unlogged);
     DatabaseUsage inPeriod = database.toBuilder().setUsage(usage).build();
     if (stay.getMoved() || apart.contains(database.getId())) {
-      boolean hadBegun = stay.getFirstHour() < period.getToHour();
       moved.add(
           inPeriod.toBuilder()
-              .setSequence(hadBegun ? stay.getSequence() : 0)
+              .setSequence(stay.getSequence())
+              .setCameLater(cameLater)
+              .setInAllPeriods(Usages.withSizes(database.getUsage(), Usages.NONE))
               .setWhole(database.getWhole() || !stay.getMoved())
               .setHasLeft(hasLeft && stay.getLastHour() < period.getToHour())
               .setMayBeRepeated(hasLeft && stay.getFirstHour() == stay.getLastHour())

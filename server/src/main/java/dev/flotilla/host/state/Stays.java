@@ -35,6 +35,9 @@ public final class Stays {
   /** A shard's first hour, which lasts until its members have agreed on the time. */
   public static final int UNKNOWN_HOUR = 1;
 
+  /** From this format on, an ended stay keeps the counts that its database arrived with. */
+  private static final int FORMAT_WITH_INHERITED = 4;
+
   static final char MARK = 'u';
   static final char ENDED = 'f';
   private static final char LOST = 'L';
@@ -77,6 +80,9 @@ public final class Stays {
     if (summary.getHour() != 0 && !last.hasArrival()) {
       boolean hasLeft = hasMoved || ObjectRecords.isFrozen(last);
       Stay.Builder stay = of(last, hasLeft).toBuilder();
+      if (summary.getFormat() < FORMAT_WITH_INHERITED) {
+        stay.getDatabaseBuilder().clearInherited();
+      }
       if (!hasLeft) {
         DatabaseUsage.Builder database = stay.getDatabaseBuilder().setDeleted(true);
         database.setUsage(Usages.withSizes(database.getUsage(), Usages.NONE));
@@ -120,15 +126,20 @@ public final class Stays {
         record.getFirstHour() > UNKNOWN_HOUR
             ? record.getFirstHour()
             : Hours.of(database.getCreatedAtMillis());
+    DatabaseUsage.Builder usage =
+        DatabaseUsage.newBuilder()
+            .setId(database.getRoute().getId())
+            .setName(database.getName())
+            .setGroup(database.getGroup())
+            .setCreatedAtMillis(database.getCreatedAtMillis())
+            .setUsage(own)
+            .setWhole(hasLeft && !record.hasInherited() && record.getFirstHour() == 0);
+    // A lost database has forgotten what it had used.
+    if (record.hasInherited() && !record.getLost()) {
+      usage.setInherited(record.getInherited());
+    }
     return Stay.newBuilder()
-        .setDatabase(
-            DatabaseUsage.newBuilder()
-                .setId(database.getRoute().getId())
-                .setName(database.getName())
-                .setGroup(database.getGroup())
-                .setCreatedAtMillis(database.getCreatedAtMillis())
-                .setUsage(own)
-                .setWhole(hasLeft && !record.hasInherited() && record.getFirstHour() == 0))
+        .setDatabase(usage)
         .setSequence(database.getRoute().getSequence())
         .setFirstHour(firstHour)
         .setLastHour(Math.max(firstHour, record.getLastHour()))
