@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The folder of a store, and what to do about each state that it can be found in. The highest
- * {@code store-vN} in the data folder names the format. Format 3 has the files of format 2, with
- * records that older releases would misread, so its name is only an empty file.
+ * {@code store-vN} in the data folder names the format. Formats 3 and 4 have the files of format 2,
+ * with records that older releases would misread, so their names are only empty files.
  *
  * <pre>
  * whole, or missing                   open it, or make it
@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
   private static final String PREFIX = "store-v";
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   interface Opener<T> {
     /** Throws if the store of these read-only tables is corrupt. It closes them. */

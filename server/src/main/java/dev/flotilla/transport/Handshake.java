@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * other direction. Later frames are protected only by TLS, if the connection has it.
  */
 final class Handshake {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int NONCE_BYTES = 16;
   private static final byte DIALLER = 'd';
   private static final byte ACCEPTOR = 'a';

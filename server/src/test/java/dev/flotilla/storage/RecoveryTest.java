@@ -315,14 +315,14 @@ class RecoveryTest {
 
   @Test
   void newerFormatIsRefused() throws IOException {
-    Files.createDirectory(root.resolve("disk/store-v4"));
+    Files.createDirectory(root.resolve("disk/store-v5"));
 
     assertRefused("newer release");
   }
 
   @Test
   void folderNamesItsFormatAsEarlierReleasesLookForIt() {
-    assertThat(root.resolve("disk/store-v3")).exists();
+    assertThat(root.resolve("disk/store-v4")).exists();
   }
 
   @Test
