@@ -20,7 +20,7 @@ const LOGS = join(import.meta.dirname, "../logs");
 
 export interface ClusterFile {
   admin_token: string;
-  edges: { site: string; url: string }[];
+  edges: { site: string; region: string; url: string }[];
   nodes: NodeEntry[];
 }
 

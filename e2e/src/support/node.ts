@@ -8,6 +8,7 @@ import { eventually } from "./wait.js";
 export interface NodeEntry {
   name: string;
   site: string;
+  region: string;
   roles: string[];
   pid: number;
   data_dir: string;

@@ -14,9 +14,15 @@ final class ClusterFiles {
   private ClusterFiles() {}
 
   static ClusterFile.Node node(NodeEntry node, long pid, String dataDir, List<String> command) {
-
     return new ClusterFile.Node(
-        node.name(), node.site(), roles(node), pid, dataDir, node.metricsUrl(), command);
+        node.name(),
+        node.site(),
+        node.region(),
+        roles(node),
+        pid,
+        dataDir,
+        node.metricsUrl(),
+        command);
   }
 
   static List<String> roles(NodeEntry node) {
@@ -28,7 +34,7 @@ final class ClusterFiles {
     List<ClusterFile.Edge> edges =
         fleet.nodes().stream()
             .filter(node -> node.has(Role.EDGE) && !node.drains())
-            .map(node -> new ClusterFile.Edge(node.site(), fleet.edgeUrl(node)))
+            .map(node -> new ClusterFile.Edge(node.site(), node.region(), fleet.edgeUrl(node)))
             .toList();
     ClusterFile cluster = new ClusterFile(fleet.adminToken(), edges, nodes);
     PrivateFiles.write(folder.resolve(ClusterFile.NAME), cluster.toJson());

@@ -10,6 +10,7 @@ import dev.flotilla.backup.BackupSettings;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
+import dev.flotilla.node.Delays;
 import dev.flotilla.node.EmbeddedCatalog;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.sqlite.Sqlite;
@@ -33,7 +34,11 @@ import picocli.CommandLine.Option;
       "Run again on the same folder, it has all its data and remembers its options."
     },
     footerHeading = Main.EXAMPLES,
-    footer = {"  flotilla up", "  flotilla up --dir /tmp/demo --sites 5 --port 9001 --detach"})
+    footer = {
+      "  flotilla up",
+      "  flotilla up --dir /tmp/demo --sites 5 --port 9001 --detach",
+      "  flotilla up --sites 6 --regions 2 --region-delay 80 --site-delay 2"
+    })
 final class UpCommand implements Callable<Integer> {
   /** It is in the folder from before a restore writes the fleet file until every shard is back. */
   private static final String RESTORING_SHARDS = "restoring-shards";
@@ -48,6 +53,27 @@ final class UpCommand implements Callable<Integer> {
       paramLabel = "M",
       description = "How many nodes in each (default: 1).")
   private @Nullable Integer nodesPerSite;
+
+  @Option(
+      names = "--regions",
+      paramLabel = "R",
+      description =
+          "How many regions the sites are dealt into (default: one for every five sites).")
+  private @Nullable Integer regions;
+
+  @Option(
+      names = "--region-delay",
+      paramLabel = "MS",
+      description =
+          "The round trip to add between regions, in milliseconds (default: as between sites).")
+  private @Nullable Double regionDelay;
+
+  @Option(
+      names = "--site-delay",
+      paramLabel = "MS",
+      description =
+          "The round trip to add between the sites of a region, in milliseconds (default: 0).")
+  private @Nullable Double siteDelay;
 
   @Option(
       names = "--port",
@@ -211,28 +237,53 @@ final class UpCommand implements Callable<Integer> {
     if (objectMemoryBytes != null) {
       fleet = fleet.with("object_memory_bytes", objectMemoryBytes);
     }
+    if (regionDelay != null || siteDelay != null) {
+      fleet = fleet.with("delays", delays(fleet));
+    }
     Map<String, Long> allLimits = new LinkedHashMap<>(fleet.limits());
     allLimits.putAll(limits);
     return fleet.with("limits", allLimits);
+  }
+
+  private Delays delays(FleetFile fleet) {
+    Delays.check("--region-delay", regionDelay);
+    Delays.check("--site-delay", siteDelay);
+    if (regions == null && regionDelay != null && regionDelay > 0) {
+      checkArgument(
+          LocalLayout.of(fleet).regions() > 1,
+          "--region-delay would do nothing, because the cluster has one region; a new cluster can"
+              + " have more with --regions");
+    }
+    Delays before = fleet.effectiveDelays();
+    return new Delays(
+        regionDelay == null ? before.regionMillis() : regionDelay,
+        siteDelay == null ? before.siteMillis() : siteDelay);
   }
 
   private FleetFile reshape(FleetFile fleet) {
     LocalLayout before = LocalLayout.of(fleet);
     LocalLayout asked = layout(before);
     checkArgument(
-        asked.sites() == before.sites() && asked.nodesPerSite() == before.nodesPerSite(),
-        "the cluster in %s was made with --sites %s --nodes-per-site %s, which cannot change;"
-            + " leave those options out, or use another --dir",
+        asked.sites() == before.sites()
+            && asked.nodesPerSite() == before.nodesPerSite()
+            && asked.regions() == before.regions(),
+        "the cluster in %s was made with --sites %s --nodes-per-site %s --regions %s, which"
+            + " cannot change; leave those options out, or use another --dir",
         dir.path(),
         before.sites(),
-        before.nodesPerSite());
-    return asked.equals(before) ? fleet : fleet.withNodes(asked.nodes());
+        before.nodesPerSite(),
+        before.regions());
+    return asked.equals(before) ? fleet : fleet.withNodes(asked.nodesOf(fleet));
   }
 
   private LocalLayout layout(LocalLayout defaults) {
+    int siteCount = requireNonNullElse(sites, defaults.sites());
+    int defaultRegions =
+        siteCount == defaults.sites() ? defaults.regions() : LocalLayout.usualRegions(siteCount);
     return new LocalLayout(
-        requireNonNullElse(sites, defaults.sites()),
+        siteCount,
         requireNonNullElse(nodesPerSite, defaults.nodesPerSite()),
+        requireNonNullElse(regions, defaultRegions),
         requireNonNullElse(port, defaults.firstPort()));
   }
 
@@ -241,7 +292,10 @@ final class UpCommand implements Callable<Integer> {
     String where = dir.asArguments();
     System.out.printf(
         "Flotilla is up, with %s nodes in %s.%n%n", cluster.nodes().size(), folder.path());
-    cluster.edges().forEach(edge -> System.out.printf("  %-8s %s%n", edge.site(), edge.url()));
+    cluster
+        .edges()
+        .forEach(
+            edge -> System.out.printf("  %-8s %-9s %s%n", edge.site(), edge.region(), edge.url()));
     System.out.printf(
         """
 

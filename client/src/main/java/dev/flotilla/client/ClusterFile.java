@@ -25,7 +25,7 @@ public record ClusterFile(String adminToken, List<Edge> edges, List<Node> nodes)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** An HTTP entry point. Its URL has no final slash. */
-  public record Edge(String site, URI url) {}
+  public record Edge(String site, String region, URI url) {}
 
   /**
    * One process.
@@ -37,6 +37,7 @@ public record ClusterFile(String adminToken, List<Edge> edges, List<Node> nodes)
   public record Node(
       String name,
       String site,
+      String region,
       List<String> roles,
       long pid,
       String dataDir,

@@ -56,6 +56,7 @@ public record FleetFile(
     @Nullable Boolean nodeTls,
     @Nullable Boolean edgeTls,
     @Nullable Https https,
+    @Nullable Delays delays,
     @Nullable BackupSettings backup,
     @Nullable Ancestor restoredFrom,
     Map<String, Long> limits,
@@ -281,6 +282,10 @@ public record FleetFile(
   public long effectiveObjectMemoryBytes() {
     return requireNonNullElse(
         objectMemoryBytes, MemoryBudget.CONNECTIONS.bytes() / 5 * ObjectMemory.SHARES);
+  }
+
+  public Delays effectiveDelays() {
+    return requireNonNullElse(delays, Delays.NONE);
   }
 
   public Limits effectiveLimits() {

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ final class Dial implements Connection.Owner {
   private final Endpoint endpoint;
   private final Link link;
   private final Hello hello;
+  private final @Nullable Duration addedRoundTrip;
+  private @Nullable DelayLine delay;
   private @Nullable Connection connection;
   private boolean trusted;
   private boolean abandoned;
@@ -33,6 +36,7 @@ final class Dial implements Connection.Owner {
     this.endpoint = endpoint;
     this.link = link;
     this.hello = hello;
+    this.addedRoundTrip = endpoint.addedRoundTrips().get(hello.getTo());
   }
 
   /** The name is looked up anew each time, and off the loop, because that can block. */
@@ -67,7 +71,12 @@ final class Dial implements Connection.Owner {
             .handler(new ChannelInboundHandlerAdapter())
             .connect(address);
     long startNanos = loop.nanoTime();
-    connecting.addListener(_ -> loop.runOrHalt(() -> onConnected(connecting, startNanos)));
+    Runnable proceed = () -> onConnected(connecting, startNanos);
+    if (addedRoundTrip == null) {
+      connecting.addListener(_ -> loop.runOrHalt(proceed));
+    } else {
+      connecting.addListener(_ -> loop.schedule(addedRoundTrip, proceed));
+    }
   }
 
   private void onConnected(ChannelFuture connecting, long startNanos) {
@@ -80,8 +89,14 @@ final class Dial implements Connection.Owner {
       }
     } else if (abandoned) {
       connecting.channel().close();
+    } else if (!connecting.channel().isOpen()) {
+      onClosed("the connection was closed");
     } else {
       Channel channel = connecting.channel();
+      if (addedRoundTrip != null) {
+        // The peer adds its half only once the handshake has told it who is calling.
+        delay = DelayLine.install(endpoint.loop(), channel, addedRoundTrip);
+      }
       if (endpoint.tls() != null) {
         channel.pipeline().addLast(endpoint.tls().dialling().newHandler(channel.alloc()));
       }
@@ -113,6 +128,9 @@ final class Dial implements Connection.Owner {
     connection.trust();
     connection.write(Connection.PROOF, 0, 0, proof);
     trusted = true;
+    if (delay != null) {
+      delay.halve();
+    }
     link.onOpen(connection);
   }
 

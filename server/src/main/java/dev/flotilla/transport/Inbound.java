@@ -40,6 +40,7 @@ final class Inbound implements Connection.Owner {
   private record Trusted(String peer) implements State {}
 
   private final Endpoint endpoint;
+  private final Channel channel;
   private final Connection connection;
   private final BiConsumer<Hello, Inbound> onTrusted;
   private final Answers answers;
@@ -53,6 +54,7 @@ final class Inbound implements Connection.Owner {
 
   Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Inbound> onTrusted) {
     this.endpoint = endpoint;
+    this.channel = channel;
     this.onTrusted = onTrusted;
     this.connection = new Connection(endpoint, channel, this);
     this.answers = new Answers(endpoint, connection);
@@ -111,6 +113,10 @@ final class Inbound implements Connection.Owner {
       throw new IOException(welcome.getRefusal());
     }
     state = new AwaitingProof(hello, welcome);
+    Duration added = endpoint.addedRoundTrips().get(hello.getFrom());
+    if (added != null) {
+      DelayLine.install(endpoint.loop(), channel, added.dividedBy(2));
+    }
   }
 
   private void onTrustedFrame(String peer, byte kind, long tag, int method, Buffer body)

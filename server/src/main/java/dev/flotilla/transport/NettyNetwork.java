@@ -18,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -67,6 +68,7 @@ public final class NettyNetwork implements Network {
             identity.tls(),
             handshake,
             handlers,
+            new HashMap<>(),
             maxMessageBytes,
             new FairPool((long) ARRIVING_MESSAGES * maxMessageBytes),
             new Buffer(),
@@ -84,6 +86,11 @@ public final class NettyNetwork implements Network {
     if (!node.equals(self)) {
       peers.computeIfAbsent(node, _ -> new Peer(endpoint, node, address)).moveTo(address);
     }
+  }
+
+  /** Imitates distance on later connections with a node, which must do the same at its end. */
+  public void addRoundTrip(String node, Duration roundTrip) {
+    endpoint.addedRoundTrips().compute(node, (_, _) -> roundTrip.isZero() ? null : roundTrip);
   }
 
   /** Has this node show its published record to each node that it dials. */

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,7 @@ class PartsTest implements Connection.Owner {
             null,
             new Handshake("edge", Set.of(), "secret"),
             new Handlers("edge", new SimpleMeterRegistry()),
+            Map.of(),
             ANSWER_BYTES,
             pool,
             new Buffer(),

@@ -75,7 +75,7 @@ final class Fleet implements AutoCloseable {
     List<ClusterFile.Edge> edges =
         nodes.stream()
             .filter(node -> node.has(Role.EDGE))
-            .map(node -> new ClusterFile.Edge(node.site(), file.edgeUrl(node)))
+            .map(node -> new ClusterFile.Edge(node.site(), node.region(), file.edgeUrl(node)))
             .toList();
     cluster = new ClusterFile(file.secrets().adminToken(), edges, List.of());
     PrivateFiles.write(run.resolve(ClusterFile.NAME), cluster.toJson());

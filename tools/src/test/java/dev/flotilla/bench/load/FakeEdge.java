@@ -46,7 +46,7 @@ final class FakeEdge implements AutoCloseable {
 
   ClusterFile.Edge address() {
     return new ClusterFile.Edge(
-        "site-1", URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+        "site-1", "region-1", URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
   }
 
   void misbehave(Fault fault) {

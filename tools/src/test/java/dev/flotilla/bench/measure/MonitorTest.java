@@ -11,7 +11,7 @@ final class MonitorTest {
   private final Monitor.Watched node =
       new Monitor.Watched(
           new ClusterFile.Node(
-              "a", "s", List.of(), 0, "", URI.create("http://127.0.0.1/metrics"), List.of()));
+              "a", "s", "r", List.of(), 0, "", URI.create("http://127.0.0.1/metrics"), List.of()));
 
   @Test
   void aPageThatWasOvertakenIsNotTakenForARestart() {

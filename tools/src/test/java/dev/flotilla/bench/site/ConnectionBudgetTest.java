@@ -18,8 +18,9 @@ class ConnectionBudgetTest {
   void leavesDescriptorsForOtherWork(int sites, int edgesPerSite) {
     List<ClusterFile.Edge> edges =
         IntStream.range(0, sites * edgesPerSite)
-            .mapToObj(
-                i -> new ClusterFile.Edge("site-" + i % sites, URI.create("http://edge-" + i)))
+            .mapToObj(i ->
+                new ClusterFile.Edge(
+                    "site-" + i % sites, "region-1", URI.create("http://edge-" + i)))
             .toList();
     var budget = new ConnectionBudget(edges, "site-0", THREADS, DESCRIPTORS);
 

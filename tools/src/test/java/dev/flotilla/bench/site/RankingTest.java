@@ -22,7 +22,8 @@ class RankingTest {
   /** Site a has two edges, and the others one. */
   private static final List<ClusterFile.Edge> EDGES =
       IntStream.range(0, 4)
-          .mapToObj(i -> new ClusterFile.Edge(SITES.get(i % 3), URI.create("http://edge" + i)))
+          .mapToObj(i ->
+              new ClusterFile.Edge(SITES.get(i % 3), "region-1", URI.create("http://edge" + i)))
           .toList();
 
   @Test
