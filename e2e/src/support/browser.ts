@@ -17,7 +17,7 @@ function findChromium(): string {
 
 /**
  * Runs `use` on the console's first page, in headless Chromium. It fails if a script throws, if the
- * page's policy blocks anything, or if anything is asked of another host.
+ * page's policy blocks anything, or if anything is asked of another host than the page's edge.
  */
 export async function inConsole(cluster: Cluster, use: (page: Page) => Promise<void>) {
   const browser = await chromium.launch({ executablePath: findChromium(), args: FLAGS });
@@ -31,8 +31,12 @@ export async function inConsole(cluster: Cluster, use: (page: Page) => Promise<v
         faults.push(message.text());
       }
     });
+    let edge = cluster.edge(0);
     page.on("request", (request) => {
-      if (!request.url().startsWith(`${cluster.edge(0)}/`)) {
+      if (request.isNavigationRequest()) {
+        edge = cluster.edges.find((it) => request.url().startsWith(`${it}/`)) ?? edge;
+      }
+      if (!request.url().startsWith(`${edge}/`)) {
         faults.push(`a request for ${request.url()}`);
       }
     });

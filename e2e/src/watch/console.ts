@@ -194,6 +194,40 @@ describe("the console", () => {
       assert.deepEqual(await database.column("SELECT a FROM t"), [1, 3]);
     }));
 
+  it("forgets the SQL of a write in doubt at signing out, but not its key", () =>
+    inConsole(cluster, async (page) => {
+      const database = await openForWrites(page);
+      const insert = "INSERT INTO t VALUES ('a secret')";
+      await page.route("**/pipeline", loseAnswer, { times: 1 });
+      await runSql(page, insert);
+      await page.getByText("Trying again is safe").waitFor();
+      await page.getByRole("button", { name: "Sign out" }).click();
+      await page.getByLabel("Admin token").waitFor();
+      assert.doesNotMatch(await page.evaluate("JSON.stringify(sessionStorage)"), /secret/);
+
+      await signIn(page, cluster.file.admin_token);
+      await page.getByLabel("Allow writes").check();
+      await page.getByLabel("Statement").fill(insert);
+      await page.getByRole("button", { name: "Try again" }).click();
+      await page.getByText("1 row changed").waitFor();
+      assert.deepEqual(await database.column("SELECT a FROM t"), ["a secret"]);
+    }));
+
+  it("spells out the characters that cannot be seen", () =>
+    inConsole(cluster, async (page) => {
+      await openForWrites(page);
+      await runSql(page, "SELECT char(65279, 97, 8203, 98, 13) AS a");
+      await page.getByText("''||char(65279)||'a'||char(8203)||'b'||char(13)||''").waitFor();
+    }));
+
+  it("stays below the database's last known facts in an outage", () =>
+    inConsole(cluster, async (page) => {
+      await openForWrites(page);
+      await page.route("**/databases/app?", (route) => route.abort());
+      await page.getByText("the last that were known").waitFor();
+      assert.ok(await page.getByRole("region", { name: "Place" }).isVisible());
+    }));
+
   it("refuses what would not outlast its run", () =>
     inConsole(cluster, async (page) => {
       await openForWrites(page);

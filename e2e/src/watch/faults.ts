@@ -64,6 +64,39 @@ describe("as nodes fail", () => {
       await cluster.healthy();
     }));
 
+  it("a write whose edge died is applied once, if it is repeated at the edge that is linked", () =>
+    inConsole(cluster, async (page) => {
+      const database = await cluster.newDatabase("CREATE TABLE t (a)");
+      const insert = "INSERT INTO t VALUES ('a secret')";
+      const write = async (sql: string, button: string) => {
+        await page.getByLabel("Allow writes").check();
+        await page.getByLabel("Statement").fill(sql);
+        await page.getByRole("button", { name: button }).click();
+      };
+      await page.goto(`${page.url()}#database?organization=${database.account.slug}&name=app`);
+      await signIn(page, cluster.file.admin_token);
+      await page.route(`${cluster.edge(0)}/**/pipeline`, async (route) => {
+        await route.fetch();
+        await first.kill();
+        await route.abort();
+      });
+      await write(insert, "Run");
+      await page.getByText("Trying again is safe").waitFor();
+
+      const warning = page.getByRole("alert").filter({ hasText: "Go to another edge" });
+      const link = warning.getByRole("link", { name: second.name });
+      assert.doesNotMatch((await link.getAttribute("href")) ?? "", /secret/);
+      await link.click();
+      await first.start();
+      await cluster.healthy();
+      await signIn(page, cluster.file.admin_token);
+      await write(insert.toLowerCase(), "Run");
+      await page.getByText("Nothing was run").waitFor();
+      await write(insert, "Try again");
+      await page.getByText(/1 row changed|It was applied/).waitFor();
+      assert.deepEqual(await database.column("SELECT a FROM t"), ["a secret"]);
+    }));
+
   it("a node without a majority is healthy but not ready, and logs each failure by its id", async () => {
     const database = await cluster.newDatabase();
     await assertAnswers(first, "/ready", /^200 ok/);

@@ -1,4 +1,5 @@
 // Calls to the edge that served the page. The admin token lasts as long as the tab.
+import { forgetSqlOfDoubts } from "./writes.js";
 
 const TOKEN = "flotilla-admin-token";
 
@@ -22,6 +23,7 @@ export const session = {
 
   close() {
     sessionStorage.removeItem(TOKEN);
+    forgetSqlOfDoubts();
     location.reload();
   },
 };

@@ -77,8 +77,9 @@ export function database(parameters: URLSearchParams, signal: AbortSignal) {
       if (error instanceof Refusal && error.status === 404) {
         showGone();
       } else {
-        patch(warnings, failure(error));
-        summary.hidden = true;
+        summary.hidden ||= !sql.hasChildNodes();
+        const age = !summary.hidden && note("The facts below are the last that were known.");
+        patch(warnings, failure(error), age);
       }
     }
   }

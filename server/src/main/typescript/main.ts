@@ -12,6 +12,7 @@ import { nodes } from "./nodes.js";
 import { overview } from "./overview.js";
 import { address, badge, box, failure, note, notice } from "./parts.js";
 import { shards } from "./shards.js";
+import { addressWithDoubts, adoptDoubts } from "./writes.js";
 
 /** Makes a page's content. The signal aborts when the page is left. */
 export type Page = (parameters: URLSearchParams, signal: AbortSignal) => Node[];
@@ -22,6 +23,7 @@ const OTHER_EDGES = 5;
 const THEME = "flotilla-theme";
 
 document.documentElement.dataset.theme = localStorage.getItem(THEME) ?? "";
+adoptDoubts();
 if (session.isOpen()) {
   showConsole();
 } else {
@@ -158,7 +160,7 @@ function edgeOutage() {
   const others = (live.status?.nodes ?? [])
     .flatMap(({ name, url }) => (url && url !== location.origin ? [{ name, url }] : []))
     .slice(0, OTHER_EDGES)
-    .map(({ name, url }) => html("a", { href: `${url}/console${location.hash}` }, name));
+    .map(({ name, url }) => html("a", { href: `${url}/console${addressWithDoubts()}` }, name));
   return notice(
     "bad",
     "This edge does not answer.",

@@ -11,6 +11,9 @@ const MAX_ROWS = 500;
 /** A longer value opens on a click. */
 const SHORT_CHARACTERS = 120;
 
+/** Characters that a browser draws as nothing. It does draw tabs and line feeds. */
+const INVISIBLE = /(?![\t\n])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+
 export function resultView({ cols, rows, affected_row_count }: StatementResult, tookMs: number) {
   if (cols.length === 0) {
     return [note(`${counted(affected_row_count, "row")} changed in ${millis(tookMs)}.`)];
@@ -51,10 +54,14 @@ function literal({ type, value, base64 = "" }: Value) {
     case "float":
       return /^-?\d+$/.test(text) ? `${text}.0` : text;
     case "text":
-      return `'${text.replaceAll("'", "''").replaceAll("\0", "'||char(0)||'")}'`;
+      return `'${text.replaceAll("'", "''").replace(INVISIBLE, spellOut)}'`;
     case "blob":
       return `x'${Array.from(atob(base64), hex).join("")}'`;
   }
+}
+
+function spellOut(character: string) {
+  return `'||char(${String(character.codePointAt(0))})||'`;
 }
 
 function hex(byte: string) {

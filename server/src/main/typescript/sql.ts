@@ -34,7 +34,8 @@ export function sqlBox(target: Target, onRun: () => void) {
   const dismiss = html("button", {}, "Dismiss the warning");
   const warnings = box("stack");
   const output = box("stack");
-  editor.value = doubts.all().at(-1)?.sql ?? "SELECT type, name, sql FROM sqlite_schema";
+  const latest = doubts.all().at(-1);
+  editor.value = latest ? (latest.sql ?? "") : "SELECT type, name, sql FROM sqlite_schema";
 
   let running = false;
   let hasWritten = false;
@@ -75,9 +76,14 @@ export function sqlBox(target: Target, onRun: () => void) {
   /** It is in doubt from before it is sent until its outcome has been shown. */
   async function write(sql: string): Promise<Child[]> {
     const repeated = doubts.find(sql);
+    if (!repeated && doubts.all().some((it) => it.sql === undefined)) {
+      throw new Error(
+        "Nothing was run: this text differs from the earlier statement. Enter that statement exactly, or check whether it was applied and dismiss the warning.",
+      );
+    }
     const sent = repeated ?? doubts.add(sql);
     try {
-      const shown = await execute(target, sent.sql, sent.key);
+      const shown = await execute(target, sql.trim(), sent.key);
       if (editor.isConnected) {
         doubts.remove(sent);
       }
@@ -125,14 +131,18 @@ export function sqlBox(target: Target, onRun: () => void) {
 }
 
 function unknownOutcome({ sql }: Write, isRepeated: boolean) {
+  const earlier =
+    sql === undefined
+      ? "An earlier statement may have been applied. Its text was not kept. To repeat it safely, enter it again."
+      : "This earlier statement may have been applied. What you run now is a new one.";
   return html(
     "div",
     { class: "notice warn", role: "alert" },
     html("strong", {}, "The outcome is unknown. "),
     isRepeated
-      ? "The statement may have been applied. Trying again is safe: it is applied at most once."
-      : "This earlier statement may have been applied. What you run now is a new one.",
-    !isRepeated && note(html("code", {}, sql)),
+      ? "The statement may have been applied. Trying again is safe: it is applied at most once. To try at another edge, copy the statement and follow this page's link to that edge."
+      : earlier,
+    !isRepeated && sql && note(html("code", {}, sql)),
   );
 }
 
