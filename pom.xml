@@ -27,6 +27,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- The checkout, as a module sees it. -->
     <root>${project.basedir}/..</root>
+    <!-- Where each module's classes go. -->
+    <output>target</output>
     <!-- Where `mvn package` puts the program's jars. -->
     <program>${root}/target/program</program>
   </properties>
@@ -105,6 +107,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output}</directory>
     <extensions>
       <extension>
         <groupId>kr.motd.maven</groupId>

@@ -1,6 +1,6 @@
 # Bugs since 0.2.0
 
-Each file says who found a bug, its cause, its fix, and the tries that failed. The [README](../../README.md#known-issues) tells users of those that are open.
+Each file says who found a bug, its cause, its fix, and the tries that failed. The [known issues](../../docs/reference/known-issues.md) tell users of those that are open.
 After the list come the [tests that found them](#independent-tests), and what became of [the bugs that 0.2.0 had admitted](#what-020-had-admitted).
 
 A promise's id is from a list that was made of 0.2.0's brief and manual. Its letter gives the subject: B the brief, D data and transactions, C the catalog, U usage and limits, S security,

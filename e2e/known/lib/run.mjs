@@ -9,7 +9,7 @@ import { describe, it } from "node:test";
 
 const LIMIT_SECONDS = 200;
 // Most scripts wait for most of their time, so more fit than in the end-to-end tests.
-const JOBS = Number(process.env.JOBS ?? Math.ceil(availableParallelism() / 3));
+const JOBS = Number(process.env.JOBS ?? Math.ceil(availableParallelism() / 2));
 
 // A script has its own ports, processes and shared memory, which the kernel removes when it ends.
 // The shell stays as the first process, to reap the nodes.

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks the test of one of the README's known issues. It counts as skipped when it fails as
- * expected, and as failed when it fails otherwise. It may pass, since a bug can depend on timing.
+ * Marks the test of one of the known issues. It counts as skipped when it fails as expected, and as
+ * failed when it fails otherwise. It may pass, since a bug can depend on timing.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -9,7 +9,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues of the edge's HTTP server. */
+/** The known issues of the edge's HTTP server. */
 class KnownBugsTest {
   @Test
   @ExpectedToFail("the request still counts as awaited")
