@@ -77,6 +77,24 @@ describe("a database in the backup", () => {
     assert.equal((await command("backup", "restore", "blank", "still-blank")).status, 0);
     assert.match((await command("backup", "restore", "never", "x")).stderr, /no database never/);
   });
+
+  it("comes back in its pinned group, and asks for a group once that one is gone", async () => {
+    ok(await account.call("/groups", { body: { name: "pinned", location: "site-2" } }));
+    ok(await account.call("/databases", { body: { name: "patients", group: "pinned" } }));
+    await backedUp(cluster);
+
+    const restored = await command("backup", "restore", "patients", "again", "--json");
+    assert.match(restored.stdout, /"group" ?: ?"pinned"/);
+
+    ok(await account.tryDelete("patients"));
+    ok(await account.tryDelete("again"));
+    ok(await account.call("/groups/pinned", { method: "DELETE" }));
+    ok(await account.call("/groups", { body: { name: "pinned" } }));
+    const refused = await command("backup", "restore", "patients", "again");
+    assert.match(refused.stderr, /was pinned to site-2/);
+    const asked = await command("backup", "restore", "patients", "again", "--group", "default");
+    assert.equal(asked.status, 0, asked.stderr);
+  });
 });
 
 describe("shards whose three disks are lost", () => {

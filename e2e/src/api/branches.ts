@@ -90,6 +90,34 @@ describe("a branch", () => {
   });
 });
 
+describe("a branch that names no group", () => {
+  it("joins its source's group only if that is pinned, also from a template", async () => {
+    const account = await cluster.newAccount();
+    const create = async (body: object) =>
+      ok(await account.call<{ database: { group: string } }>("/databases", { body })).database
+        .group;
+    const branch = (name: string, source: string, group?: string) =>
+      create({ name, group, seed: { type: "database", name: source } });
+    ok(await account.call("/groups", { body: { name: "pinned", location: "site-2" } }));
+    ok(await account.call("/groups", { body: { name: "loose" } }));
+    await create({ name: "patients", group: "pinned" });
+    await create({ name: "menu", group: "loose" });
+
+    assert.equal(await branch("menu-copy", "menu"), "default");
+    assert.equal(await branch("asked-to-leave", "patients", "default"), "default");
+    const { shards } = ok(
+      await cluster.admin<{ shards: { shard: number; home_site: string }[] }>("/status"),
+    );
+    for (let i = 0; i < 24; i++) {
+      const name = `preview-${i}`;
+      assert.equal(await branch(name, "patients"), "pinned");
+      const { shard } = await cluster.locate(new Database(account, name, "", ""));
+      assert.equal(shards.find((each) => each.shard === shard)?.home_site, "site-2");
+    }
+    assert.equal(await branch("grandchild", "preview-0"), "pinned");
+  });
+});
+
 describe("a branch into a pinned group", () => {
   it("is born at the group's site, also from a large source that is being written to", async () => {
     const source = await cluster.newDatabase(`${SEEDED}; CREATE TABLE files (data)`);

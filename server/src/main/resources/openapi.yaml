@@ -1002,7 +1002,9 @@ paths:
               required: [name]
               properties:
                 name: { type: string }
-                group: { type: string }
+                group:
+                  type: string
+                  description: If left out, a branch of a pinned database joins that database's group, and any other database joins `default`.
                 location: { type: string, description: It can only be the group's. }
                 token: { type: boolean, description: Also give a token for it. }
                 size_limit:

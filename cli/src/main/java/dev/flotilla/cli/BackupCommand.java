@@ -1,5 +1,6 @@
 package dev.flotilla.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -7,6 +8,7 @@ import dev.flotilla.backup.Backup;
 import dev.flotilla.backup.DatabaseRestore;
 import dev.flotilla.backup.Verifier;
 import dev.flotilla.node.FleetFile;
+import dev.flotilla.wire.catalog.Group;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,14 +78,16 @@ final class BackupCommand {
       @Option(
               names = "--group",
               paramLabel = "GROUP",
-              description = "Its group (default: default).")
+              description = "Its group (default: the other's if that was pinned, or else default).")
           @Nullable String group,
       @Mixin Target target)
       throws IOException {
     Path file = Files.createTempFile("flotilla-restore", ".db");
     try {
-      System.err.println(describe(wanted.writeTo(file, target)));
-      new ImportCommand(target, name, group).importFrom(file);
+      DatabaseRestore.Restored restored = wanted.writeTo(file, target);
+      System.err.println(describe(restored));
+      new ImportCommand(target, name, group == null ? pinnedGroup(restored, target) : group)
+          .importFrom(file);
     } finally {
       Files.delete(file);
     }
@@ -149,6 +153,29 @@ final class BackupCommand {
         Api.object().put("sound", sound).set("logs", logs),
         table + "\n\n" + notes + (sound ? "The backup is sound." : "The backup has faults."));
     return sound ? 0 : FAULTY;
+  }
+
+  /** The group may have been deleted since, and its name given to one in another place. */
+  private static @Nullable String pinnedGroup(DatabaseRestore.Restored restored, Target target)
+      throws IOException {
+    Group old = restored.pinnedGroup().orElse(null);
+    if (old == null) {
+      return null;
+    }
+    checkArgument(
+        target
+            .account()
+            .at("groups")
+            .get()
+            .path("groups")
+            .valueStream()
+            .anyMatch(it ->
+                it.path("name").asText().equals(old.getName())
+                    && it.path("primary").asText().equals(old.getLocation())),
+        "the database was pinned to %s by the group %s, which is gone; name a group with --group",
+        old.getLocation(),
+        old.getName());
+    return old.getName();
   }
 
   private static Backup backupOf(Target target) throws IOException {

@@ -32,7 +32,10 @@ final class DbCommand {
   void create(
       @Parameters(paramLabel = "NAME", description = "Lower-case letters, digits and dashes.")
           String name,
-      @Option(names = "--group", paramLabel = "GROUP", description = "Its group.")
+      @Option(
+              names = "--group",
+              paramLabel = "GROUP",
+              description = "Its group (default: its source's if that is pinned, or else default).")
           @Nullable String group,
       @Option(names = "--from", paramLabel = "DB", description = "Branch this database.")
           @Nullable String source,

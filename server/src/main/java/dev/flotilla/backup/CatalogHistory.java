@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,8 +32,9 @@ record CatalogHistory(Archive archive) {
    *
    * @param doubt the catalog's backup does not reach the time, so they count only if the shard's
    *     shows that the first of them still went on then
+   * @param pinnedGroup its group, if that had a location
    */
-  record Found(List<Stay> stays, Optional<Failure> doubt) {}
+  record Found(List<Stay> stays, Optional<Failure> doubt, Optional<Group> pinnedGroup) {}
 
   /** The entries of a chain's snapshot, and then those of its log. */
   Stream<Entry> entries(Chain chain) {
@@ -73,6 +75,7 @@ record CatalogHistory(Archive archive) {
         account(newest, slug)
             .orElseThrow(() -> doubt.orElse(lacks("organization " + slug, atMillis, newest)));
     NavigableMap<Long, Entry> about = new TreeMap<>();
+    List<Group> pinned = new ArrayList<>();
     List<Chain> cutShort = new ArrayList<>();
     Point later = null;
     for (Point snapshot : earlier) {
@@ -81,10 +84,16 @@ record CatalogHistory(Archive archive) {
         cutShort.add(chain);
       }
       entries(later == null ? newest : chain.until(later.timeMillis()))
-          .filter(entry -> Changes.isLiveDatabase(entry) || entry.hasDatabaseDeleted())
-          .filter(entry -> isNamed(Changes.database(entry), account, name))
-          .filter(entry -> Changes.database(entry).getCreatedAtMillis() <= atMillis)
-          .forEachOrdered(entry -> about.put(entry.getSequence(), entry));
+          .forEachOrdered(entry -> {
+            Group group = entry.getGroupCreated();
+            if (group.getAccount() == account && !group.getLocation().isEmpty()) {
+              pinned.add(group);
+            } else if ((Changes.isLiveDatabase(entry) || entry.hasDatabaseDeleted())
+                && isNamed(Changes.database(entry), account, name)
+                && Changes.database(entry).getCreatedAtMillis() <= atMillis) {
+              about.put(entry.getSequence(), entry);
+            }
+          });
       // A snapshot may keep a deleted database for its idempotency key, and not a later namesake.
       List<Entry> last = ofLastDatabase(about.values());
       if (!last.isEmpty()
@@ -103,7 +112,14 @@ record CatalogHistory(Archive archive) {
     }
     // The name may have passed to another database in a gap.
     cutShort.forEach(chain -> chain.checkReaches(Long.MAX_VALUE));
-    return new Found(stays(found), doubt);
+    Database database = Changes.database(found.getLast());
+    return new Found(
+        stays(found), doubt, pinned.stream().filter(it -> isIn(database, it)).findAny());
+  }
+
+  private static boolean isIn(Database database, Group group) {
+    return group.getName().equals(database.getGroup())
+        && group.getId().equals(database.getGroupId());
   }
 
   private static Failure lacks(String what, long atMillis, Chain chain) {

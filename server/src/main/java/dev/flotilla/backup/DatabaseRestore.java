@@ -12,6 +12,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.ScratchStore;
 import dev.flotilla.transfer.FileHeader;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import java.io.BufferedOutputStream;
@@ -31,20 +32,27 @@ import java.util.Optional;
 public final class DatabaseRestore {
   private static final int PAGES_AT_ONCE = 256;
 
-  /** What the file holds. */
-  public record Restored(String id, Instant lastCommit, long bytes) {}
+  /** What the file holds, and the group that pinned the database to a site, if any did. */
+  public record Restored(String id, Instant lastCommit, long bytes, Optional<Group> pinnedGroup) {}
 
   private final Archive archive;
   private final CatalogHistory.Stay stay;
+  private final Optional<Group> pinnedGroup;
   private final long atMillis;
   private final Path file;
 
   /** The replay has come to the database's delete, or to a move's freeze. */
   private boolean hasStayEnded;
 
-  private DatabaseRestore(Archive archive, CatalogHistory.Stay stay, long atMillis, Path file) {
+  private DatabaseRestore(
+      Archive archive,
+      CatalogHistory.Stay stay,
+      Optional<Group> pinnedGroup,
+      long atMillis,
+      Path file) {
     this.archive = archive;
     this.stay = stay;
+    this.pinnedGroup = pinnedGroup;
     this.atMillis = atMillis;
     this.file = file;
   }
@@ -60,7 +68,8 @@ public final class DatabaseRestore {
     // Around a move, only the shards know which of them had the database at that very time.
     for (CatalogHistory.Stay stay : found.stays()) {
       Archive archive = backup.shard(stay.route().getShard());
-      DatabaseRestore restore = new DatabaseRestore(archive, stay, atMillis, file);
+      DatabaseRestore restore =
+          new DatabaseRestore(archive, stay, found.pinnedGroup(), atMillis, file);
       Optional<Restored> restored = restore.write(archive.requireSnapshots(), Long.MAX_VALUE);
       if (found.doubt().isPresent() && (restored.isEmpty() || restore.hasStayEnded)) {
         throw found.doubt().get();
@@ -102,7 +111,8 @@ public final class DatabaseRestore {
             new Restored(
                 stay.route().getId(),
                 Instant.ofEpochMilli(revision.get().getTimeMillis()),
-                Files.size(file)));
+                Files.size(file),
+                pinnedGroup));
       }
       if (snapshot.timeMillis() > atMillis
           || archive.manifest(snapshot).getFeedCursor() >= stay.endedBy()) {

@@ -106,19 +106,16 @@ public final class Databases {
   private void createUnderFreeName(
       Request<Database> request, CreateDatabase create, ByteString key) {
     Integer ledgerShard = ledgerShards.get(create.getAccount(), this::ledgerShardOf);
-    // Nothing that a database takes from the default group ever changes, so it needs no read.
-    Group group =
-        create.getGroup().equals(AccountMap.DEFAULT_GROUP)
-            ? Group.newBuilder().setName(AccountMap.DEFAULT_GROUP).build()
-            : map.accounts().group(create.getAccount(), create.getGroup());
+    String groupName = create.getGroup().isEmpty() ? unnamedGroup(create) : create.getGroup();
+    Group group = group(create.getAccount(), groupName);
     if (ledgerShard == null) {
       request.refuse(null, Accounts.noSuchAccount());
     } else if (group == null) {
       refuse(
           request,
           create,
-          map.accounts().groupEntry(create.getAccount(), create.getGroup()),
-          Code.BAD_REQUEST.because("there is no group " + create.getGroup()));
+          map.accounts().groupEntry(create.getAccount(), groupName),
+          Code.BAD_REQUEST.because("there is no group " + groupName));
     } else if (create.getOverLimit()) {
       refuse(
           request,
@@ -133,6 +130,27 @@ public final class Databases {
           request.append(
               Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key)));
     }
+  }
+
+  /**
+   * A branch stays where its source is pinned. A source's group that has just been deleted may have
+   * been pinned, so that branch is refused.
+   */
+  private String unnamedGroup(CreateDatabase create) {
+    if (create.getSourceGroup().isEmpty()) {
+      return AccountMap.DEFAULT_GROUP;
+    }
+    Group sources = group(create.getAccount(), create.getSourceGroup());
+    return sources != null && sources.getLocation().isEmpty()
+        ? AccountMap.DEFAULT_GROUP
+        : create.getSourceGroup();
+  }
+
+  /** Nothing that a database takes from the default group ever changes, so it needs no read. */
+  private @Nullable Group group(long account, String name) {
+    return name.equals(AccountMap.DEFAULT_GROUP)
+        ? Group.newBuilder().setName(name).build()
+        : map.accounts().group(account, name);
   }
 
   private @Nullable Integer ledgerShardOf(long account) {

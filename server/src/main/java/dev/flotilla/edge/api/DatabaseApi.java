@@ -108,14 +108,15 @@ final class DatabaseApi {
     NewDatabase wanted =
         new NewDatabase(
             body.name(),
-            requireNonNullElse(body.group(), AccountMap.DEFAULT_GROUP),
+            Optional.ofNullable(body.group()),
             call.request().idempotencyKey(),
             Configuration.newBuilder()
                 .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes())
                 .build(),
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
-    return checkLocation(account, wanted.group(), nullToEmpty(body.location()))
+    return checkLocation(
+            account, wanted.group().orElse(AccountMap.DEFAULT_GROUP), nullToEmpty(body.location()))
         .handle((_, thrown) ->
             thrown == null
                 ? databases.create(account, wanted, call.deadline())

@@ -17,7 +17,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.catalog.Seed;
-import dev.flotilla.wire.control.CreateDatabaseOrBuilder;
+import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.shard.Grant;
@@ -77,18 +77,19 @@ final class Branches {
    */
   final class Branch {
     private final Attempt attempt;
-    private final String group;
+    private final CreateDatabase.Builder create;
     private final Deadline deadline;
     private final CompletableFuture<Snapshot> snapshot;
 
-    Branch(CreateDatabaseOrBuilder create, NewDatabase.Source source, Deadline deadline) {
+    /** It adds the group of the source to {@code create}, once it has found the source. */
+    Branch(CreateDatabase.Builder create, NewDatabase.Source source, Deadline deadline) {
       Wanted wanted = new Wanted(new DatabaseName(create.getAccount(), source.name()), source.at());
       this.attempt =
           new Attempt(
               new DatabaseName(create.getAccount(), create.getName()),
               create.getIdempotencyKey(),
               wanted);
-      this.group = create.getGroup();
+      this.create = create;
       this.deadline = deadline;
       Snapshot earlier = unfinished.asMap().remove(attempt);
       this.snapshot =
@@ -102,7 +103,10 @@ final class Branches {
 
     CompletableFuture<Seed> seed() {
       return inTime(
-          snapshot.thenApply(taken -> templates.choose(attempt.wanted().source(), group, taken)),
+          snapshot.thenApply(taken -> {
+            create.setSourceGroup(taken.getGroup());
+            return templates.choose(attempt.wanted().source(), group(), taken);
+          }),
           () -> Code.UNAVAILABLE.because("the source, " + sourceName() + ", is out of reach"));
     }
 
@@ -110,7 +114,7 @@ final class Branches {
     CompletableFuture<Seed> seedInstead(Seed refused, int shard) {
       return inTime(
           templates
-              .instead(refused, attempt.wanted().source(), group, snapshot.join(), shard)
+              .instead(refused, attempt.wanted().source(), group(), snapshot.join(), shard)
               .exceptionally(thrown -> {
                 throw copyFailed(Failure.of(thrown));
               }),
@@ -143,6 +147,11 @@ final class Branches {
                   .setParentId(snapshot.join().getRoute().getId())
                   .build());
       return Futures.within(loop, deadline.until(PATIENCE), seed, late);
+    }
+
+    /** A source's group that is not pinned allows the same shards as the default group. */
+    private String group() {
+      return create.getGroup().isEmpty() ? create.getSourceGroup() : create.getGroup();
     }
 
     private String sourceName() {

@@ -97,7 +97,7 @@ public final class Databases {
         CreateDatabase.newBuilder()
             .setAccount(name.account())
             .setName(name.name())
-            .setGroup(Groups.checkName(wanted.group()))
+            .setGroup(wanted.group().map(Groups::checkName).orElse(""))
             .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
             .setLifetimeSeconds(wanted.lifetime().toSeconds())
             .setNearSite(context.self().site());

@@ -9,13 +9,15 @@ import java.util.Optional;
 /**
  * What a create asks for.
  *
+ * @param group with none, a branch of a pinned database joins that one's group, and any other
+ *     database joins the default group
  * @param idempotencyKey a repeat with the same one, unless it is empty, gives the first answer
  * @param source set for a branch
  * @param lifetime after which it is deleted, unless it is zero
  */
 public record NewDatabase(
     String name,
-    String group,
+    Optional<String> group,
     String idempotencyKey,
     Configuration configuration,
     Optional<Source> source,

@@ -89,7 +89,9 @@ public final class Snapshots {
           request.hasAtMillis()
               ? revisionAt(record, request.getAtMillis())
               : record.getVolume().getHead();
-      return hold(request.getRoute(), revision);
+      return hold(request.getRoute(), revision).toBuilder()
+          .setGroup(record.getDatabase().getGroup())
+          .build();
     });
   }
 

@@ -1,7 +1,6 @@
 package dev.flotilla.edge.manage;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
@@ -40,7 +39,12 @@ public final class NewDatabases {
 
   public static NewDatabase inGroup(String name, String group) {
     return new NewDatabase(
-        name, group, "", Configuration.getDefaultInstance(), Optional.empty(), Duration.ZERO);
+        name,
+        Optional.of(group),
+        "",
+        Configuration.getDefaultInstance(),
+        Optional.empty(),
+        Duration.ZERO);
   }
 
   public static NewDatabase branch(String name, String idempotencyKey, String source) {
@@ -53,11 +57,6 @@ public final class NewDatabases {
 
   private static NewDatabase of(String name, String key, Optional<NewDatabase.Source> source) {
     return new NewDatabase(
-        name,
-        AccountMap.DEFAULT_GROUP,
-        key,
-        Configuration.getDefaultInstance(),
-        source,
-        Duration.ZERO);
+        name, Optional.empty(), key, Configuration.getDefaultInstance(), source, Duration.ZERO);
   }
 }

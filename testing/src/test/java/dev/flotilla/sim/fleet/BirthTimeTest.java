@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabase;
@@ -90,7 +89,7 @@ class BirthTimeTest {
     NewDatabase brief =
         new NewDatabase(
             "app",
-            AccountMap.DEFAULT_GROUP,
+            Optional.empty(),
             "",
             NewDatabases.empty("app").configuration(),
             Optional.empty(),
