@@ -83,5 +83,15 @@
         <sqlite.sha256>22d51ca175abb6792bb31a67c8d13d55de04a1140500fb82629f6fb77e1d28df</sqlite.sha256>
       </properties>
     </profile>
+    <profile>
+      <!-- For bin/test-arm-sqlite. Keep its version the same as that of the profile above. -->
+      <id>arm-version-on-x86</id>
+      <properties>
+        <sqlite.package>linux-64/libsqlite-3.51.2-h0c1763c_0.conda</sqlite.package>
+        <sqlite.sha256>c1ff4589b48d32ca0a2628970d869fa9f7b2c2d00269a3761edc7e9e4c1ab7b8</sqlite.sha256>
+        <sqlite.folder>${root}/target/arm-sqlite</sqlite.folder>
+        <program>${sqlite.folder}</program>
+      </properties>
+    </profile>
   </profiles>
 </project>

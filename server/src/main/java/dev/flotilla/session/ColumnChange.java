@@ -74,7 +74,6 @@ final class ColumnChange {
       }
     }
     BrokenReferences.around(sql, table).refuseMoreThan(oldBroken);
-    new LaterStops(sql.upkeep()).afterAlter(table, statement.definition());
   }
 
   private void checkCompiles(String write) {
@@ -243,15 +242,17 @@ final class ColumnChange {
     if (stored.isEmpty()) {
       return stored;
     }
+    TableColumns columns = generated.columns();
     List<Integer> computed =
-        mayHaveMisfits() ? stored : isRetyped ? generated.storedWith(column) : List.of();
+        mayHaveMisfits()
+            ? stored
+            : isRetyped ? columns.storedWith(column).stream().boxed().toList() : List.of();
     if (!computed.isEmpty()
-        && new StoredValueCopies(generated.sql()).mayExist(generated)
+        && new StoredValueCopies(runner.definitions()).mayExist(columns)
         && generated.hasStale(computed)) {
       throw SQLITE_CONSTRAINT.because(
-          "ALTER COLUMN would change a stored column of %s that is as an older SQLite computed it. %s"
-              .formatted(
-                  generated.table(), new WriteStops(generated.sql(), generated.table()).remedy()));
+          "ALTER COLUMN would change a stored column of %s, whose values a key, a trigger or a virtual table may have copied. %s"
+              .formatted(generated.table(), columns.remedy()));
     }
     return stored.stream().filter(position -> !computed.contains(position)).toList();
   }

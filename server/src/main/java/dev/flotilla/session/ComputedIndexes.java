@@ -4,12 +4,13 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.flotilla.sqlite.Quote;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 public final class ComputedIndexes {
   private static final String LIST =
       """
-      SELECT DISTINCT %s FROM main.sqlite_schema s, temp.pragma_index_list(s.tbl_name, 'main') i
+      SELECT %s FROM main.sqlite_schema s, temp.pragma_index_list(s.tbl_name, 'main') i
       WHERE s.type = 'index' AND i.name = s.name AND %s AND (i.partial OR EXISTS (
         SELECT 1 FROM temp.pragma_index_xinfo(s.name, 'main') x
         LEFT JOIN temp.pragma_table_xinfo(s.tbl_name, 'main') c ON c.cid = x.cid
@@ -41,21 +42,16 @@ public final class ComputedIndexes {
     this.maySetAside = maySetAside;
   }
 
-  public boolean exist() {
-    return !tables().isEmpty();
-  }
-
   List<String> names() {
     return sql.apply(LIST.formatted("s.name", "1"));
   }
 
   /**
-   * Rebuilds one, if it still exists, and spends no time on the rest of its table: a stale stored
-   * column is only protected.
+   * Rebuilds one, if it still exists. It spends no time on the rest of its table, so a stale stored
+   * column is left to the {@link StoredColumnCheck}.
    */
   void rebuildAlone(String index) {
     for (String table : sql.apply(LIST.formatted("s.tbl_name", "s.name = " + Quote.text(index)))) {
-      new LaterStops(sql).afterIndex(index);
       rebuild(table, index);
     }
   }
@@ -66,65 +62,42 @@ public final class ComputedIndexes {
   }
 
   private boolean rebuildStale(boolean keepsValues) {
-    Supplier<StoredValueCopies> copies = Suppliers.memoize(() -> new StoredValueCopies(sql));
+    Supplier<StoredValueCopies> copies =
+        Suppliers.memoize(() -> new StoredValueCopies(Definition.allOf("main", sql.query())));
     Map<String, GeneratedColumns> withStored =
         Maps.uniqueIndex(GeneratedColumns.withStored(sql), GeneratedColumns::table);
-    Set<String> withPartial = Set.copyOf(sql.apply(LIST.formatted("s.tbl_name", "i.partial")));
-    for (String table : tables()) {
-      // Listing a table's indexes searches the whole schema.
-      boolean isSound = passes("integrity_check", table);
-      if (!isSound || withPartial.contains(table)) {
-        mayBeStale(table, isSound).forEach(index -> rebuild(table, index));
-      }
+    ListMultimap<String, String> all = indexesByTable("1");
+    ListMultimap<String, String> partial = indexesByTable("i.partial");
+    for (String table : all.keySet()) {
+      // A rebuild rewrites every page, so it is for tables that fail their check. But that does not
+      // notice the rows that a partial index should no longer have.
+      (passes("integrity_check", table) ? partial : all)
+          .get(table)
+          .forEach(index -> rebuild(table, index));
       GeneratedColumns generated = withStored.get(table);
-      if (generated == null || !generated.hasStale(generated.stored())) {
-        continue;
-      }
-      if (generated.mayHoldWrittenJson()) {
-        protectWhatIsRestedOn(generated, copies.get());
-      } else if ((keepsValues || !storesAnew(generated, copies.get()))
-          && new WriteStops(sql, table).protectStoredColumns()) {
-        isWhole = false;
+      if (!keepsValues
+          && generated != null
+          && shouldStoreAnew(generated, copies)
+          && !storeAnew(generated)) {
+        storeAnewAroundConflicts(table);
       }
     }
     return isWhole;
   }
 
-  private boolean storesAnew(GeneratedColumns generated, StoredValueCopies copies) {
-    String table = generated.table();
-    return !copies.mayExist(generated)
-        && mayStoreAnew(table)
-        && (storeAnew(table) || storeAnewAroundConflicts(table));
-  }
-
-  /**
-   * The app may go on writing such values, so they are protected only if something may read them.
-   */
-  private void protectWhatIsRestedOn(GeneratedColumns generated, StoredValueCopies copies) {
-    Set<Integer> restedOn = new HashSet<>(copies.unfollowedByUpdates(generated));
-    restedOn.addAll(generated.storedBehindIndexes());
-    if (copies.mayExist(generated)) {
-      restedOn.addAll(generated.stored());
-    }
-    List<Integer> stale = generated.stale().stream().filter(restedOn::contains).toList();
-    if (!stale.isEmpty()) {
-      new WriteStops(sql, generated.table()).protect(stale);
-      isWhole = false;
-    }
-  }
-
-  /** As {@link #rebuildStale()}, but a stale stored column is only protected. */
+  /** As {@link #rebuildStale()}, but every stored column keeps its values. */
   public boolean rebuildStaleKeepingValues() {
     return rebuildStale(/* keepsValues= */ true);
   }
 
-  /**
-   * A rebuild rewrites every page, so it is for tables that fail their check. But that does not
-   * notice the rows that a partial index should no longer have.
-   */
-  private List<String> mayBeStale(String table, boolean isSound) {
-    String which = isSound ? " AND i.partial" : "";
-    return sql.apply(LIST.formatted("s.name", "s.tbl_name = " + Quote.text(table) + which));
+  private ListMultimap<String, String> indexesByTable(String condition) {
+    String query = LIST + " ORDER BY s.rowid";
+    ListMultimap<String, String> indexes = LinkedListMultimap.create();
+    Streams.forEachPair(
+        sql.apply(query.formatted("s.tbl_name", condition)).stream(),
+        sql.apply(query.formatted("s.name", condition)).stream(),
+        indexes::put);
+    return indexes;
   }
 
   /** Rebuilds all of a table's indexes, whether computed or not. */
@@ -176,9 +149,16 @@ public final class ComputedIndexes {
     sql.run("REINDEX main." + Quote.name(name));
   }
 
-  /** Not where an UPDATE would fail, or convert values of the wrong type. */
-  private boolean mayStoreAnew(String table) {
-    return passes("quick_check", table)
+  /**
+   * Old values stay where they may be written JSON or may have copies, and where an UPDATE would
+   * fail or convert values of the wrong type. The {@link StoredColumnCheck} then guards them.
+   */
+  private boolean shouldStoreAnew(GeneratedColumns generated, Supplier<StoredValueCopies> copies) {
+    String table = generated.table();
+    return generated.hasStale(generated.stored())
+        && !generated.mayHoldWrittenJson()
+        && !copies.get().mayExist(generated.columns())
+        && passes("quick_check", table)
         && sql.failingColumns(table).isEmpty()
         // It may need a function of the app's, so that nobody can update the table here.
         && sql.succeeds(
@@ -190,35 +170,40 @@ public final class ComputedIndexes {
    * what they depend on. So one is made now. It rewrites only the rows that change, if it can set a
    * column that is in no index. False, with nothing changed, if a new value breaks a constraint.
    */
-  private boolean storeAnew(String table) {
+  private boolean storeAnew(GeneratedColumns generated) {
+    String table = generated.table();
     String update = update("ABORT", table, columns(table).subList(0, 1));
-    boolean mayHaveCheck =
-        Ascii.toUpperCase(new GeneratedColumns(sql, table).definition()).contains("CHECK");
+    boolean mayHaveCheck = Ascii.toUpperCase(generated.definition()).contains("CHECK");
     return sql.holdsOrIsUndone(() ->
-        sql.succeeds(() -> sql.unchecked().accept(update))
+        sql.succeeds(() -> sql.uncheckedUpdate().accept(update))
             // The UPDATE tests no CHECK but those on the column that it sets.
             && (!mayHaveCheck || passes("quick_check", table))
             && sql.succeeds(() -> rebuildAfterUpdate(table)));
   }
 
-  /** Sets every column, so that each row meets every constraint. False if some row does not. */
-  private boolean storeAnewAroundConflicts(String table) {
+  /**
+   * Sets every column, so that each row meets every constraint. One that does not stays as it is.
+   */
+  private void storeAnewAroundConflicts(String table) {
     List<String> all = columns(table);
     boolean isDone = false;
     for (int pass = 0; pass < PASSES_OVER_CONFLICTS && !isDone; pass++) {
       isDone =
           sql.succeeds(() -> {
-            sql.unchecked().accept(update("IGNORE", table, all));
-            sql.unchecked().accept(update("ABORT", table, all));
+            sql.uncheckedUpdate().accept(update("IGNORE", table, all));
+            sql.uncheckedUpdate().accept(update("ABORT", table, all));
           });
     }
     rebuildAfterUpdate(table);
-    return isDone;
+    isWhole &= isDone;
   }
 
   private void rebuildAfterUpdate(String table) {
     if (passes("integrity_check", table)) {
-      mayBeStale(table, /* isSound= */ true).forEach(this::reindex);
+      sql.apply(
+              "SELECT name FROM temp.pragma_index_list(%s, 'main') WHERE partial"
+                  .formatted(Quote.text(table)))
+          .forEach(this::reindex);
     } else {
       // Any index may have suffered, since the UPDATE also rounds a large integer in a REAL column.
       reindex(table);
@@ -241,10 +226,6 @@ public final class ComputedIndexes {
     String settings =
         columns.stream().map(Quote::name).map("%1$s = %1$s"::formatted).collect(joining(", "));
     return "UPDATE OR %s main.%s SET %s".formatted(onConflict, Quote.name(table), settings);
-  }
-
-  List<String> tables() {
-    return sql.apply(LIST.formatted("s.tbl_name", "1"));
   }
 
   private boolean passes(String check, String table) {

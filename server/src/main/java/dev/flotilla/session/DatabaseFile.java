@@ -14,6 +14,7 @@ import dev.flotilla.sqlite.VfsFile;
 import dev.flotilla.sqlite.WriterMark;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -375,6 +376,27 @@ final class DatabaseFile implements VfsFile {
       return backing.schema().bucket(backing, shared);
     } catch (RuntimeException e) {
       throw SqlFailure.unreadable(e);
+    }
+  }
+
+  /** It must hold a snapshot. */
+  Schema schemaOfSnapshot() {
+    return bucketOf(backing, shared).schema;
+  }
+
+  /** Those of this transaction's snapshot, or else of the latest commit. */
+  List<Definition> readDefinitions() {
+    if (!reading) {
+      backing.beginRead();
+    }
+    try {
+      return SchemaReader.definitions(backing);
+    } catch (RuntimeException e) {
+      throw SqlFailure.unreadable(e);
+    } finally {
+      if (!reading) {
+        backing.endRead();
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.RowCounts;
+import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
 import dev.flotilla.wire.hrana.StmtResult;
@@ -27,11 +28,13 @@ final class Execution {
   private final DatabaseFile file;
   private final Tally tally;
   private final RowCounts seen;
+  private final StoredColumnCheck storedColumns;
   private @Nullable Prepared prepared;
   private boolean wantRows;
   private long changesBefore;
   private long lastChanges;
   private boolean counts;
+  private boolean hooked;
   private boolean waiting;
   private boolean watched;
   private boolean adopting;
@@ -40,10 +43,12 @@ final class Execution {
   /** A try that meets a busy lock may zero SQLite's count, which is then no longer the stream's. */
   private boolean adopted;
 
-  Execution(Connection connection, DatabaseFile file, Tally tally) {
+  Execution(
+      Connection connection, DatabaseFile file, Tally tally, StoredColumnCheck storedColumns) {
     this.connection = connection;
     this.file = file;
     this.tally = tally;
+    this.storedColumns = storedColumns;
     this.seen = connection.rowCounts();
   }
 
@@ -52,6 +57,8 @@ final class Execution {
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
     seen.clear();
+    connection.rowUpdate().clear();
+    storedColumns.beginStatement();
     counts = false;
     lastChanges = statement.writes() ? connection.changes() : 0;
     waiting = false;
@@ -93,12 +100,14 @@ final class Execution {
     long chargedBytes = terms.answer().chargedBytes();
     boolean finished = false;
     try {
-      if (counts) {
-        connection.countRows(true);
+      boolean checks = prepared().writes() && storedColumns.beforeWriting(prepared());
+      if (counts || checks) {
+        hookRows();
       }
       finished = attempt(terms);
     } finally {
-      if (counts) {
+      if (hooked) {
+        hooked = false;
         connection.countRows(false);
       }
       if (!finished) {
@@ -112,6 +121,26 @@ final class Execution {
               + " roll back and try again, or start with BEGIN IMMEDIATE");
     }
     return finished;
+  }
+
+  private void hookRows() {
+    hooked = true;
+    connection.countRows(true);
+  }
+
+  /**
+   * SQLite is compiling the running statement again, or one within it. The new program may update
+   * rows though the first did not, as a DELETE does once {@code foreign_keys} is back on.
+   */
+  void onCompilingUpdate() {
+    if (prepared().kind().changesRows() && !prepared().traits().mayUpdate()) {
+      prepared().traits().onLateUpdate();
+      hookRows();
+    }
+  }
+
+  void beforeUpdate(RowUpdate update) {
+    storedColumns.check(update, prepared().statement());
   }
 
   private static void checkPatience(Terms terms) {
@@ -147,6 +176,7 @@ final class Execution {
       checkWaitsForLock();
       return false;
     }
+    connection.rowUpdate().throwIfRefused();
     long affected = current.kind().changesRows() ? connection.changes() : 0;
     long rowsRead = estimateRowsRead(current, rows, affected);
     terms.addRowsRead(rowsRead);

@@ -44,6 +44,8 @@ final class Freshness {
   /** Whether the schema must be loaded again, as after a change of it was undone. */
   private boolean misled;
 
+  private long generation;
+
   // What the open transaction has done.
   private boolean wrote;
   private boolean defined;
@@ -59,6 +61,16 @@ final class Freshness {
 
   Schema schema() {
     return bucket.schema;
+  }
+
+  /** It rises whenever the connection's definitions may have changed between two statements. */
+  long generation() {
+    return generation;
+  }
+
+  /** Whether the open transaction may have changed the main database's definitions. */
+  boolean hasDefinedInMain() {
+    return definedInMain;
   }
 
   /** Whether the open transaction has written, if only to temporary tables. */
@@ -100,7 +112,7 @@ final class Freshness {
     if (changed) {
       // A virtual table that has been written holds changes in memory, so SQLite must decide.
       var _ = file.seeSchema();
-      statements.clear();
+      dropStatements();
       connection.checkSchema();
       strayed = true;
     }
@@ -154,7 +166,7 @@ final class Freshness {
     definedInMain |= inMain;
     wrote = true;
     defined = true;
-    statements.clear();
+    dropStatements();
   }
 
   /** Any of the transaction's work may have been undone. */
@@ -177,7 +189,7 @@ final class Freshness {
     defined = false;
     definedInMain = false;
     if (file.holdsSnapshot()) {
-      statements.clear();
+      dropStatements();
       connection.forgetSchema();
       connection.execute("BEGIN");
       connection.execute("ROLLBACK");
@@ -196,8 +208,13 @@ final class Freshness {
     return bucket;
   }
 
-  private void forget() {
+  private void dropStatements() {
     statements.clear();
+    generation++;
+  }
+
+  private void forget() {
+    dropStatements();
     connection.forgetSchema();
     misled = false;
   }

@@ -3,9 +3,7 @@ package dev.flotilla.session;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimap;
 import com.google.common.collect.Streams;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.StoredTable;
@@ -31,28 +29,19 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
 
   /** Of every table that has a stored column. */
   static List<GeneratedColumns> withStored(UpkeepSql sql) {
-    return withStoredWhere(sql, "1");
-  }
-
-  /** Of this table, if it has one. */
-  static List<GeneratedColumns> withStored(UpkeepSql sql, String table) {
-    return withStoredWhere(sql, "name COLLATE NOCASE = " + Quote.text(table));
-  }
-
-  private static List<GeneratedColumns> withStoredWhere(UpkeepSql sql, String condition) {
     String query =
         """
         SELECT %s FROM main.sqlite_schema s
-        WHERE CASE WHEN type = 'table' AND rootpage AND %s AND instr(lower(sql), 'stored') THEN
+        WHERE CASE WHEN type = 'table' AND rootpage AND instr(lower(sql), 'stored') THEN
           EXISTS (SELECT 1 FROM temp.pragma_table_xinfo(s.name, 'main') WHERE hidden = 3) END
         ORDER BY rowid
         """;
-    List<String> tables = sql.apply(query.formatted("name", condition));
+    List<String> tables = sql.apply(query.formatted("name"));
     return tables.isEmpty()
         ? List.of()
         : Streams.zip(
                 tables.stream(),
-                sql.apply(query.formatted("sql", condition)).stream(),
+                sql.apply(query.formatted("sql")).stream(),
                 (table, definition) -> new GeneratedColumns(sql, table, definition))
             .toList();
   }
@@ -107,8 +96,8 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     if (!stored.isEmpty()
         && (stored.getLast() >= first
             || positions("hidden AND cid < " + first).stream()
-                .flatMap(earlier -> inputs(TableText.of(definition, earlier)).stream())
-                .anyMatch(input -> blanked.contains(names.indexOf(input))))) {
+                .map(new TableColumns(table, definition)::inputsOf)
+                .anyMatch(inputs -> blanked.stream().anyMatch(inputs::get)))) {
       return definition;
     }
     String loose = definition;
@@ -122,11 +111,7 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     return positions("hidden = 3");
   }
 
-  /** The stored columns in which some row holds what this SQLite would not compute. */
-  List<Integer> stale() {
-    return stored().stream().filter(this::isStale).toList();
-  }
-
+  /** Whether some row holds in one of these stored columns what this SQLite would not compute. */
   public boolean hasStale(List<Integer> positions) {
     return positions.stream().anyMatch(this::isStale);
   }
@@ -142,7 +127,7 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     List<String> names = names();
     List<String> ordinary = Lists.transform(positions("NOT hidden"), names::get);
     for (int position : stored()) {
-      Set<String> words = wordsBehind(List.of(names.get(position)), "");
+      Set<String> words = wordsBehind(names.get(position));
       String hasJson =
           ordinary.stream()
               .filter(name -> words.contains(Ascii.toLowerCase(name)))
@@ -199,59 +184,17 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     return sql.succeeds(() -> rows.addAll(sql.apply(query + " LIMIT 1"))) && rows.isEmpty();
   }
 
-  /** The columns that a generated column's expression names. */
-  List<String> inputs(TableText column) {
-    List<String> words = names().stream().filter(column::mentions).toList();
-    return words.stream()
-        .filter(word -> column.mayTakeForValue(word) || !compilesWithout(word, words, column))
-        .toList();
+  TableColumns columns() {
+    return new TableColumns(table, definition());
   }
 
-  /**
-   * The positions of the stored columns that these columns or this SQL may rest on, if only through
-   * other generated ones. It errs on the side of too many.
-   */
-  List<Integer> storedBehind(List<String> columns, String text) {
-    List<Integer> stored = stored();
-    if (stored.isEmpty()) {
-      return stored;
-    }
-    List<String> names = names();
-    Set<String> words = wordsBehind(columns, text);
-    return stored.stream().filter(at -> words.contains(Ascii.toLowerCase(names.get(at)))).toList();
-  }
-
-  List<Integer> storedBehindIndexes() {
-    return ask("SELECT name FROM temp.pragma_index_list(%s, 'main')").stream()
-        .flatMap(index -> storedBehindIndex(index).stream())
-        .distinct()
-        .toList();
-  }
-
-  /** As {@link #storedBehind}, for an index of the table. */
-  List<Integer> storedBehindIndex(String index) {
-    String name = Quote.text(index);
-    return storedBehind(
-        sql.apply(
-            "SELECT name FROM temp.pragma_index_info(%s, 'main') WHERE name NOTNULL"
-                .formatted(name)),
-        // That of a constraint has no definition.
-        String.join(
-            "",
-            sql.apply(
-                "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND sql NOTNULL AND name ="
-                    + " "
-                    + name)));
-  }
-
-  /** The {@link SqlTokens#words} of these, and of the generated columns that they lead to. */
-  private Set<String> wordsBehind(List<String> columns, String text) {
+  /** The {@link SqlTokens#words} of a column, and of the generated columns that it leads to. */
+  private Set<String> wordsBehind(String column) {
     String definition = definition();
     List<String> names = names();
     Map<String, Integer> generated = new HashMap<>();
     positions("hidden").forEach(at -> generated.put(Ascii.toLowerCase(names.get(at)), at));
-    Queue<String> texts = new ArrayDeque<>(Lists.transform(columns, Quote::name));
-    texts.add(text);
+    Queue<String> texts = new ArrayDeque<>(List.of(Quote.name(column)));
     Set<String> words = new HashSet<>();
     while (!texts.isEmpty()) {
       for (String word : SqlTokens.words(texts.remove())) {
@@ -262,35 +205,6 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
       }
     }
     return words;
-  }
-
-  /** The positions of the stored columns that may rest on this one, and of those behind them. */
-  List<Integer> storedWith(String column) {
-    String definition = definition();
-    List<String> names = names();
-    Multimap<String, String> readers = ArrayListMultimap.create();
-    for (int at : positions("hidden")) {
-      for (String word : SqlTokens.words(TableText.of(definition, at).expression())) {
-        readers.put(word, names.get(at));
-      }
-    }
-    Set<String> found = new HashSet<>();
-    for (Queue<String> inputs = new ArrayDeque<>(List.of(column)); !inputs.isEmpty(); ) {
-      readers.get(Ascii.toLowerCase(inputs.remove())).stream()
-          .filter(found::add)
-          .forEach(inputs::add);
-    }
-    return storedBehind(stored().stream().map(names::get).filter(found::contains).toList(), "");
-  }
-
-  /** Only SQLite can tell a column from a function, a type or a keyword of its name. */
-  private boolean compilesWithout(String word, List<String> words, TableText column) {
-    String others =
-        words.stream()
-            .filter(other -> !other.equals(word))
-            .map(other -> ", NULL AS " + Quote.name(other))
-            .collect(joining());
-    return compiles("SELECT %s FROM (SELECT NULL%s)".formatted(column.expression(), others));
   }
 
   List<String> names() {

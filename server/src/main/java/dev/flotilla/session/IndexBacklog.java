@@ -1,31 +1,21 @@
 package dev.flotilla.session;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.move.StreamState;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The indexes that an {@link IndexUpgrade} could not bring up to date in one transaction, in a
- * database that must stay open. A view lists them, so the list goes wherever the database goes.
- * Each later request spends up to half of its time on them, with a commit for each, and never fails
- * or waits for their sake.
+ * Rebuilds the indexes that an {@link IndexUpgrade} could not bring up to date in one transaction,
+ * and has noted in the {@link IndexLists}. Each later request spends up to half of its time on
+ * them, with a commit for each, and never waits for their sake. Meanwhile {@link StaleIndexes}
+ * keeps statements from using them.
  */
 final class IndexBacklog {
-  static final String VIEW = "flotilla: indexes to rebuild";
-
-  /** The name may be taken by the app, so this is what tells a list from the app's views. */
-  private static final String BODY = " (\"flotilla: index\") AS VALUES ";
-
-  private static final Pattern LIST =
-      Pattern.compile("(?i)CREATE VIEW (\"" + VIEW + "( \\d+)?\")" + Pattern.quote(BODY));
   private static final Logger LOG = LoggerFactory.getLogger(IndexBacklog.class);
 
   private final Runner runner;
@@ -45,23 +35,20 @@ final class IndexBacklog {
     this.fullText = new FullTextIndexes(sql.upkeep());
   }
 
-  static boolean isList(String definition) {
-    return LIST.matcher(definition).lookingAt();
-  }
-
   /** In the open transaction. */
   void noteDownAll() {
-    noteDown(
-        Stream.concat(
-                computed.names().stream(),
-                fullText.tables().stream().map(FullTextIndexes.Table::name))
-            .toList());
+    List<String> all = Stream.concat(computed.names().stream(), fullTextNames().stream()).toList();
+    new IndexLists(all, List.of()).write(sql.upkeep());
+  }
+
+  private List<String> fullTextNames() {
+    return fullText.tables().stream().map(FullTextIndexes.Table::name).toList();
   }
 
   /** Not on a stream with a transaction, or with settings that may change what SQL computes. */
   void work() {
     StreamState.Builder counters = StreamState.newBuilder();
-    if (!runner.pack(counters)) {
+    if (terms.isUpgradeDeferred() || !runner.pack(counters)) {
       return;
     }
     terms.beforeLongWork();
@@ -69,7 +56,9 @@ final class IndexBacklog {
     try {
       var _ = terms.inHalfTheTimeLeft(this::rebuildWhileThereIsTime);
       if (hopeless != null && sql.tryRun("BEGIN IMMEDIATE")) {
-        strikeOff(hopeless);
+        // A full-text index with old words still answers for the words that it was given.
+        boolean isFullText = fullTextNames().contains(hopeless);
+        commit(isFullText ? lists().without(hopeless) : lists().leavingToOwner(hopeless));
       }
       // If the client has left, the next may be as impatient.
       terms.checkBeforeStatement();
@@ -94,7 +83,7 @@ final class IndexBacklog {
     long startNanos = terms.nowNanos();
     String index = null;
     try {
-      if (read().isEmpty()) {
+      if (findNext().isEmpty()) {
         runner.schema().setBacklogAside();
         return false;
       }
@@ -102,20 +91,20 @@ final class IndexBacklog {
         return false;
       }
       // Another stream may have done the last one meanwhile.
-      String next = read().stream().findFirst().orElse("");
+      String next = findNext().orElse("");
       index = next;
       computed.rebuildAlone(next);
       fullText.tables().stream()
           .filter(table -> table.name().equals(next))
           .forEach(fullText::bringUpToDate);
-      strikeOff(next);
+      commit(lists().without(next));
       return true;
     } catch (SqlFailure failure) {
       runner.rollBack();
       boolean hadItsChance = terms.nowNanos() - startNanos >= terms.requestNanos() / 3;
       if (index != null && (hadItsChance || !failure.mayPass())) {
         LOG.warn(
-            "An index of a database of account {} was left as it is: {}",
+            "An index of a database of account {} is left to its owner: {}",
             terms.account(),
             failure.toError().getCode());
         hopeless = index;
@@ -126,32 +115,22 @@ final class IndexBacklog {
     }
   }
 
-  private void strikeOff(String index) {
-    noteDown(read().stream().filter(other -> !other.equals(index)).toList());
-    sql.run("COMMIT");
-  }
-
-  private List<String> read() {
-    return lists().stream().flatMap(list -> sql.column("SELECT * FROM " + list).stream()).toList();
-  }
-
-  private List<String> lists() {
-    return sql
-        .column(
-            "SELECT sql FROM main.sqlite_schema WHERE type = 'view' AND name GLOB "
-                + Quote.text(VIEW + "*"))
-        .stream()
-        .map(LIST::matcher)
-        .filter(Matcher::lookingAt)
-        .map(list -> "main." + list.group(1))
-        .toList();
-  }
-
-  private void noteDown(List<String> indexes) {
-    lists().forEach(list -> sql.run("DROP VIEW " + list));
-    if (!indexes.isEmpty()) {
-      String rows = indexes.stream().map(Quote::text).collect(joining("), (", "(", ")"));
-      sql.run("CREATE VIEW main." + Quote.name(sql.upkeep().freeName(VIEW)) + BODY + rows);
+  /** An index that was left to the owner needs only to be struck off, once it has been dropped. */
+  private Optional<String> findNext() {
+    IndexLists lists = lists();
+    if (!lists.waiting().isEmpty()) {
+      return Optional.of(lists.waiting().getFirst());
     }
+    Set<String> existing = Set.copyOf(computed.names());
+    return lists.byHand().stream().filter(index -> !existing.contains(index)).findFirst();
+  }
+
+  private IndexLists lists() {
+    return IndexLists.read(sql.upkeep());
+  }
+
+  private void commit(IndexLists lists) {
+    lists.write(sql.upkeep());
+    sql.run("COMMIT");
   }
 }

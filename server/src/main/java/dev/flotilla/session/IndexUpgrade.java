@@ -2,7 +2,6 @@ package dev.flotilla.session;
 
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -11,7 +10,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings the {@link ComputedIndexes} and {@link FullTextIndexes} of a database up to date, in one
  * transaction before any of the tenant's statements. Its commit leaves this SQLite's {@link
- * WriterMark} in page 1, so it is done once.
+ * WriterMark} in page 1, so it is done once. If that transaction fails, the database opens all the
+ * same, and its indexes are left to the {@link IndexBacklog}.
  */
 final class IndexUpgrade {
   /** Why one is due. */
@@ -19,10 +19,10 @@ final class IndexUpgrade {
     NONE,
     /**
      * Release 0.2.0 wrote the database with this very SQLite, and may have missed indexes from an
-     * older one. The database has been in use like this, so it must open even if this fails.
+     * older one.
      */
     SECOND_LOOK,
-    /** That has failed, and its work has yet to be noted down as an {@link IndexBacklog}. */
+    /** An upgrade has failed, and its work has yet to be noted down as an {@link IndexBacklog}. */
     BACKLOG,
     OLDER_SQLITE
   }
@@ -48,27 +48,16 @@ final class IndexUpgrade {
   boolean run() {
     StreamState.Builder counters = StreamState.newBuilder();
     boolean isPacked = runner.pack(counters);
+    if (!isPacked && terms.isUpgradeDeferred()) {
+      // It is not tried again within a transaction, or under the stream's own settings.
+      return true;
+    }
     terms.setUpkeep(true);
     try {
-      boolean hasIndexes = computed.exist() || !fullText.tables().isEmpty();
-      if (!hasIndexes && !hasStoredColumns()) {
-        runner.schema().onNoIndexToUpgrade();
-        return true;
-      }
-      terms.beforeLongWork();
-      return switch (runner.schema().upgradeNeed()) {
-        case SECOND_LOOK -> lookAgain();
-        case BACKLOG -> leaveForLater();
-        // With no index, there is none to drop, so the database must open even if this fails.
-        case OLDER_SQLITE -> hasIndexes ? upgrade() : lookAgain();
-        // Another stream has done it meanwhile, unless the memo is of our own DROP INDEX.
-        case NONE -> !terms.isUpgradeDeferred() || (hasIndexes ? upgrade() : lookAgain());
-      };
+      return runIfDue();
     } catch (SqlFailure failure) {
       runner.rollBack();
-      throw failure.during(
-          "rebuilding the indexes on expressions for a newer SQLite; until then only DROP INDEX"
-              + " runs");
+      throw failure.during("rebuilding the indexes on expressions for a newer SQLite; try again");
     } finally {
       terms.setUpkeep(false);
       if (isPacked) {
@@ -77,41 +66,50 @@ final class IndexUpgrade {
     }
   }
 
-  private boolean hasStoredColumns() {
-    return !GeneratedColumns.withStored(sql.upkeep()).isEmpty();
+  private boolean runIfDue() {
+    if (terms.isUpgradeDeferred()) {
+      runner.reloadSchema();
+    }
+    List<String> indexes = computed.names();
+    if (indexes.isEmpty() && fullText.tables().isEmpty()) {
+      runner.schema().onNoIndexToUpgrade();
+    }
+    // Another stream may have done it meanwhile.
+    Need need = runner.schema().upgradeNeed();
+    if (need == Need.NONE) {
+      terms.endDeferral();
+      return true;
+    }
+    terms.beforeLongWork();
+    boolean isDone =
+        need == Need.BACKLOG ? leaveForLater(indexes) : upgradeOrLeaveForLater(indexes);
+    // The request's own statements must see any new lists.
+    runner.reloadSchema();
+    return isDone;
   }
 
+  /** If what the app can do itself fails, the rest is done again without it. */
   private boolean upgrade() {
-    List<Runnable> extras = new ArrayList<>();
-    if (fullText.someAreTheApps()) {
-      extras.add(this::respell);
-    }
-    if (hasStoredColumns()) {
-      extras.add(this::protectStoredColumns);
-    }
-    return upgrade(extras, terms.nowNanos());
-  }
-
-  /** If what the app can do itself fails, the rest is done again without the first of it. */
-  private boolean upgrade(List<Runnable> extras, long startNanos) {
-    AtomicBoolean triedExtras = new AtomicBoolean();
+    long startNanos = terms.nowNanos();
+    AtomicBoolean isRespelling = new AtomicBoolean();
     try {
       return commit(() -> {
         rebuild();
-        triedExtras.set(!extras.isEmpty());
-        extras.forEach(Runnable::run);
+        if (fullText.someAreTheApps()) {
+          isRespelling.set(true);
+          respell();
+        }
       });
     } catch (SqlFailure failure) {
-      if (!triedExtras.get() || isWorthAnotherRequest(failure, startNanos)) {
+      if (!isRespelling.get() || isWorthAnotherRequest(failure, startNanos)) {
         throw failure;
       }
       runner.rollBack();
       LOG.warn(
-          "A database of account {} has full-text indexes or stored columns that are left to its"
-              + " owner: {}",
+          "A database of account {} has full-text indexes that are left to its owner: {}",
           terms.account(),
           failure.toError().getCode());
-      return upgrade(extras.subList(1, extras.size()), startNanos);
+      return commit(this::rebuild);
     }
   }
 
@@ -123,37 +121,12 @@ final class IndexUpgrade {
         });
   }
 
-  /**
-   * A scan that runs out of time undoes nothing, so the rebuild never has to fit in twice for it.
-   */
-  private void protectStoredColumns() {
-    UnindexedStoredColumns stored = new UnindexedStoredColumns(sql.upkeep());
-    boolean isSure =
-        terms.inHalfTheTimeLeft(() -> {
-          try {
-            stored.findStale();
-            return true;
-          } catch (SqlFailure failure) {
-            if (!terms.isOutOfTime()) {
-              throw failure;
-            }
-            return false;
-          }
-        });
-    if (stored.protect() || !isSure) {
-      LOG.warn(
-          "A database of account {} may have a stored column that only its owner can bring up to"
-              + " date",
-          terms.account());
-    }
-  }
-
   private boolean isWorthAnotherRequest(SqlFailure failure, long startNanos) {
     boolean hadItsChance = terms.nowNanos() - startNanos >= terms.requestNanos() / 10;
     return failure.mayPass() && !hadItsChance;
   }
 
-  private boolean lookAgain() {
+  private boolean upgradeOrLeaveForLater(List<String> indexes) {
     long startNanos = terms.nowNanos();
     try {
       return terms.inHalfTheTimeLeft(this::upgrade);
@@ -166,26 +139,22 @@ final class IndexUpgrade {
           "The indexes of a database of account {} will be rebuilt one by one: {}",
           terms.account(),
           failure.toError().getCode());
-      runner.schema().onSecondLookFailed();
-      return leaveForLater();
+      runner.schema().onUpgradeFailed();
+      return leaveForLater(indexes);
     }
   }
 
   /**
-   * With no mark, as in a database that is full, it is tried again when the database next wakes.
+   * If even the list cannot be committed, as on a full disk, the stream keeps it, and the next
+   * request tries again.
    */
-  private boolean leaveForLater() {
+  private boolean leaveForLater(List<String> indexes) {
     try {
-      boolean isDone =
-          terms.inHalfTheTimeLeft(() -> commit(new IndexBacklog(runner, terms)::noteDownAll));
-      // So that the runner sees the new schema, and this request starts on the backlog.
-      sql.check("SELECT 1");
-      return isDone;
+      return terms.inHalfTheTimeLeft(() -> commit(new IndexBacklog(runner, terms)::noteDownAll));
     } catch (SqlFailure _) {
       runner.rollBack();
-      // If the client has left, the next request does it.
       terms.checkBeforeStatement();
-      runner.schema().onNoIndexToUpgrade();
+      terms.deferUpgrade(indexes);
       return true;
     }
   }
@@ -198,6 +167,7 @@ final class IndexUpgrade {
     sql.tryRaiseSchemaVersion();
     work.run();
     sql.run("COMMIT");
+    terms.endDeferral();
     return true;
   }
 

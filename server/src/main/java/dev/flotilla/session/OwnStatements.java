@@ -45,6 +45,7 @@ final class OwnStatements {
     return new UpkeepSql(
         this::column,
         runner::runUnchecked,
+        runner::updateUnchecked,
         runner::withShortReals,
         error -> error instanceof SqlFailure failure && failure.isAboutData(),
         error -> error instanceof SqlFailure failure && failure.isCorruption());

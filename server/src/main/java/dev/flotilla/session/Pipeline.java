@@ -1,7 +1,6 @@
 package dev.flotilla.session;
 
 import static dev.flotilla.session.SqlFailure.Code.PROTOCOL_ERROR;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -116,7 +115,7 @@ final class Pipeline {
     }
     switch (type) {
       case StreamRequest.EXECUTE_FIELD_NUMBER -> {
-        return (goesBeforeUpgrade() || isReady())
+        return isReady()
             && execute(request, Execute.STMT_FIELD_NUMBER, Executed.RESULT_FIELD_NUMBER);
       }
       case StreamRequest.BATCH_FIELD_NUMBER -> {
@@ -156,22 +155,6 @@ final class Pipeline {
     }
   }
 
-  /** DROP INDEX reads no index, and is a way out of an {@link IndexUpgrade} that fails. */
-  private boolean goesBeforeUpgrade() {
-    if (waiting || !session.mustUpgrade() || session.inTransaction()) {
-      return false;
-    }
-    terms.beforeLongWork();
-    statement.read(request, Execute.STMT_FIELD_NUMBER);
-    request.rewind();
-    boolean drops =
-        SqlTokens.ofStatement(new String(statement.copyText(), UTF_8)).skip("DROP", "INDEX");
-    if (drops) {
-      terms.setUpgradeDeferred(true);
-    }
-    return drops;
-  }
-
   private boolean isReady() {
     if (!waiting && !session.upgradeIndexes()) {
       return false;
@@ -191,7 +174,7 @@ final class Pipeline {
     if (!keepsWaiting()) {
       try {
         session.runner().start(statement);
-        compound = LaterDefinition.inPlaceOfStarted(session.runner(), startAgain);
+        compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
       } catch (SqlFailure failure) {
         compound = AlterColumn.inPlaceOf(failure, statement);
       }
@@ -289,7 +272,7 @@ final class Pipeline {
       if (!session.runner().startNext(text)) {
         return false;
       }
-      compound = LaterDefinition.inPlaceOfStarted(session.runner(), startAgain);
+      compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
     } catch (SqlFailure failure) {
       compound = AlterColumn.inPlaceOf(failure, text);
     }

@@ -7,6 +7,7 @@ import dev.flotilla.session.ConnectionPool.Bucket;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
+import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
@@ -14,6 +15,7 @@ import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class Runner {
   private final StatementCache statements = new StatementCache();
   private final Compiler compiler;
   private final Freshness freshness;
+  private final Definitions definitions;
   private final Tally tally = new Tally();
   private final Execution execution;
   private @Nullable SqlFailure lost;
@@ -69,7 +72,10 @@ final class Runner {
     connection.setLimit(Limit.PARAMETERS, limits.parameters());
     this.freshness = new Freshness(connection, sandbox, statements, bucket);
     this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
-    this.execution = new Execution(connection, file, tally);
+    this.definitions = new Definitions(connection, file, freshness);
+    this.execution =
+        new Execution(
+            connection, file, tally, new StoredColumnCheck(sandbox, freshness, definitions));
   }
 
   /** A connection for a new stream, from the pool if that has one for the database's schema. */
@@ -142,19 +148,63 @@ final class Runner {
     if (!execution.isUnderWay() || sandbox.terms().isOutOfTime() || file.isSchemaAsSeen()) {
       return false;
     }
-    // Resetting a write zeroes changes().
-    Connection.History history = connection.history();
-    dropStatement();
-    connection.setHistory(history);
+    keepingHistory(this::dropStatement);
     return true;
   }
 
-  /**
-   * The statement that has just started, if the database had stored columns before this
-   * transaction. Those that it made itself are this SQLite's.
-   */
-  @Nullable Prepared startedBesideStoredColumns() {
-    return freshness.schema().mayStoreColumns() ? execution.prepared() : null;
+  /** Gives up a statement that has done nothing, as if it had never been started. */
+  void dropUnstarted() {
+    keepingHistory(started()::release);
+    execution.end();
+  }
+
+  /** Resetting a write zeroes {@code changes()}. */
+  private void keepingHistory(Runnable reset) {
+    Connection.History history = connection.history();
+    reset.run();
+    connection.setHistory(history);
+  }
+
+  /** The statement that is ready for {@link #advance}. */
+  Prepared started() {
+    return execution.prepared();
+  }
+
+  Footprint footprintOfStarted() {
+    return whileCompiling(() -> Footprint.of(started().statement()));
+  }
+
+  boolean mayHaveIndexLists() {
+    return freshness.schema().hasBacklog();
+  }
+
+  /** Those of the main database, with the open transaction's changes. */
+  List<Definition> definitions() {
+    return whileCompiling(() -> {
+      definitions.refresh(/* needsMain= */ true);
+      return definitions.main();
+    });
+  }
+
+  /** Takes full note of a change of the schema that this stream has committed. */
+  void reloadSchema() {
+    freshness.onCutShort();
+    var _ =
+        whileCompiling(() -> {
+          freshness.beforeStatement();
+          return true;
+        });
+  }
+
+  private <T> T whileCompiling(Supplier<T> work) {
+    boolean wasInTransaction = beginCompiling();
+    try {
+      return work.get();
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      endCompiling();
+    }
   }
 
   SchemaMemo schema() {
@@ -204,16 +254,11 @@ final class Runner {
 
   DescribeResult describe(StatementRequest request) {
     sandbox.terms().checkBeforeStatement();
-    boolean wasInTransaction = beginCompiling();
-    Prepared prepared;
-    try {
-      freshness.beforeStatement();
-      prepared = compiler.inspect(request);
-    } catch (SqliteException e) {
-      throw failCompiling(e, wasInTransaction);
-    } finally {
-      endCompiling();
-    }
+    Prepared prepared =
+        whileCompiling(() -> {
+          freshness.beforeStatement();
+          return compiler.inspect(request);
+        });
     try {
       DescribeResult description = prepared.describe();
       sandbox.terms().answer().charge(description.getSerializedSize());
@@ -228,10 +273,19 @@ final class Runner {
    * open transaction must have the write lock, and must have raised the schema's version.
    */
   void runUnchecked(String sql) {
+    writeUnchecked(() -> connection.executeUnchecked(sql));
+  }
+
+  /** The same for a write of an ordinary table, which is cheaper in a large schema. */
+  void updateUnchecked(String sql) {
+    writeUnchecked(() -> connection.updateUnchecked(sql));
+  }
+
+  private void writeUnchecked(Runnable write) {
     beginCompiling();
     try {
       freshness.onDefining(/* inMain= */ true);
-      connection.executeUnchecked(sql);
+      write.run();
     } catch (SqliteException e) {
       throw failCompiling(e, /* wasInTransaction= */ true);
     } finally {
@@ -436,7 +490,8 @@ final class Runner {
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
     boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
     execution.prepared().statement().reset();
-    boolean mayBeHalfDone = mayStopHalfway && execution.mayHaveLeftRows();
+    boolean mayBeHalfDone =
+        (mayStopHalfway && execution.mayHaveLeftRows()) || connection.rowUpdate().wasRefused();
     if (execution.keptChanges()) {
       keepEffect(execution.hasSeenRows());
     } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {

@@ -6,6 +6,7 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_READONLY;
 
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
@@ -153,7 +154,17 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public boolean authorize(Action action, String subject, String detail, String schema) {
+    if (action == Action.UPDATE && running != null) {
+      running.onCompilingUpdate();
+    }
     return guard.authorize(action, subject, detail, schema);
+  }
+
+  @Override
+  public void beforeUpdate(RowUpdate update) {
+    if (running != null) {
+      running.beforeUpdate(update);
+    }
   }
 
   @Override

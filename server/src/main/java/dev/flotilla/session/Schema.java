@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.HashCode;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
  * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
- * @param mayStoreColumns whether the text of any table says {@code STORED}
- * @param hasBacklog whether it has the view of an {@link IndexBacklog}
+ * @param withStored the tables whose text says {@code STORED}, in any case
+ * @param hasBacklog whether it has a view of the {@link IndexLists}
  */
 record Schema(
     @Nullable HashCode hash,
@@ -30,12 +31,33 @@ record Schema(
     boolean mayHavePartialIndex,
     boolean mayJoinByName,
     boolean mayIgnoreCase,
-    boolean mayStoreColumns,
+    ImmutableSortedSet<String> withStored,
     boolean hasBacklog) {
   /** One that is malformed or too large to read, so that any page may matter. */
   static final Schema UNKNOWN =
       new Schema(
-          null, ImmutableSet.of(), ImmutableSet.of(), _ -> true, true, true, true, true, true);
+          null,
+          ImmutableSet.of(),
+          ImmutableSet.of(),
+          _ -> true,
+          true,
+          true,
+          true,
+          ImmutableSortedSet.of(),
+          true);
+
+  @SuppressWarnings("ReferenceEquality") // There is one instance.
+  boolean isUnknown() {
+    return this == UNKNOWN;
+  }
+
+  boolean mayStoreColumns() {
+    return isUnknown() || !withStored.isEmpty();
+  }
+
+  boolean mayStoreColumnsIn(String table) {
+    return isUnknown() || withStored.contains(table);
+  }
 
   boolean isPlain() {
     return hash != null;

@@ -39,7 +39,7 @@ public final class SchemaMemo {
     return upgradeNeed;
   }
 
-  void onSecondLookFailed() {
+  void onUpgradeFailed() {
     upgradeNeed = IndexUpgrade.Need.BACKLOG;
   }
 

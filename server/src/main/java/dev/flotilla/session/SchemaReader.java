@@ -7,14 +7,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.flotilla.pages.Header;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,11 +38,11 @@ final class SchemaReader {
   private final Map<String, Integer> rootPages = new HashMap<>();
 
   private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
+  private final List<String> withStored = new ArrayList<>();
   private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayJoinByName;
   private boolean mayIgnoreCase;
-  private boolean mayStoreColumns;
   private boolean hasBacklog;
 
   private SchemaReader(Backing backing) {
@@ -55,7 +58,14 @@ final class SchemaReader {
     }
   }
 
-  private Schema read() {
+  /** The rows of that snapshot's schema, which must not be {@link Schema#UNKNOWN}. */
+  static List<Definition> definitions(Backing backing) {
+    List<Definition> definitions = new ArrayList<>();
+    new SchemaReader(backing).walkSchema(definitions::add);
+    return definitions;
+  }
+
+  private void walkSchema(Consumer<Definition> definitions) {
     if (backing.pageCount() > 0) {
       byte[] header = backing.header();
       usableBytes = Header.usableBytes(header);
@@ -66,8 +76,12 @@ final class SchemaReader {
             case 3 -> UTF_16BE;
             default -> UTF_8;
           };
-      walk(1, 0, row -> noteSchemaRow(row, charset));
+      walk(1, 0, row -> definitions.accept(readSchemaRow(row, charset)));
     }
+  }
+
+  private Schema read() {
+    walkSchema(this::note);
     pagesRead.clear();
     ImmutableSet.Builder<String> found = ImmutableSet.builder();
     rootPages.forEach((name, root) -> {
@@ -87,7 +101,7 @@ final class SchemaReader {
         mayHavePartialIndex,
         mayJoinByName,
         mayIgnoreCase,
-        mayStoreColumns,
+        ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
         hasBacklog);
   }
 
@@ -99,32 +113,42 @@ final class SchemaReader {
   }
 
   /** A row starts with its type, name, table and root page, and ends with its SQL. */
-  private void noteSchemaRow(ByteBuffer row, Charset charset) {
+  private Definition readSchemaRow(ByteBuffer row, Charset charset) {
     hasher.putInt(row.remaining()).putBytes(row.duplicate());
     int type = (int) varint(row);
     int name = type + textBytes(varint(row));
     int table = name + textBytes(varint(row));
     int root = table + textBytes(varint(row));
     long rootBytes = varint(row);
-    String kind = charset.decode(row.slice(type, name - type)).toString();
     int sql = root + (rootBytes <= Integer.BYTES ? (int) rootBytes : 0);
-    String text = Ascii.toUpperCase(charset.decode(row.slice(sql, row.limit() - sql)));
+    int rootPage = 0;
+    // Serial types 1 to 4 are integers of that many bytes, and 0 and 8 stand for NULL and zero.
+    for (int at = root; at < sql; at++) {
+      rootPage = rootPage << 8 | (row.get(at) & 0xff);
+    }
+    return new Definition(
+        charset.decode(row.slice(type, name - type)).toString(),
+        charset.decode(row.slice(name, table - name)).toString(),
+        charset.decode(row.slice(table, root - table)).toString(),
+        rootPage,
+        charset.decode(row.slice(sql, row.limit() - sql)).toString());
+  }
+
+  private void note(Definition definition) {
+    String kind = definition.type();
+    String text = Ascii.toUpperCase(definition.sql());
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayJoinByName |= UnreportedReads.mayJoinByName(text);
     mayIgnoreCase |= text.contains("NOCASE");
-    mayStoreColumns |= kind.equals("table") && text.contains("STORED");
-    hasBacklog |= kind.equals("view") && IndexBacklog.isList(text);
+    hasBacklog |= kind.equals("view") && IndexLists.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {
-      String trigger = Ascii.toLowerCase(charset.decode(row.slice(name, table - name)));
-      unindexings.addAll(Unindexing.in(trigger, text));
+      unindexings.addAll(Unindexing.in(Ascii.toLowerCase(definition.name()), text));
     }
     if (kind.equals("table")) {
-      int rootPage = 0;
-      // Serial types 1 to 4 are integers of that many bytes, and 0 and 8 stand for NULL and zero.
-      for (int at = 0; rootBytes <= Integer.BYTES && at < rootBytes; at++) {
-        rootPage = rootPage << 8 | (row.get(root + at) & 0xff);
+      rootPages.put(Ascii.toLowerCase(definition.name()), definition.rootPage());
+      if (text.contains("STORED")) {
+        withStored.add(definition.name());
       }
-      rootPages.put(Ascii.toLowerCase(charset.decode(row.slice(name, table - name))), rootPage);
     }
   }
 

@@ -90,22 +90,12 @@ final class SqlSession implements Session {
     return open;
   }
 
-  /** Whether an upgrade is due that fails requests until it has succeeded. */
-  boolean mustUpgrade() {
-    return runner().schema().upgradeNeed() == IndexUpgrade.Need.OLDER_SQLITE
-        || terms.isUpgradeDeferred();
-  }
-
   /** Must come before a request's statements. False if it waits for the write lock. */
   boolean upgradeIndexes() {
     if (!runner().schema().indexesMayBeStale() && !terms.isUpgradeDeferred()) {
       return true;
     }
-    if (!new IndexUpgrade(runner(), terms).run()) {
-      return false;
-    }
-    terms.setUpgradeDeferred(false);
-    return true;
+    return new IndexUpgrade(runner(), terms).run();
   }
 
   void endStream() {
@@ -198,7 +188,7 @@ final class SqlSession implements Session {
       abandoned = false;
     }
     state = State.IDLE;
-    terms.setUpgradeDeferred(false);
+    terms.endDeferral();
     carried = null;
     storedSql.clear();
     pipeline.drop();

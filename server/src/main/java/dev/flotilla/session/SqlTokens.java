@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -84,6 +85,19 @@ public final class SqlTokens {
     return Ascii.equalsIgnoreCase(token, word);
   }
 
+  boolean isAtAny(String... words) {
+    return Arrays.stream(words).anyMatch(this::isAt);
+  }
+
+  boolean isAtString() {
+    return token.startsWith("'");
+  }
+
+  /** Moves past a name, and gives it unquoted and in lower case. */
+  String nextName() {
+    return Ascii.toLowerCase(unquote(next()));
+  }
+
   boolean isAt(Pattern pattern) {
     return pattern.matcher(token).matches();
   }
@@ -124,7 +138,7 @@ public final class SqlTokens {
   static Set<String> words(String sql) {
     Set<String> words = new HashSet<>();
     for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
-      words.add(Ascii.toLowerCase(unquote(tokens.next())));
+      words.add(tokens.nextName());
     }
     return words;
   }

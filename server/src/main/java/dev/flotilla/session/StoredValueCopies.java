@@ -3,9 +3,9 @@ package dev.flotilla.session;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Whether a foreign key, trigger or virtual table may rest on the values that a table's stored
- * columns have now. It errs on the side of yes. It reads the schema once, for all tables.
+ * Tells what may rely on the values that a table's stored columns have now: indexes, constraints,
+ * triggers and virtual tables. It goes by the words of their definitions, and errs on the side of
+ * yes.
  */
 final class StoredValueCopies {
   private static final Pattern PICKS_THE_ROW =
@@ -29,7 +31,8 @@ final class StoredValueCopies {
   /** A trigger, view or virtual table. All but its SQL is in lower case. */
   private record Reader(String name, String table, String sql, Set<String> words) {}
 
-  private final List<Reader> triggers;
+  private final List<Reader> triggers = new ArrayList<>();
+  private final ListMultimap<String, String> indexesByTable = ArrayListMultimap.create();
   private final ListMultimap<String, Reader> triggersByTable = ArrayListMultimap.create();
   private final ListMultimap<String, Reader> viewsByWord = ArrayListMultimap.create();
   private final ListMultimap<String, Reader> virtualTablesByWord = ArrayListMultimap.create();
@@ -38,48 +41,46 @@ final class StoredValueCopies {
   /** By table, those on either side of a foreign key. */
   private final ListMultimap<String, String> keyColumns = ArrayListMultimap.create();
 
-  StoredValueCopies(UpkeepSql sql) {
-    triggers = read(sql, "type = 'trigger' AND name NOT GLOB 'flotilla: *'");
-    triggers.forEach(trigger -> triggersByTable.put(trigger.table(), trigger));
-    for (Reader view : read(sql, "type = 'view'")) {
-      view.words().forEach(word -> viewsByWord.put(word, view));
+  StoredValueCopies(Iterable<Definition> definitions) {
+    for (Definition definition : definitions) {
+      if (definition.isIndex()) {
+        indexesByTable.put(Ascii.toLowerCase(definition.table()), definition.sql());
+      } else if (!definition.isOrdinaryTable()) {
+        addReader(definition);
+      } else if (Ascii.toUpperCase(definition.sql()).contains("REFERENCES")) {
+        keyColumns.putAll(new TableColumns(definition.name(), definition.sql()).keyColumns());
+      }
     }
-    for (Reader table : read(sql, "type = 'table' AND rootpage = 0")) {
-      virtualTables.put(table.name(), table);
-      table.words().forEach(word -> virtualTablesByWord.put(word, table));
-    }
-    String keys =
-        """
-        WITH keys AS (SELECT s.name, f.*
-          FROM main.sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
-          WHERE s.type = 'table' AND s.rootpage)
-        SELECT lower(%s) FROM (SELECT name AS t, "from" AS c FROM keys
-          UNION SELECT "table", "to" FROM keys WHERE "to" NOTNULL) ORDER BY t, c
-        """;
-    Streams.forEachPair(
-        sql.apply(keys.formatted("t")).stream(),
-        sql.apply(keys.formatted("c")).stream(),
-        keyColumns::put);
   }
 
-  private static List<Reader> read(UpkeepSql sql, String condition) {
-    String all = " FROM main.sqlite_schema WHERE " + condition + " ORDER BY rowid";
-    List<String> names = sql.apply("SELECT lower(name)" + all);
-    List<String> tables = sql.apply("SELECT lower(tbl_name)" + all);
-    List<String> texts = sql.apply("SELECT sql" + all);
-    List<Reader> readers = new ArrayList<>();
-    for (int at = 0; at < names.size(); at++) {
-      String text = texts.get(at);
-      readers.add(new Reader(names.get(at), tables.get(at), text, SqlTokens.words(text)));
+  private void addReader(Definition definition) {
+    Reader reader =
+        new Reader(
+            Ascii.toLowerCase(definition.name()),
+            Ascii.toLowerCase(definition.table()),
+            definition.sql(),
+            SqlTokens.words(definition.sql()));
+    switch (definition.type()) {
+      case "view" -> reader.words().forEach(word -> viewsByWord.put(word, reader));
+      case "trigger" -> {
+        // Those that Flotilla has added only refuse writes.
+        if (!reader.name().startsWith("flotilla: ")) {
+          triggers.add(reader);
+          triggersByTable.put(reader.table(), reader);
+        }
+      }
+      default -> {
+        virtualTables.put(reader.name(), reader);
+        reader.words().forEach(word -> virtualTablesByWord.put(word, reader));
+      }
     }
-    return readers;
   }
 
-  boolean mayExist(GeneratedColumns generated) {
-    String table = Ascii.toLowerCase(generated.table());
-    List<String> names = generated.names();
+  /** Whether a change that no trigger and no foreign key hears of could leave a copy behind. */
+  boolean mayExist(TableColumns columns) {
+    String table = Ascii.toLowerCase(columns.table());
     List<String> stored =
-        generated.stored().stream().map(names::get).map(Ascii::toLowerCase).toList();
+        columns.stored().stream().mapToObj(columns::name).map(Ascii::toLowerCase).toList();
     Set<String> views = viewsOver(table);
     return !Collections.disjoint(stored, keyColumns.get(table))
         || virtualTables.values().stream()
@@ -90,59 +91,67 @@ final class StoredValueCopies {
                     || readsWithoutNames(reader, table, views));
   }
 
+  /** The stored columns that an UPDATE of another column could part from what relies on them. */
+  BitSet reliedOn(TableColumns columns) {
+    String table = Ascii.toLowerCase(columns.table());
+    Set<String> words = new HashSet<>(columns.constrained());
+    words.addAll(keyColumns.get(table));
+    for (String index : indexesByTable.get(table)) {
+      words.addAll(SqlTokens.words(index.substring(TableText.atFirstColumn(index).start())));
+    }
+    BitSet found = columns.storedBehind(words);
+    found.or(unfollowed(columns, trigger -> isForAnyColumn(trigger) && hasNoCondition(trigger)));
+    return found;
+  }
+
   /**
-   * The stored columns that an UPDATE of another column could part from a CHECK, a foreign key or a
-   * virtual table.
+   * Those that even an UPDATE which sets their inputs, to the same values, could part from a copy.
    */
-  List<Integer> unfollowedByUpdates(GeneratedColumns generated) {
-    List<Integer> constrained =
-        generated.storedBehind(
-            keyColumns.get(Ascii.toLowerCase(generated.table())),
-            TableText.checks(generated.definition()));
-    return Stream.concat(constrained.stream(), unfollowedInVirtualTables(generated).stream())
-        .distinct()
-        .sorted()
+  BitSet withLooseCopies(TableColumns columns) {
+    return unfollowed(columns, StoredValueCopies::hasNoCondition);
+  }
+
+  /** The SET clauses of all triggers that name the table. */
+  List<SetClause> setClausesOfTriggers(TableColumns columns) {
+    return triggers.stream()
+        .filter(trigger -> trigger.words().contains(Ascii.toLowerCase(columns.table())))
+        .flatMap(trigger -> SetClause.in(trigger.sql()).stream())
         .toList();
   }
 
-  /** A virtual table is taken to be kept up if the triggers that name it act at every UPDATE. */
-  List<Integer> unfollowedInVirtualTables(GeneratedColumns generated) {
-    String table = Ascii.toLowerCase(generated.table());
-    Set<String> views = viewsOver(table);
+  /**
+   * The stored columns that are read by an UPDATE trigger which may not act, or by a virtual table
+   * that no trigger is sure to keep up.
+   */
+  private BitSet unfollowed(TableColumns columns, Predicate<String> isSureToAct) {
+    String table = Ascii.toLowerCase(columns.table());
     List<Reader> own = triggersByTable.get(table);
+    List<Reader> onUpdate = own.stream().filter(it -> atEvent(it.sql()).isAt("UPDATE")).toList();
+    List<Reader> unsure = onUpdate.stream().filter(it -> !isSureToAct.test(it.sql())).toList();
     Set<Reader> near = virtualTablesOver(table);
     own.stream()
         .flatMap(trigger -> trigger.words().stream())
         .filter(virtualTables::containsKey)
         .forEach(name -> near.add(virtualTables.get(name)));
-    List<String> texts = new ArrayList<>();
+    List<Reader> readers = new ArrayList<>(unsure);
     for (Reader virtualTable : near) {
-      List<Reader> readers =
-          new ArrayList<>(
-              own.stream().filter(it -> it.words().contains(virtualTable.name())).toList());
-      List<String> onUpdate =
-          readers.stream().map(Reader::sql).filter(StoredValueCopies::isOnUpdate).toList();
-      if (onUpdate.isEmpty() || !onUpdate.stream().allMatch(StoredValueCopies::actsAtEveryUpdate)) {
+      List<Reader> feeding =
+          own.stream().filter(it -> it.words().contains(virtualTable.name())).toList();
+      if (Collections.disjoint(feeding, onUpdate) || !Collections.disjoint(feeding, unsure)) {
+        readers.addAll(feeding);
         readers.add(virtualTable);
-        for (Reader reader : readers) {
-          if (readsWithoutNames(reader, table, views)) {
-            return generated.stored();
-          }
-          if (reader.words().contains(table)) {
-            texts.add(reader.sql());
-          }
-        }
       }
     }
-    return texts.isEmpty()
-        ? List.of()
-        : generated.storedBehind(List.of(), String.join("\n", texts));
-  }
-
-  /** Whether a virtual table's definition names this table, or a view over it. */
-  boolean mayRead(String virtualTable, String table) {
-    return virtualTablesOver(Ascii.toLowerCase(table)).stream()
-        .anyMatch(reader -> Ascii.equalsIgnoreCase(reader.name(), virtualTable));
+    Set<String> views = viewsOver(table);
+    if (readers.stream().anyMatch(reader -> readsWithoutNames(reader, table, views))) {
+      return columns.stored();
+    }
+    return columns.storedBehind(
+        readers.stream()
+            .map(Reader::words)
+            .filter(words -> words.contains(table))
+            .flatMap(Set::stream)
+            .toList());
   }
 
   private Set<Reader> virtualTablesOver(String table) {
@@ -151,16 +160,13 @@ final class StoredValueCopies {
     return found;
   }
 
-  static boolean isOnUpdate(String trigger) {
-    return atEvent(trigger).isAt("UPDATE");
+  private static boolean isForAnyColumn(String trigger) {
+    return atEvent(trigger).skip("UPDATE", "ON");
   }
 
   /** A condition may be in its head, or in any of its statements. */
-  private static boolean actsAtEveryUpdate(String trigger) {
+  private static boolean hasNoCondition(String trigger) {
     SqlTokens tokens = atEvent(trigger);
-    if (!tokens.skip("UPDATE", "ON")) {
-      return false;
-    }
     StringBuilder rest = new StringBuilder(" ");
     while (!tokens.isAt("")) {
       rest.append(tokens.next().replaceAll("\\s", "")).append(' ');

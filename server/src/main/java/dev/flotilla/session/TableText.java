@@ -25,7 +25,7 @@ public record TableText(String head, String column, String tail) {
         createTable.substring(end));
   }
 
-  private static SqlTokens atFirstColumn(String createTable) {
+  static SqlTokens atFirstColumn(String createTable) {
     SqlTokens tokens = new SqlTokens(createTable);
     while (!tokens.skip("(") && !tokens.isAt("")) {
       tokens.next();
@@ -122,37 +122,6 @@ public record TableText(String head, String column, String tail) {
     return start;
   }
 
-  /** The expressions of all of a table's CHECKs, as one text. */
-  static String checks(String createTable) {
-    StringBuilder checks = new StringBuilder();
-    for (SqlTokens tokens = new SqlTokens(createTable); !tokens.isAt(""); ) {
-      if (Ascii.equalsIgnoreCase(tokens.next(), "CHECK")) {
-        int start = tokens.start();
-        tokens.next();
-        skipRestOfBracket(tokens);
-        checks.append(createTable, start, tokens.previousEnd());
-      }
-    }
-    return checks.toString();
-  }
-
-  /** Whether the expression has this word, if only as the name of a function or a type. */
-  boolean mentions(String name) {
-    return spellings(name).findAny().isPresent();
-  }
-
-  /** Whether it has the word so that, without such a column, it would be a string or a truth. */
-  boolean mayTakeForValue(String name) {
-    return spellings(name).anyMatch(token -> token.matches("(?is)\".*|true|false"));
-  }
-
-  private Stream<String> spellings(String name) {
-    SqlTokens tokens = new SqlTokens(expression());
-    return Stream.iterate(tokens.next(), token -> !token.isEmpty(), _ -> tokens.next())
-        .filter(token -> !token.startsWith("'"))
-        .filter(token -> Ascii.equalsIgnoreCase(SqlTokens.unquote(token), name));
-  }
-
   public static String withoutStrict(String createTable) {
     SqlTokens tokens = atFirstColumn(createTable);
     skipRestOfBracket(tokens);
@@ -213,7 +182,7 @@ public record TableText(String head, String column, String tail) {
     return twin.append(sql, copied, sql.length()).toString();
   }
 
-  private static void skipRestOfBracket(SqlTokens tokens) {
+  static void skipRestOfBracket(SqlTokens tokens) {
     do {
       tokens.skipItem();
     } while (tokens.next().equals(","));

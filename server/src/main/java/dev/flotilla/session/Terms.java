@@ -5,6 +5,7 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_INTERRUPT;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -26,7 +27,7 @@ final class Terms {
   private boolean readOnly;
   private boolean brief;
   private boolean upkeep;
-  private boolean upgradeDeferred;
+  private @Nullable List<String> unlistedIndexes;
   private long deadlineNanos;
   private long checkedNanos;
   private int pagesRead;
@@ -102,11 +103,20 @@ final class Terms {
 
   /** Whether the stream has run a statement ahead of an {@link IndexUpgrade} that is still due. */
   boolean isUpgradeDeferred() {
-    return upgradeDeferred;
+    return unlistedIndexes != null;
   }
 
-  void setUpgradeDeferred(boolean deferred) {
-    upgradeDeferred = deferred;
+  /** The indexes that such an upgrade could neither rebuild nor note in the {@link IndexLists}. */
+  List<String> unlistedIndexes() {
+    return unlistedIndexes == null ? List.of() : unlistedIndexes;
+  }
+
+  void deferUpgrade(List<String> indexes) {
+    unlistedIndexes = indexes;
+  }
+
+  void endDeferral() {
+    unlistedIndexes = null;
   }
 
   Answer answer() {

@@ -2,6 +2,8 @@ package dev.flotilla.session;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Action;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +48,7 @@ final class Traits {
   private String trigger = "";
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
-  private @Nullable String newIndex;
-  private @Nullable String definedTable;
+  private @Nullable Set<String> builtIndexes;
   private boolean hasPragma;
   private boolean inspects;
   private boolean checksIntegrity;
@@ -64,6 +65,7 @@ final class Traits {
   private boolean analyzes;
   private boolean hasTriggeredWrites;
   private boolean mayInsert;
+  private boolean mayUpdate;
   private boolean inTrigger;
   private boolean triggersMayInsert;
   private boolean triggersMayUpdate;
@@ -161,9 +163,10 @@ final class Traits {
       }
       case MAINTAIN -> {
         decide(Kind.DEFINE);
-        // ALTER TABLE has the schema as its subject. REINDEX and CREATE VIEW have no table.
-        if (!detail.isEmpty() && (schema.isEmpty() ? subject : schema).equals("main")) {
-          definedTable = detail;
+        // Only REINDEX and CREATE VIEW come with no table, and no index has a new view's name.
+        if (detail.isEmpty() && schema.equals("main")) {
+          builtIndexes = builtIndexes == null ? new HashSet<>() : builtIndexes;
+          builtIndexes.add(subject);
         }
       }
       case ANALYZE -> {
@@ -173,12 +176,10 @@ final class Traits {
       case CREATE_TABLE -> {
         decide(Kind.DEFINE);
         namesNewTable |= schema.equals("main");
-        definedTable = namesNewTable ? subject : null;
       }
       case CREATE_INDEX -> {
         decide(Kind.DEFINE);
         createsTableOrIndex = true;
-        newIndex = namesNewTable ? null : subject;
       }
       case PRAGMA -> {
         // Full-text tables read pragmas of their own while a statement on them compiles.
@@ -227,6 +228,7 @@ final class Traits {
       return;
     }
     decide(write);
+    mayUpdate |= write == Kind.UPDATE;
     // An update of a virtual table, or of a view, can insert too.
     mayInsert |= write == Kind.INSERT || kind == Kind.UPDATE;
     triggersMayInsert |= byTrigger && write == Kind.INSERT && !unindexes.test(trigger, table);
@@ -308,14 +310,19 @@ final class Traits {
     return createsTableOrIndex;
   }
 
-  /** The index that a CREATE INDEX adds to the main database. */
-  @Nullable String newIndex() {
-    return newIndex;
+  /** The indexes of the main database that it fills from scratch, as REINDEX does. */
+  Set<String> builtIndexes() {
+    return builtIndexes == null ? Set.of() : builtIndexes;
   }
 
-  /** The table of the main database that it creates, alters or gives a trigger. */
-  @Nullable String definedTable() {
-    return namesNewTable && !createsTableOrIndex ? null : definedTable;
+  /** Whether it, or a trigger or a foreign key's action that it can set off, may update rows. */
+  boolean mayUpdate() {
+    return mayUpdate;
+  }
+
+  /** SQLite has compiled an UPDATE while the statement ran. */
+  void onLateUpdate() {
+    mayUpdate = true;
   }
 
   boolean hasDeferredSetting() {

@@ -17,7 +17,7 @@ record Unindexing(String trigger, String table) {
     SqlTokens tokens = new SqlTokens(sql);
     while (!tokens.isAt("")) {
       if (Ascii.equalsIgnoreCase(tokens.next(), "INTO")) {
-        String table = name(tokens);
+        String table = tokens.nextName();
         (isCommand(tokens, table) ? commanded : filled).add(table);
       }
     }
@@ -27,7 +27,7 @@ record Unindexing(String trigger, String table) {
   }
 
   private static boolean isCommand(SqlTokens tokens, String table) {
-    if (!tokens.skip("(") || !name(tokens).equals(table)) {
+    if (!tokens.skip("(") || !tokens.nextName().equals(table)) {
       return false;
     }
     skipItems(tokens);
@@ -42,9 +42,5 @@ record Unindexing(String trigger, String table) {
     while (tokens.skip(",")) {
       tokens.skipItem();
     }
-  }
-
-  private static String name(SqlTokens tokens) {
-    return Ascii.toLowerCase(SqlTokens.unquote(tokens.next()));
   }
 }

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
  *
  * @param query runs a statement, and gives its first column as text
  * @param unchecked runs one as {@link Connection#executeUnchecked} does
+ * @param uncheckedUpdate runs one as {@link Connection#updateUnchecked} does
  * @param withShortReals does work as {@link Connection#withShortReals} does
  * @param isAboutData whether a failure is due to the database's definitions or rows, and not to a
  *     limit or the disk
@@ -24,13 +25,19 @@ import java.util.function.Predicate;
 public record UpkeepSql(
     Function<String, List<String>> query,
     Consumer<String> unchecked,
+    Consumer<String> uncheckedUpdate,
     Consumer<Runnable> withShortReals,
     Predicate<RuntimeException> isAboutData,
     Predicate<RuntimeException> isCorruption) {
   /** For a full-text index that the app keeps, which plain SQL can leave malformed. */
   UpkeepSql takingCorruptionForData() {
     return new UpkeepSql(
-        query, unchecked, withShortReals, isAboutData.or(isCorruption), isCorruption);
+        query,
+        unchecked,
+        uncheckedUpdate,
+        withShortReals,
+        isAboutData.or(isCorruption),
+        isCorruption);
   }
 
   List<String> apply(String sql) {

@@ -4,7 +4,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.session.ComputedIndexes;
 import dev.flotilla.session.FullTextIndexes;
-import dev.flotilla.session.UnindexedStoredColumns;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
@@ -62,9 +61,6 @@ final class Integrity {
         ComputedIndexes indexes = indexesOf(database);
         // A dump has an older stored value only where it spells one out, so that it comes back.
         mend(database, isDump ? indexes::rebuildStaleKeepingValues : indexes::rebuildStale);
-        UnindexedStoredColumns stored = new UnindexedStoredColumns(database.upkeep());
-        stored.findStale();
-        mend(database, stored::protect);
       }
       if (!finding.equals("ok")) {
         judgeEveryFinding(database);

@@ -136,6 +136,7 @@ final class LocalDatabase implements Supervisor, Closeable {
     return new UpkeepSql(
         this::column,
         connection::executeUnchecked,
+        connection::updateUnchecked,
         connection::withShortReals,
         LocalDatabase::isAboutData,
         failure ->

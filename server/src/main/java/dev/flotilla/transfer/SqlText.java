@@ -16,8 +16,13 @@ final class SqlText {
    */
   private static final MathContext REAL_DIGITS = new MathContext(18);
 
-  /** Far below this, SQLite 3.40 misreads the last bit, however many digits it is given. */
-  private static final double TINY = 0x1p-800;
+  /**
+   * Far outside this range, SQLite 3.40 and 3.51 misread the last bit, however many digits they are
+   * given.
+   */
+  private static final double TINY = 0x1p-200;
+
+  private static final double HUGE = 1 / TINY;
 
   private SqlText() {}
 
@@ -38,9 +43,11 @@ final class SqlText {
     if (value == 0) {
       return Double.toString(value);
     }
-    if (Math.abs(value) < TINY) {
+    double size = Math.abs(value);
+    if (size < TINY || size > HUGE) {
       // Scaling by a power of two is exact.
-      return real(value / TINY) + "*" + real(TINY);
+      double factor = size < TINY ? TINY : HUGE;
+      return real(value / factor) + "*" + real(factor);
     }
     String digits = new BigDecimal(value).round(REAL_DIGITS).toString();
     return digits.contains(".") ? digits : digits + ".0";

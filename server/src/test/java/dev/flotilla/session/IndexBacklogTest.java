@@ -3,7 +3,6 @@ package dev.flotilla.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
-import com.google.common.io.Resources;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
@@ -22,11 +21,7 @@ class IndexBacklogTest extends SessionFixture {
   private static final String DEAR =
       "SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67";
   private static final String LISTS =
-      "SELECT count(*) FROM sqlite_schema WHERE name = '" + IndexBacklog.VIEW + "'";
-
-  private static byte[] stored(String name) throws IOException {
-    return Resources.toByteArray(Resources.getResource("stored/" + name));
-  }
+      "SELECT count(*) FROM sqlite_schema WHERE name = '" + IndexLists.VIEW + "'";
 
   private void load(String name) throws IOException {
     load(stored(name));
@@ -48,6 +43,7 @@ class IndexBacklogTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void anIndexThatRelease020LeftStaleIsMendedHoweverLongThatTakes() throws IOException {
     failTheSecondLook();
     Client client = connect();
@@ -60,6 +56,7 @@ class IndexBacklogTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void slowRequestsShareTheWorkAndNoneFailsOrSeesIt() throws IOException {
     load("sqlite-3.40-more.db");
     nanosPerClockReading = REQUEST_NANOS / 600;
@@ -100,13 +97,14 @@ class IndexBacklogTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void anIndexThatNoRequestHasTimeForHoldsUpOneOnly() throws IOException {
     load("sqlite-3.40-endless.db");
     nanosPerClockReading = REQUEST_NANOS / 20_000;
     connect()
         .run(
             "CREATE VIEW \"%s\" (\"flotilla: index\") AS VALUES ('second'), ('first')"
-                .formatted(IndexBacklog.VIEW));
+                .formatted(IndexLists.VIEW));
     Client client = connect();
 
     assertThat(client.query(LISTS)).isEqualTo("1");
@@ -138,17 +136,17 @@ class IndexBacklogTest extends SessionFixture {
   @ParameterizedTest
   @ValueSource(strings = {"AS SELECT 'a'", "(name) AS VALUES ('a')"})
   void aViewOfTheAppsIsKeptWhateverItsName(String definition) {
-    connect().run("CREATE VIEW \"%s\" %s".formatted(IndexBacklog.VIEW, definition));
+    connect().run("CREATE VIEW \"%s\" %s".formatted(IndexLists.VIEW, definition));
     connect().run("SELECT 1");
 
-    assertThat(connect().query("SELECT name FROM sqlite_schema")).isEqualTo(IndexBacklog.VIEW);
+    assertThat(connect().query("SELECT name FROM sqlite_schema")).isEqualTo(IndexLists.VIEW);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"VIEW", "TABLE"})
   void theListTakesAnotherNameIfTheAppHasItsOwn(String kind, @TempDir Path dir) throws Exception {
     Path path = Files.write(dir.resolve("taken.db"), stored("sqlite-3.40-more.db"));
-    String name = Quote.name(Ascii.toUpperCase(IndexBacklog.VIEW));
+    String name = Quote.name(Ascii.toUpperCase(IndexLists.VIEW));
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + path)) {
       connection
           .createStatement()
@@ -165,7 +163,7 @@ class IndexBacklogTest extends SessionFixture {
 
   @Test
   void aViewOfTheAppsWithThatNameHarmsNothing() {
-    connect("CREATE VIEW \"%s\" AS SELECT * FROM missing".formatted(IndexBacklog.VIEW));
+    connect("CREATE VIEW \"%s\" AS SELECT * FROM missing".formatted(IndexLists.VIEW));
 
     assertThat(connect().query(LISTS)).isEqualTo("1");
     assertThat(database.commits).isEmpty();

@@ -3,10 +3,7 @@ package dev.flotilla.session;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
-import dev.flotilla.fleet.Limits;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IndexUpgradeTest extends SessionFixture {
   private static final String BY_EXPRESSION =
       "SELECT count(*) FROM prices INDEXED BY by_text WHERE x || '' = (0.1 + 0.2) || ''";
+  private static final String DEAR =
+      "SELECT name FROM item INDEXED BY dear WHERE round(price, 2) > 2.67";
 
   @BeforeEach
   void load() throws IOException {
@@ -28,7 +27,7 @@ class IndexUpgradeTest extends SessionFixture {
 
   private void load(String name, int writer) throws IOException {
     byte[] file = Resources.toByteArray(Resources.getResource("stored/" + name));
-    ByteBuffer.wrap(file).putInt(96, writer);
+    ByteBuffer.wrap(file).putInt(96, Math.min(writer, Sqlite.load().versionNumber()));
     database = new MemoryDatabase();
     database.load(file);
   }
@@ -50,6 +49,7 @@ class IndexUpgradeTest extends SessionFixture {
   /** Release 0.2.0 has stamped such a database with its own SQLite's version. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @NeedsLongReals
   void whatTheIntegrityCheckMissesIsRebuiltToo(boolean stamped) throws IOException {
     load("sqlite-3.40-more.db", stamped ? Sqlite.load().versionNumber() : 3_040_001);
     Client client = connect();
@@ -146,24 +146,25 @@ class IndexUpgradeTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void noUpdatePartsAnOlderStoredColumnFromItsIndex() throws IOException {
     load("sqlite-3.40-named.db", 3_040_001);
     Client client = connect();
 
-    String refusal = client.error("UPDATE stock SET count = 4");
+    assertThat(client.error("UPDATE stock SET count = 4")).contains("stock.code");
     client.run(
         "INSERT INTO stock VALUES (0.1 + 0.2, 0), (1, 0)",
         "UPDATE stock SET count = 1 WHERE count = 0",
         "UPDATE stock SET net = 2 WHERE net = 1");
     assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
 
-    client.run(refusal.substring(refusal.indexOf("DROP TRIGGER"), refusal.indexOf("; then")));
-    client.run("UPDATE stock SET net = net", "UPDATE stock SET count = 4");
+    client.runAfterRemedy("UPDATE stock SET count = 4");
     assertThat(client.query("PRAGMA integrity_check(stock)")).isEqualTo("ok");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
+  @NeedsLongReals
   void anOlderStoredColumnCanBeIndexedLater(int writer) throws IOException {
     load("sqlite-3.40-unindexed.db", writer);
     Client client = connect();
@@ -208,6 +209,7 @@ class IndexUpgradeTest extends SessionFixture {
         "CREATE INDEX later ON named (net) WHERE code = '3.3'",
         "BEGIN; ALTER TABLE named ADD COLUMN v AS (code); CREATE INDEX later ON named (v); COMMIT"
       })
+  @NeedsLongReals
   void anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected(String sql) throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);
     Client client = sql.contains(";") ? connect(sql) : connect();
@@ -215,16 +217,15 @@ class IndexUpgradeTest extends SessionFixture {
       client.run(sql);
     }
 
-    String refusal = client.error("UPDATE named SET count = 4");
+    assertThat(client.error("UPDATE named SET count = 4")).contains("named.code");
     assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
 
-    client.run(refusal.substring(refusal.indexOf("DROP TRIGGER"), refusal.indexOf("; then")));
-    client.run("UPDATE named SET net = net", "UPDATE named SET count = 4");
+    client.runAfterRemedy("UPDATE named SET count = 4");
     assertThat(client.query("PRAGMA integrity_check(named)")).isEqualTo("ok");
   }
 
   @Test
-  void noOtherIndexBringsATrigger() throws IOException {
+  void noOtherIndexBringsARefusal() throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);
     Client client =
         connect(
@@ -243,7 +244,7 @@ class IndexUpgradeTest extends SessionFixture {
 
     assertThat(client.query("SELECT count(*) FROM named")).isEqualTo("3");
     assertThat(client.query("SELECT name FROM sqlite_schema WHERE name LIKE 'flotilla%'"))
-        .isEqualTo("flotilla: old stored columns in chained");
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -278,13 +279,9 @@ class IndexUpgradeTest extends SessionFixture {
   }
 
   @Test
-  void aDatabaseWithNoIndexOpensEvenIfItsTriggerCannotBeCommitted() throws IOException {
+  void aDatabaseWithNoIndexOpensEvenIfNothingCanBeCommitted() throws IOException {
     load("sqlite-3.40-long.db", 3_040_001);
-    limits =
-        new ObjectMapper()
-            .convertValue(
-                new ObjectMapper().<ObjectNode>valueToTree(limits).put("transactionBytes", 1),
-                Limits.class);
+    limitTransactionsTo(1);
 
     assertThat(connect().query("SELECT count(*) FROM t")).isEqualTo("3001");
     assertThat(database.commits).isEmpty();
@@ -296,10 +293,10 @@ class IndexUpgradeTest extends SessionFixture {
     Client client = connect();
     String alter = "ALTER TABLE Followed ALTER COLUMN price TO price real";
 
-    assertThat(client.error(alter)).contains("an older SQLite", "transaction: UPDATE the table");
+    assertThat(client.error(alter)).contains("an older SQLite", "run UPDATE \"followed\"");
     assertThat(client.query("SELECT label FROM search('68')")).isEqualTo("a 2.68");
     assertThat(client.error("ALTER TABLE missed ALTER COLUMN price TO price real"))
-        .contains("DROP TRIGGER \"flotilla: old stored columns in missed\"");
+        .contains("run UPDATE \"missed\" SET \"price\" = \"price\"");
 
     client.run("UPDATE followed SET price = price", alter);
     client.run("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)");
@@ -321,16 +318,14 @@ class IndexUpgradeTest extends SessionFixture {
             """);
 
     for (String table : List.of("beside", "earlier")) {
-      String refusal = client.error("UPDATE " + table + " SET note = 4");
-      client.run(refusal.substring(refusal.indexOf("DROP TRIGGER"), refusal.indexOf("; then")));
-      client.run("UPDATE " + table + " SET price = price", "UPDATE " + table + " SET note = 4");
+      client.runAfterRemedy("UPDATE " + table + " SET note = 4");
     }
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "REAL", "TEXT", "INT", "NUMERIC"})
-  void theTriggerRefusesNoRowThatIsUpToDate(String type) throws IOException {
+  void noRowThatIsUpToDateIsRefused(String type) throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);
     for (String input : List.of("", "REAL", "TEXT", "INT")) {
       Client client =
@@ -343,13 +338,12 @@ class IndexUpgradeTest extends SessionFixture {
               """
                   .formatted(input, type));
 
-      assertThat(client.query("SELECT count(*) FROM sqlite_schema WHERE tbl_name = 'sound'"))
-          .isEqualTo("3");
       client.run("UPDATE sound SET count = 4", "DROP TABLE sound");
     }
   }
 
   @Test
+  @NeedsLongReals
   void aScriptsIndexBesideStoredColumnsWaitsForTheLockAndRunsOnce() throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);
     Client other = connect();
@@ -372,6 +366,7 @@ class IndexUpgradeTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void noTriggerOfTheAppsLetsAHarmfulUpdatePass() throws IOException {
     load("sqlite-3.40-unindexed.db", 3_040_001);
     Client client = connect();
@@ -394,6 +389,7 @@ class IndexUpgradeTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling() throws IOException {
     load("sqlite-3.40-search.db", 3_040_001);
     Client client = connect();
@@ -419,6 +415,7 @@ class IndexUpgradeTest extends SessionFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
+  @NeedsLongReals
   void aRebuiltFts4IndexOutlastsALaterStepThatIsUndone(int writer) throws IOException {
     load("sqlite-3.40-texts.db", writer);
 
@@ -427,6 +424,7 @@ class IndexUpgradeTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled() throws IOException {
     load("sqlite-3.40-search.db", 3_040_001);
 
@@ -437,6 +435,7 @@ class IndexUpgradeTest extends SessionFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
+  @NeedsLongReals
   void onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom(int writer)
       throws IOException {
     load("sqlite-3.40-texts.db", writer);
@@ -468,6 +467,7 @@ class IndexUpgradeTest extends SessionFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
+  @NeedsLongReals
   void oldWordsGoAndAMalformedIndexIsLeftToTheApp(int writer) throws IOException {
     load("sqlite-3.40-words.db", writer);
     Client client = connect();
@@ -496,37 +496,11 @@ class IndexUpgradeTest extends SessionFixture {
   @Test
   void respellingThatWritesTooMuchIsUndoneAndTheRestIsDone() throws IOException {
     load("sqlite-3.40-words.db", 3_040_001);
-    limits =
-        new ObjectMapper()
-            .convertValue(
-                new ObjectMapper().<ObjectNode>valueToTree(limits).put("transactionBytes", 16_384),
-                Limits.class);
+    limitTransactionsTo(16_384);
 
     assertThat(connect().query("PRAGMA integrity_check(item)")).isEqualTo("ok");
     assertThat(connect().query("SELECT rowid FROM plain('8')")).isEqualTo("1");
     assertThat(database.commits).containsExactly(Backing.UPKEEP);
-  }
-
-  @Test
-  void dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue() throws IOException {
-    Limits usual = limits;
-    limits =
-        new ObjectMapper()
-            .convertValue(
-                new ObjectMapper().<ObjectNode>valueToTree(usual).put("transactionBytes", 12_288),
-                Limits.class);
-    Client client = connect();
-    assertThat(client.error(BY_EXPRESSION)).contains("limit", "DROP INDEX");
-    client.readOnly = true;
-    assertThat(client.error("DROP INDEX by_email")).startsWith("SQLITE_READONLY");
-    client.readOnly = false;
-
-    client.run("DROP INDEX by_email");
-    assertThat(client.error(BY_EXPRESSION)).contains("limit");
-    assertThat(connect().error(BY_EXPRESSION)).contains("limit");
-
-    client.run("DROP INDEX \"timed ' ones\"");
-    assertThat(client.query(BY_EXPRESSION)).isEqualTo("1");
   }
 
   @Test
@@ -544,12 +518,7 @@ class IndexUpgradeTest extends SessionFixture {
   @Test
   void databaseThatWasInUseOpensEvenIfNothingCanBeCommitted() throws IOException {
     load("sqlite-3.40-more.db", Sqlite.load().versionNumber());
-    Limits usual = limits;
-    limits =
-        new ObjectMapper()
-            .convertValue(
-                new ObjectMapper().<ObjectNode>valueToTree(usual).put("transactionBytes", 1),
-                Limits.class);
+    limitTransactionsTo(1);
 
     assertThat(connect().query("SELECT count(*) FROM item")).isEqualTo("3");
     assertThat(database.commits).isEmpty();
@@ -597,17 +566,26 @@ class IndexUpgradeTest extends SessionFixture {
   }
 
   @Test
-  void nothingRunsUntilItHasSucceeded() {
-    Client client = connect();
-    for (long step = REQUEST_NANOS / 30; database.commits.isEmpty(); step /= 2) {
-      nanosPerClockReading = step;
-      var result = client.send(Requests.execute(BY_EXPRESSION));
-      if (database.commits.isEmpty()) {
-        assertThat(result.getError().getMessage()).contains("out of time");
+  void noStatementUsesAnIndexUntilItHasBeenRebuilt() throws IOException {
+    int refusals = 0;
+    for (int readings = 10; readings < 2_000; readings += 1 + readings / 20) {
+      load("sqlite-3.40-more.db", 3_040_001);
+      Client client = connect();
+      nanosPerClockReading = REQUEST_NANOS / readings;
+      for (int request = 0; request < 3; request++) {
+        var result = client.send(Requests.execute(DEAR));
+        if (result.hasError()) {
+          refusals++;
+          assertThat(result.getError().getMessage()).containsAnyOf("out of time", "index dear");
+        } else {
+          assertThat(Requests.text(result.getOk().getExecute().getResult())).isEqualTo("pad");
+        }
         assertThat(database.isIdle()).isTrue();
       }
+      nanosPerClockReading = 0;
+      assertThat(client.query(DEAR)).as("after %s readings", readings).isEqualTo("pad");
+      client.session.close();
     }
-    nanosPerClockReading = 0;
-    assertThat(client.query(BY_EXPRESSION)).isEqualTo("1");
+    assertThat(refusals).isPositive();
   }
 }

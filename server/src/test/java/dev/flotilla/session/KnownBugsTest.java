@@ -15,35 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class KnownBugsTest extends SessionFixture {
-  @Test
-  @ExpectedToFail("UNIQUE")
-  void aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds() throws IOException {
-    assertThat(open("sqlite-3.40-constraint.db").query("SELECT count(*) FROM item")).isEqualTo("2");
-  }
-
-  @Test
-  @ExpectedToFail("rows found")
-  void anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled() throws IOException {
-    assertThat(open("sqlite-3.40-search.db").query("SELECT count(*) FROM some('3000000000000003')"))
-        .as("rows found")
-        .isEqualTo("2");
-  }
 
   @Test
   @ExpectedToFail("typed.b")
   void anOlderStrictTableWithAMistypedVirtualColumnCanBeRead() throws IOException {
     assertThat(open("sqlite-3.40-odd.db").execute("SELECT * FROM typed").getRowsCount())
         .isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail("stale rows")
-  void anOlderUniqueStoredColumnHoldsWhatItsExpressionGives() throws IOException {
-    assertThat(
-            open("sqlite-3.40-odd.db")
-                .query("SELECT count(*) FROM merged WHERE cents != round(x, 2)"))
-        .as("stale rows")
-        .isEqualTo("0");
   }
 
   @Test
@@ -97,7 +74,7 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("rows found")
+  @ExpectedToFail("would use the index")
   void anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes()
       throws IOException {
     byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-more.db"));
@@ -141,53 +118,6 @@ class KnownBugsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("rows found")
-  void aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger() throws IOException {
-    Client client = open("sqlite-3.40-unindexed.db");
-    client.run(
-        "CREATE TABLE copy (net REAL, count, label TEXT AS (net || '') STORED)",
-        "CREATE VIRTUAL TABLE search USING fts5 (label, content = copy)",
-        "INSERT INTO copy SELECT * FROM free",
-        "INSERT INTO search (search) VALUES ('rebuild')");
-
-    var _ = client.send(Requests.execute("UPDATE copy SET count = 4"));
-
-    assertThat(client.query("SELECT count(*) FROM copy, search('\"' || copy.label || '\"')"))
-        .as("rows found")
-        .isEqualTo("1");
-  }
-
-  @Test
-  @ExpectedToFail("an older SQLite")
-  void anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped() throws IOException {
-    Client client = open("sqlite-3.40-unindexed.db");
-
-    client.run("CREATE INDEX i ON free (label)", "DROP INDEX i", "UPDATE free SET count = 4");
-  }
-
-  @Test
-  @ExpectedToFail("missing from index")
-  void aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex() {
-    Client client =
-        connect("CREATE TABLE t (n, j, s AS (json_array(j)) STORED); CREATE INDEX i ON t (s)");
-
-    client.run("INSERT INTO t VALUES (1, json('[1]'))");
-    var _ = client.send(Requests.execute("UPDATE t SET n = 2"));
-
-    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
-  }
-
-  @Test
-  @ExpectedToFail("missing from index")
-  void soDoesAnExpressionThatEmbedsIt() {
-    Client client = connect("CREATE TABLE t (j); CREATE INDEX i ON t (json_array(j))");
-
-    client.run("INSERT INTO t VALUES (json('[1]'))");
-
-    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
-  }
-
-  @Test
   @ExpectedToFail("x = json(x)")
   void anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson() throws IOException {
     Client client = open("sqlite-3.40-json.db");
@@ -203,10 +133,5 @@ class KnownBugsTest extends SessionFixture {
     Client client = open("sqlite-3.40-parent.db");
 
     assertThat(client.execute("DELETE FROM item WHERE id = 3").getAffectedRowCount()).isOne();
-  }
-
-  private Client open(String stored) throws IOException {
-    database.load(Resources.toByteArray(Resources.getResource("stored/" + stored)));
-    return connect();
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.time.Duration;
@@ -223,9 +224,15 @@ class LimitsTest extends SessionFixture {
           for (String sql :
               List.of(
                   "WITH v0 AS (SELECT 1), " + chain + " SELECT * FROM v25000",
-                  "SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000),
                   "SELECT json('" + "[".repeat(100_000) + "')")) {
             assertThat(client.error(sql)).matches("SQLITE_(ERROR|NOMEM): .*");
+          }
+          String brackets = "SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000);
+          if (Sqlite.load().versionNumber() < 3_052_000) {
+            // Arm's version sets its parser's depth no limit but that on memory.
+            assertThat(client.query(brackets)).isEqualTo("1");
+          } else {
+            assertThat(client.error(brackets)).matches("SQLITE_(ERROR|NOMEM): .*");
           }
           // Later libraries refuse this one, and 3.40 recurses once for each NOT.
           client.send(execute("SELECT * FROM f(" + not + ")"));

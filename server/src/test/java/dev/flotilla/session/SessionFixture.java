@@ -2,12 +2,16 @@ package dev.flotilla.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +65,24 @@ abstract class SessionFixture {
     return client;
   }
 
+  /** Loads one of the files in {@code stored/}, and connects. */
+  Client open(String name) throws IOException {
+    database.load(stored(name));
+    return connect();
+  }
+
+  static byte[] stored(String name) throws IOException {
+    return Resources.toByteArray(Resources.getResource("stored/" + name));
+  }
+
+  /** Call it before the first stream connects. */
+  void limitTransactionsTo(int bytes) {
+    ObjectMapper json = new ObjectMapper();
+    limits =
+        json.convertValue(
+            json.<ObjectNode>valueToTree(limits).put("transactionBytes", bytes), Limits.class);
+  }
+
   @AfterEach
   void closingReleasesEverything() {
     for (Client client : clients) {
@@ -108,6 +130,13 @@ abstract class SessionFixture {
 
     String query(String sql, Object... args) {
       return Requests.text(execute(sql, args));
+    }
+
+    /** Runs a write that is refused for a stored column's sake, then the remedy, then the write. */
+    void runAfterRemedy(String write) {
+      String refusal = error(write);
+      assertThat(refusal).startsWith("SQLITE_CONSTRAINT").contains("an older SQLite");
+      run(refusal.substring(refusal.indexOf("UPDATE \""), refusal.indexOf("; then")), write);
     }
 
     /** The code and the message of a statement that must fail. */

@@ -2,8 +2,9 @@ package dev.flotilla.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.Resources;
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.sqlite.WriterMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -57,7 +58,8 @@ class StoredColumnsTest extends SessionFixture {
     client.run(
         "ALTER TABLE t ALTER COLUMN note TO note TEXT",
         "ALTER TABLE t ALTER COLUMN x TO x COLLATE RTRIM",
-        "CREATE INDEX by_s ON t (s)");
+        "CREATE INDEX by_s ON t (s)",
+        "UPDATE t SET note = 2");
 
     assertThat(client.query(values)).isEqualTo(before);
     assertThat(client.query(STOPS)).isEmpty();
@@ -121,6 +123,7 @@ class StoredColumnsTest extends SessionFixture {
         END
         """
       })
+  @NeedsLongReals
   void whatComesToRestOnAnOlderStoredValueLaterIsProtected(String sql) throws IOException {
     open("sqlite-3.40-unindexed.db");
     Client client = connect(sql);
@@ -147,6 +150,7 @@ class StoredColumnsTest extends SessionFixture {
         END;
         """
       })
+  @NeedsLongReals
   void theUsualFullTextSetupRefusesNoUpdate(String sql) throws IOException {
     open("sqlite-3.40-unindexed.db");
     Client client = connect(sql + "INSERT INTO s (s) VALUES ('rebuild')");
@@ -159,7 +163,6 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("fails")
   void aFullTextIndexIsProtectedWhileTheTriggerThatKeptItUpIsGone() throws IOException {
     Client client = open("sqlite-3.40-drifting.db");
     String trigger = client.query("SELECT sql FROM sqlite_schema WHERE name = 'on_any'");
@@ -172,7 +175,7 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("fails")
+  @NeedsLongReals
   void soIsOneWhoseViewComesLater() throws IOException {
     whatComesToRestOnAnOlderStoredValueLaterIsProtected(
         "CREATE VIRTUAL TABLE s USING fts5 (label, content=v); CREATE VIEW V AS SELECT * FROM"
@@ -180,7 +183,7 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("fails")
+  @NeedsLongReals
   void orWhoseViewsViewDoes() throws IOException {
     whatComesToRestOnAnOlderStoredValueLaterIsProtected(
         """
@@ -191,7 +194,7 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("fails")
+  @NeedsLongReals
   void orWhoseTableGetsItsNameLater() throws IOException {
     whatComesToRestOnAnOlderStoredValueLaterIsProtected(
         """
@@ -202,7 +205,7 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("fails")
+  @NeedsLongReals
   void orWhoseColumnDoes() throws IOException {
     whatComesToRestOnAnOlderStoredValueLaterIsProtected(
         """
@@ -298,6 +301,7 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
+  @NeedsLongReals
   void aTriggerOfTheAppsIsKeptWhateverItsName() throws IOException {
     Client client = open("sqlite-3.40-unindexed.db");
     client.run(
@@ -330,26 +334,31 @@ class StoredColumnsTest extends SessionFixture {
   }
 
   @Test
-  void theOwnerCanStillDropOurTrigger() throws IOException {
-    Client client = open("sqlite-3.40-drifting.db");
+  void theTriggersOfRelease030StillWorkAndCanBeDropped() throws IOException {
+    int mark = WriterMark.of(Sqlite.load()).value();
+    database.load(ByteBuffer.wrap(stored("flotilla-0.3.0-triggers.db")).putInt(96, mark).array());
+    Client client = connect();
 
-    client.run(
-        "DROP TRIGGER \"FLOTILLA: old stored columns in missed\"",
-        "UPDATE missed SET price = price");
+    client.run("UPDATE checked SET note = 1 WHERE price = 3", "UPDATE followed SET note = 1");
+    assertThat(client.error("UPDATE missed SET note = 1")).contains("DROP TRIGGER");
+    client.run("DROP TRIGGER \"FLOTILLA: old stored columns in missed\"");
+    client.runAfterRemedy("UPDATE missed SET note = 1");
 
-    assertThat(client.query(STOPS)).doesNotContain("missed");
-    assertSound(client, "missed_search");
+    assertThat(client.query(STOPS)).isEqualTo("checked,child");
+    assertSound(client, "missed_search", "search");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
   void theUpgradeKeepsWrittenJsonAndStillComputesOlderJsonAgain(int writer) throws IOException {
-    database.load(ByteBuffer.wrap(stored("sqlite-3.40-json.db")).putInt(96, writer).array());
+    database.load(
+        ByteBuffer.wrap(stored("sqlite-3.40-json.db"))
+            .putInt(96, Math.min(writer, Sqlite.load().versionNumber()))
+            .array());
     Client client = connect();
 
     assertThat(client.query("SELECT indexed.s, beside.s, older.s FROM indexed, beside, older"))
         .isEqualTo("[[1]]|[[1]]|[\"tea\",2.67]");
-    assertThat(client.query(STOPS)).isEqualTo("indexed");
     assertThat(client.error("UPDATE indexed SET n = 2")).contains("x = json(x)");
     client.run("UPDATE indexed SET n = 2, j = json(j)", "UPDATE beside SET n = 2");
     assertThat(client.query("SELECT n, s FROM indexed")).isEqualTo("2|[[1]]");
@@ -386,8 +395,9 @@ class StoredColumnsTest extends SessionFixture {
     Client client = open("sqlite-3.40-copies.db");
     client.run("INSERT INTO archive SELECT * FROM item");
 
-    assertThat(client.query(STOPS)).isEqualTo("archive,conditional,item,unnamed");
-    assertThat(client.error("UPDATE archive SET note = 4")).contains("an older SQLite");
+    for (String table : List.of("archive", "conditional", "item", "unnamed")) {
+      assertThat(client.error("UPDATE " + table + " SET note = 4")).contains("an older SQLite");
+    }
   }
 
   @Test
@@ -405,7 +415,43 @@ class StoredColumnsTest extends SessionFixture {
     database.load(ByteBuffer.wrap(Files.readAllBytes(path)).putInt(96, 3_040_001).array());
     nanosPerClockReading = REQUEST_NANOS / 15_000;
 
-    assertThat(connect().query(STOPS)).isEqualTo("t");
+    assertThat(connect().error("UPDATE t SET note = 1")).contains("an older SQLite");
+  }
+
+  @Test
+  void aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+    client.run(
+        "CREATE TABLE copy (net REAL, count, label TEXT AS (net || '') STORED)",
+        "CREATE VIRTUAL TABLE search USING fts5 (label, content = copy)",
+        "INSERT INTO copy SELECT * FROM free",
+        "INSERT INTO search (search) VALUES ('rebuild')");
+
+    var _ = client.send(Requests.execute("UPDATE copy SET count = 4"));
+
+    assertThat(client.query("SELECT count(*) FROM copy, search('\"' || copy.label || '\"')"))
+        .as("rows found")
+        .isEqualTo("1");
+  }
+
+  @Test
+  void anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped() throws IOException {
+    Client client = open("sqlite-3.40-unindexed.db");
+
+    client.run("CREATE INDEX i ON free (label)", "DROP INDEX i", "UPDATE free SET count = 4");
+
+    assertThat(client.query("SELECT count FROM free")).isEqualTo("4");
+  }
+
+  @Test
+  void aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex() {
+    Client client =
+        connect("CREATE TABLE t (n, j, s AS (json_array(j)) STORED); CREATE INDEX i ON t (s)");
+
+    client.run("INSERT INTO t VALUES (1, json('[1]'))");
+    var _ = client.send(Requests.execute("UPDATE t SET n = 2"));
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
 
   private static void assertSound(Client client, String... searches) {
@@ -413,14 +459,5 @@ class StoredColumnsTest extends SessionFixture {
     for (String table : searches) {
       client.run("INSERT INTO %s (%<s, rank) VALUES ('integrity-check', 1)".formatted(table));
     }
-  }
-
-  private Client open(String name) throws IOException {
-    database.load(stored(name));
-    return connect();
-  }
-
-  private static byte[] stored(String name) throws IOException {
-    return Resources.toByteArray(Resources.getResource("stored/" + name));
   }
 }

@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.session.NeedsLongReals;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -371,6 +371,7 @@ class ConversionTest {
   }
 
   @Test
+  @NeedsLongReals
   void fileOfOlderSqliteHasItsIndexesRebuilt() throws Exception {
     byte[] imported = load(Resources.toByteArray(Resources.getResource("stored/sqlite-3.40.db")));
 
@@ -378,6 +379,7 @@ class ConversionTest {
   }
 
   @Test
+  @NeedsLongReals
   void whatTheIntegrityCheckMissesIsRebuiltToo() throws Exception {
     byte[] imported =
         load(Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-more.db")));
@@ -508,7 +510,7 @@ class ConversionTest {
     ByteBuffer.wrap(file).putInt(96, writer);
     List<String> queries =
         List.of(
-            "SELECT sql FROM sqlite_schema WHERE name NOT GLOB 'flotilla: * merged*' ORDER BY name",
+            "SELECT sql FROM sqlite_schema ORDER BY name",
             "SELECT rowid FROM short('prepared')",
             "SELECT a, free FROM typed",
             "SELECT a FROM keyed",
@@ -520,11 +522,7 @@ class ConversionTest {
     // The rows whose new values are taken are the tenant's to mend.
     String dump = new String(convert.dump(file), UTF_8).replaceAll("INSERT INTO .merged.*", "");
     byte[] loaded = load(dump);
-    // A dump's older stored values are kept, and so need their trigger.
-    String stop = "String CREATE TRIGGER \"flotilla: old stored columns in shifted\"";
-    List<String> found = new ArrayList<>(read(loaded, queries));
-    assertThat(found.removeIf(row -> row.startsWith(stop))).isTrue();
-    assertThat(found).isEqualTo(read(file, queries));
+    assertThat(read(loaded, queries)).isEqualTo(read(file, queries));
     List<String> shifted = List.of("SELECT * FROM shifted");
     assertThat(read(loaded, shifted)).isEqualTo(read(file, shifted));
   }
@@ -600,6 +598,7 @@ class ConversionTest {
   }
 
   @Test
+  @NeedsLongReals
   void uploadLeavesNoIndexStale() throws Exception {
     byte[] misfit = load(stored("sqlite-3.40-misfit.db"));
     List<String> byLabel = List.of("SELECT id FROM t WHERE label = (1.0 / 3) || ''");
@@ -620,6 +619,7 @@ class ConversionTest {
   }
 
   @Test
+  @NeedsLongReals
   void noUploadIsRefusedForAFullTextIndexOfTheApps() throws Exception {
     List<String> searches =
         List.of(
@@ -664,17 +664,11 @@ class ConversionTest {
               INSERT INTO t VALUES (1, json('[1]')); INSERT INTO t VALUES (2, '[2]');
               """
                   .formatted(columns, index));
-      boolean isRestedOn = index.equals("(s)") || columns.endsWith("UNIQUE");
-      List<String> queries =
-          List.of(
-              "SELECT s FROM t ORDER BY n",
-              "PRAGMA integrity_check",
-              "SELECT count(*) FROM sqlite_schema WHERE type = 'trigger'");
+      List<String> queries = List.of("SELECT s FROM t ORDER BY n", "PRAGMA integrity_check");
 
       for (byte[] upload : List.of(file, convert.dump(file))) {
         assertThat(read(load(upload), queries))
-            .containsExactly(
-                "String [[1]]", "String [\"[2]\"]", "String ok", "Integer " + (isRestedOn ? 1 : 0));
+            .containsExactly("String [[1]]", "String [\"[2]\"]", "String ok");
       }
     }
   }
@@ -698,7 +692,7 @@ class ConversionTest {
   }
 
   @Test
-  void olderStoredValuesComeBackFromADumpAndAreProtected() throws Exception {
+  void olderStoredValuesComeBackFromADump() throws Exception {
     byte[] file = stored("sqlite-3.40-drifting.db");
     List<String> contents =
         List.of(
@@ -707,14 +701,10 @@ class ConversionTest {
             "SELECT * FROM missed, followed, beside",
             "SELECT sql FROM sqlite_schema WHERE type = 'table' ORDER BY name",
             "PRAGMA integrity_check");
-    List<String> stops =
-        List.of("SELECT tbl_name FROM sqlite_schema WHERE name GLOB 'flotilla:*' ORDER BY 1");
 
     for (byte[] upload : List.of(file, convert.dump(file), convert.dump(load(file)))) {
       byte[] loaded = load(upload);
       assertThat(read(loaded, contents)).isEqualTo(read(file, contents));
-      assertThat(read(loaded, stops))
-          .containsExactly("String checked", "String child", "String missed");
     }
   }
 
@@ -731,7 +721,7 @@ class ConversionTest {
                 List.of(
                     "SELECT label FROM free",
                     "SELECT type FROM sqlite_schema WHERE tbl_name = 'free' ORDER BY 1")))
-        .containsExactly("String 3.3", "String index", "String table", "String trigger");
+        .containsExactly("String 3.3", "String index", "String table");
   }
 
   @Test
@@ -759,7 +749,6 @@ class ConversionTest {
   }
 
   @Test
-  @ExpectedToFail("work of an upload")
   void norThanItsIndexedTablesWithOlderStoredValues() throws Exception {
     assertWorkIsLinear(
         """

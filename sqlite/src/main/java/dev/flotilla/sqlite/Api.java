@@ -33,6 +33,13 @@ final class Api {
   final NativeFunction setAuthorizer;
   final NativeFunction progressHandler;
   final NativeFunction preupdateHook;
+  final NativeFunction commitHook;
+  final NativeFunction preupdateOld;
+  final NativeFunction preupdateNew;
+  final NativeFunction preupdateDepth;
+  final NativeFunction valueInt64;
+  final NativeFunction valueDouble;
+  final NativeFunction valueBlob;
   final NativeFunction errmsg;
   final NativeFunction errcode;
   final NativeFunction getAutocommit;
@@ -101,6 +108,13 @@ final class Api {
     setAuthorizer = find(library, "sqlite3_set_authorizer");
     progressHandler = find(library, "sqlite3_progress_handler");
     preupdateHook = find(library, "sqlite3_preupdate_hook");
+    commitHook = find(library, "sqlite3_commit_hook");
+    preupdateOld = find(library, "sqlite3_preupdate_old");
+    preupdateNew = find(library, "sqlite3_preupdate_new");
+    preupdateDepth = find(library, "sqlite3_preupdate_depth");
+    valueInt64 = find(library, "sqlite3_value_int64");
+    valueDouble = find(library, "sqlite3_value_double");
+    valueBlob = find(library, "sqlite3_value_blob");
     errmsg = find(library, "sqlite3_errmsg");
     errcode = find(library, "sqlite3_errcode");
     getAutocommit = find(library, "sqlite3_get_autocommit");

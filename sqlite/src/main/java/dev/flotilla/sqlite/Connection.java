@@ -98,6 +98,7 @@ public final class Connection implements AutoCloseable {
   private final RowCounts rowCounts = new RowCounts();
   private final CostlyFunctions costlyFunctions;
   private final RollbackDetector rollbackDetector;
+  private final RowUpdate rowUpdate;
   private long handle;
   private @Nullable Throwable callbackFailure;
   private @Nullable RuntimeException denial;
@@ -116,6 +117,7 @@ public final class Connection implements AutoCloseable {
     this.supervisor = supervisor;
     this.costlyFunctions = new CostlyFunctions(this, api);
     this.rollbackDetector = new RollbackDetector(this);
+    this.rowUpdate = new RowUpdate(this, api);
   }
 
   static Connection open(Api api, Supervisor supervisor) {
@@ -318,6 +320,12 @@ public final class Connection implements AutoCloseable {
    * triggers and foreign keys. SQL's counters stay as they were, and the schema is loaded again.
    */
   public void executeUnchecked(String sql) {
+    updateUnchecked(sql);
+    forgetSchema();
+  }
+
+  /** The same for a write of an ordinary table, after which the loaded schema is kept. */
+  public void updateUnchecked(String sql) {
     History before = history();
     enter();
     setUnchecked(true);
@@ -334,11 +342,14 @@ public final class Connection implements AutoCloseable {
       setUnchecked(false);
       setHistory(before);
     }
-    forgetSchema();
   }
 
   /** Does work during which a real number's text has 15 digits, as it had in SQLite 3.40. */
   public void withShortReals(Runnable work) {
+    if ((int) api.libversionNumber.call(0) < Sqlite.FIRST_WITH_LONG_REALS) {
+      work.run();
+      return;
+    }
     check(api.dbConfig.callVariadic(handle, DBCONFIG_FP_DIGITS, SHORT_REAL_DIGITS, NULL));
     try {
       work.run();
@@ -479,7 +490,10 @@ public final class Connection implements AutoCloseable {
     return api.dbFilename.callLeaf(handle, TEMP) != NULL;
   }
 
-  /** Starts or stops adding to {@link #rowCounts}, which costs an upcall for each row. */
+  /**
+   * Starts or stops adding to {@link #rowCounts} and calling {@link Supervisor#beforeUpdate}, which
+   * costs an upcall for each row.
+   */
   public void countRows(boolean on) {
     api.preupdateHook.call(handle, on ? Hooks.ROW_CHANGING : NULL, NULL);
   }
@@ -590,6 +604,10 @@ public final class Connection implements AutoCloseable {
 
   CostlyFunctions costlyFunctions() {
     return costlyFunctions;
+  }
+
+  public RowUpdate rowUpdate() {
+    return rowUpdate;
   }
 
   OpenFiles files() {

@@ -14,6 +14,7 @@ final class Hooks {
   static final long AUTHORIZE = UPCALLS.pointer("authorize", DENY);
   static final long PROGRESS = UPCALLS.pointer("progress", STOP);
   static final long ROW_CHANGING = UPCALLS.pointer("rowChanging");
+  static final long REFUSE_COMMIT = UPCALLS.pointer("refuseCommit", STOP);
   static final long CHANGES = UPCALLS.pointer("changes");
   static final long TOTAL_CHANGES = UPCALLS.pointer("totalChanges");
 
@@ -57,9 +58,18 @@ final class Hooks {
     return OK;
   }
 
-  static void rowChanging(long context, long database, int code, long schema) {
+  static void rowChanging(long context, long database, int code, long schema, long table) {
     boolean inMain = Memory.getByte(schema) == 'm';
-    CallingThread.caller().rowCounts().add(Action.of(code), inMain);
+    Connection connection = CallingThread.caller();
+    Action action = Action.of(code);
+    connection.rowCounts().add(action, inMain);
+    if (action == Action.UPDATE) {
+      connection.rowUpdate().showToSupervisor(inMain, table);
+    }
+  }
+
+  static int refuseCommit() {
+    return STOP;
   }
 
   static void changes(long result) {

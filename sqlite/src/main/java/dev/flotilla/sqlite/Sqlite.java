@@ -17,8 +17,14 @@ public final class Sqlite {
   /** The environment variable that names a library to use in place of Flotilla's own. */
   public static final String LIBRARY_VARIABLE = "FLOTILLA_SQLITE_LIBRARY";
 
-  /** The version of Turso's libSQL. SQL that is written for it must not mean less here. */
-  private static final int OLDEST_VERSION = 3_045_000;
+  /** Earlier versions always give a real number's text 15 digits, and have no setting for that. */
+  public static final int FIRST_WITH_LONG_REALS = 3_052_000;
+
+  /**
+   * Before this one, the pre-update hook numbers a table's columns in another way if some are
+   * virtual, so {@link RowUpdate} would compare the wrong values.
+   */
+  private static final int OLDEST_VERSION = 3_049_000;
 
   // Each connection has pages and small blocks of its own, enough for a point read to allocate
   // nothing. SQLite's defaults would come to over 100 KiB.
@@ -77,7 +83,7 @@ public final class Sqlite {
     } catch (IllegalArgumentException | NoSuchElementException e) {
       throw new IllegalArgumentException(
           """
-          cannot use %s as SQLite (%s). Flotilla needs 3.45 or later, and brings one at %s, which \
+          cannot use %s as SQLite (%s). Flotilla needs 3.49 or later, and brings one at %s, which \
           it uses when neither the fleet file's sqlite_library nor %s is set\
           """
               .formatted(library, e.getMessage(), ownLibrary(), LIBRARY_VARIABLE),

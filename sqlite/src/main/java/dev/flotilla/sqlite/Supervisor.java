@@ -38,6 +38,13 @@ public interface Supervisor {
    */
   boolean authorize(Action action, String subject, String detail, String schema);
 
+  /**
+   * Called for each row that is updated while {@linkplain Connection#countRows rows are counted}.
+   * It must run no SQL. SQLite writes the row even if this throws. The statement then fails and
+   * commits nothing, but the caller must roll back a transaction that is still open.
+   */
+  default void beforeUpdate(RowUpdate update) {}
+
   /** Called every so often while a statement compiles or runs. */
   void checkProgress();
 

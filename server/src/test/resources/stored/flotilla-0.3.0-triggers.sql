@@ -1,0 +1,2 @@
+-- Release 0.3.0 imported sqlite-3.40-drifting.db, and exported it as flotilla-0.3.0-triggers.db.
+-- It added a trigger "flotilla: old stored columns in ..." to the tables checked, child and missed.
