@@ -33,6 +33,10 @@ final class DatabaseCheck {
       integrity.tryExtras();
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
         Integrity.prepare(database);
+        // A fleet's own export must come back, and works as well as it did.
+        if (!writer.isAFleets()) {
+          Requirements.check(database);
+        }
         integrity.checkVirtualTables(database);
         checkRowSizes(database, scratch.limits());
         if (database.number("PRAGMA page_size") == PAGE_BYTES && isDense(database)) {

@@ -498,6 +498,8 @@ class ConversionTest {
             PRAGMA writable_schema = ON;
             UPDATE sqlite_schema SET sql = replace(replace(sql, 'INT', 'REAL'), 'upper', 'slug');
             """);
+    // Only a fleet's file may need a function that we lack.
+    ByteBuffer.wrap(file).putInt(96, 3_040_501);
 
     assertThat(read(load(file), List.of("PRAGMA integrity_check(t)", "SELECT low FROM u")))
         .containsExactly("String ok", "String A");
@@ -506,7 +508,7 @@ class ConversionTest {
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
   void whatCannotBeReadOrComputedComesBack(int writer) throws Exception {
-    byte[] file = Resources.toByteArray(Resources.getResource("stored/sqlite-3.40-odd.db"));
+    byte[] file = oddWithKnownFunctions();
     ByteBuffer.wrap(file).putInt(96, writer);
     List<String> queries =
         List.of(
@@ -776,10 +778,16 @@ class ConversionTest {
 
   @Test
   void anOlderUniqueStoredColumnComesBackFromADump() throws Exception {
-    byte[] file = load(stored("sqlite-3.40-odd.db"));
+    byte[] file = load(oddWithKnownFunctions());
     List<String> rows = List.of("SELECT * FROM merged", "SELECT * FROM merged_too");
 
     assertThat(read(load(convert.dump(file)), rows)).isEqualTo(read(file, rows));
+  }
+
+  /** As it is stored, it is refused for the functions that compress its table {@code papers}. */
+  private static byte[] oddWithKnownFunctions() throws Exception {
+    String file = new String(stored("sqlite-3.40-odd.db"), ISO_8859_1);
+    return file.replace("=zip, uncompress=unzip", "=hex, uncompress=unhex").getBytes(ISO_8859_1);
   }
 
   private static byte[] stored(String name) throws Exception {
