@@ -153,6 +153,10 @@ final class Compiler {
     if (script.isFinished()) {
       return null;
     }
+    return connection.<@Nullable Prepared>withIndexedPatterns(() -> prepare(script, applySettings, keep));
+  }
+
+  private @Nullable Prepared prepare(Script script, boolean applySettings, boolean keep) {
     Schema schema = freshness.schema();
     planning.beforeCompiling(freshness.isAheadOfSchema() ? Schema.UNKNOWN : schema);
     Traits traits = sandbox.guard().beginCompiling(applySettings, schema);
@@ -167,7 +171,7 @@ final class Compiler {
       try {
         unreportedReads.addTo(traits, statement);
         planning.afterCompiling(statement, traits, schema);
-        return new Prepared(statement, traits);
+        return new Prepared(statement, traits, patternRanges(statement, traits));
       } catch (RuntimeException e) {
         statement.close();
         throw e;
@@ -182,5 +186,14 @@ final class Compiler {
     } finally {
       sandbox.guard().endCompiling();
     }
+  }
+
+  /** Null if no index can serve a pattern of the statement. */
+  private @Nullable PatternRanges patternRanges(Statement statement, Traits traits) {
+    // A connection that is spent may have indexes of its own, or a LIKE that heeds case.
+    boolean isUnknown = sandbox.guard().isSpent() || freshness.isAheadOfSchema();
+    return traits.mayIndexPattern(isUnknown ? Schema.UNKNOWN : freshness.schema())
+        ? new PatternRanges(connection, cache, statement)
+        : null;
   }
 }

@@ -158,7 +158,7 @@ final class Execution {
     // Charged first, because once a write has finished it is too late to refuse it.
     answer.charge(current.columnsCharge());
     var _ = file.takeRefusedLock();
-    Step step = adoptChanges(current) && watch(current) ? statement.step() : Step.BUSY;
+    Step step = checkPatterns(current) && adoptChanges(current) && watch(current) ? firstStep(current) : Step.BUSY;
     if (step == Step.BUSY) {
       checkWaitsForLock();
       return false;
@@ -190,6 +190,37 @@ final class Execution {
     if (nanos != 0) {
       WireWriter.real(out, StmtResult.QUERY_DURATION_MS_FIELD_NUMBER, nanos / NANOS_PER_MILLI);
     }
+    return true;
+  }
+
+  private Step firstStep(Prepared current) {
+    // An EXPLAIN shows the plan for an index that has no blobs.
+    return current.isExplain()
+        ? connection.withIndexedPatterns(current.statement()::step)
+        : current.statement().step();
+  }
+
+  /** False if that has to wait for the write lock, as the statement would. */
+  private boolean checkPatterns(Prepared current) {
+    PatternRanges ranges = current.patternRanges();
+    if (ranges == null || current.isExplain()) {
+      return true;
+    }
+    if (waiting) {
+      // The stream that had the lock may have stored a blob.
+      current.statement().rewind();
+      adopted = false;
+    }
+    // The check reads, and a transaction that has read cannot outwait another's commit.
+    boolean locksFirst =
+        current.writes()
+            && !current.traits().writesOnlyTemporaryTables()
+            && !connection.isAutocommit()
+            && !file.holdsSnapshot();
+    if (locksFirst && !takeWriteLock()) {
+      return false;
+    }
+    ranges.check();
     return true;
   }
 
@@ -235,19 +266,25 @@ final class Execution {
         || connection.isAutocommit()) {
       return true;
     }
-    if (!tally.isWatchedForRollback()) {
-      Connection.History history = connection.history();
-      if (!connection.rollbackDetector().join(lastChanges)) {
-        // That has zeroed SQLite's count, which the next try must adopt again.
-        connection.setHistory(history);
-        adopted = false;
-        return false;
-      }
+    if (!tally.isWatchedForRollback() && !takeWriteLock()) {
+      return false;
     }
     tally.setWatchedForRollback();
     connection.rollbackDetector().watchNext();
     watched = true;
     return true;
+  }
+
+  /** The rollback detector does that, as it joins the open transaction. False if the lock is busy. */
+  private boolean takeWriteLock() {
+    Connection.History history = connection.history();
+    if (connection.rollbackDetector().join(lastChanges)) {
+      return true;
+    }
+    // That has zeroed SQLite's count, which the next try must adopt again.
+    connection.setHistory(history);
+    adopted = false;
+    return false;
   }
 
   /** Whether a statement that failed has kept what it did until then, as under {@code OR FAIL}. */

@@ -19,7 +19,7 @@ public final class OlderSqliteException extends RuntimeException {
    * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
    * replicas, branches and other shards. {@code backing} must hold a snapshot.
    */
-  static IndexUpgrade.Need check(Backing backing, WriterMark own) {
+  static IndexUpgrade.Need check(Backing backing, Schema schema, WriterMark own) {
     WriterMark writer =
         backing.pageCount() == 0 ? own : new WriterMark(Header.writerVersion(backing.header()));
     if (writer.version() > own.version()) {
@@ -28,7 +28,8 @@ public final class OlderSqliteException extends RuntimeException {
     if (writer.version() < own.version()) {
       return IndexUpgrade.Need.OLDER_SQLITE;
     }
-    return writer.equals(own) ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
+    boolean isUpToDate = writer.equals(own) || (writer.isOfRelease03() && !schema.mayStorePatterns());
+    return isUpToDate ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
   }
 
   /** For a database that is about to arrive, with this first page. */

@@ -8,6 +8,7 @@ import dev.flotilla.wire.hrana.Param;
 import dev.flotilla.wire.hrana.StmtResult;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled statement, with what is known about it. */
 final class Prepared {
@@ -21,6 +22,7 @@ final class Prepared {
 
   private final Statement statement;
   private final Traits traits;
+  private final @Nullable PatternRanges patternRanges;
   private final boolean explain;
   private final boolean readOnly;
   private final boolean beginsReadOnly;
@@ -37,7 +39,8 @@ final class Prepared {
   private int cachedBytes;
   private boolean slow;
 
-  Prepared(Statement statement, Traits traits) {
+  Prepared(Statement statement, Traits traits, @Nullable PatternRanges patternRanges) {
+    this.patternRanges = patternRanges;
     this.statement = statement;
     this.explain = statement.isExplain();
     this.readOnly = statement.isReadOnly();
@@ -96,6 +99,10 @@ final class Prepared {
 
   Traits traits() {
     return traits;
+  }
+
+  @Nullable PatternRanges patternRanges() {
+    return patternRanges;
   }
 
   Kind kind() {

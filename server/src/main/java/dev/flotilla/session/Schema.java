@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRemembered whether a page belongs to one of those other tables
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
  * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
+ * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param withStored the tables whose text says {@code STORED}, in any case
  * @param hasBacklog whether it has a view of the {@link IndexLists}
@@ -30,6 +31,7 @@ record Schema(
     IntPredicate isRemembered,
     boolean mayHavePartialIndex,
     boolean mayJoinByName,
+    boolean mayStorePatterns,
     boolean mayIgnoreCase,
     ImmutableSortedSet<String> withStored,
     boolean hasBacklog) {
@@ -39,7 +41,7 @@ record Schema(
           null,
           ImmutableSet.of(),
           ImmutableSet.of(),
-          _ -> true,
+          _ -> true, true,
           true,
           true,
           true,

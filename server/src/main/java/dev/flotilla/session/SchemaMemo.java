@@ -22,8 +22,9 @@ public final class SchemaMemo {
   ConnectionPool.Bucket bucket(Backing backing, Sessions.Shared shared) {
     ConnectionPool.Bucket known = bucket;
     if (known == null) {
-      upgradeNeed = OlderSqliteException.check(backing, WriterMark.of(shared.library()));
-      known = shared.connections().bucket(backing.account(), SchemaReader.read(backing));
+      Schema schema = SchemaReader.read(backing);
+      upgradeNeed = OlderSqliteException.check(backing, schema, WriterMark.of(shared.library()));
+      known = shared.connections().bucket(backing.account(), schema);
       hasBacklog = known.schema.hasBacklog();
       bucket = known;
     }

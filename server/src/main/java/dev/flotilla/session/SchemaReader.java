@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Reads a {@link Schema} straight from the b-trees of SQLite's file format, with no connection. */
 final class SchemaReader {
@@ -29,6 +30,7 @@ final class SchemaReader {
   private static final byte TABLE_LEAF = 13;
   private static final int MAX_DEPTH = 20;
   private static final int MAX_PAGES = 4096;
+  private static final Pattern PATTERN_OPERATOR = Pattern.compile("(?:LIKE|GLOB)\\b");
 
   private final Backing backing;
   private final Hasher hasher = Hashing.sha256().newHasher();
@@ -42,6 +44,7 @@ final class SchemaReader {
   private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayJoinByName;
+  private boolean mayStorePatterns;
   private boolean mayIgnoreCase;
   private boolean hasBacklog;
 
@@ -100,6 +103,7 @@ final class SchemaReader {
         ImmutableSet.copyOf(pagesRead)::contains,
         mayHavePartialIndex,
         mayJoinByName,
+        mayStorePatterns,
         mayIgnoreCase,
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
         hasBacklog);
@@ -139,6 +143,7 @@ final class SchemaReader {
     String text = Ascii.toUpperCase(definition.sql());
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayJoinByName |= UnreportedReads.mayJoinByName(text);
+    mayStorePatterns |= (kind.equals("table") || kind.equals("index")) && hasPattern(text);
     mayIgnoreCase |= text.contains("NOCASE");
     hasBacklog |= kind.equals("view") && IndexLists.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {
@@ -150,6 +155,11 @@ final class SchemaReader {
         withStored.add(definition.name());
       }
     }
+  }
+
+  private static boolean hasPattern(String sql) {
+    // Every database that wakes comes here, and the plain searches are many times faster.
+    return (sql.contains("LIKE") || sql.contains("GLOB")) && PATTERN_OPERATOR.matcher(sql).find();
   }
 
   private void walk(int number, int depth, Consumer<ByteBuffer> rows) {

@@ -2,7 +2,11 @@ package dev.flotilla.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.TextRanges.Range;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's most recently used statements, by the bytes of their text. It owns them. */
@@ -21,6 +25,7 @@ final class StatementCache {
   private @Nullable Prepared[] statements = new Prepared[KEPT_ON_TRUST];
   private int count;
 
+  private final Map<Range, BlobSearch> blobSearches = new HashMap<>();
   private int[] seenOnce = NONE;
   private long bytes;
 
@@ -79,7 +84,21 @@ final class StatementCache {
     statements[0] = prepared;
   }
 
+  /** A query of our own, which is good for as long as the tenant's statements are. */
+  BlobSearch blobSearch(Connection connection, Range range) {
+    if (blobSearches.size() > MAX_STATEMENTS) {
+      closeBlobSearches();
+    }
+    return blobSearches.computeIfAbsent(range, _ -> new BlobSearch(connection, range));
+  }
+
+  private void closeBlobSearches() {
+    blobSearches.values().forEach(BlobSearch::close);
+    blobSearches.clear();
+  }
+
   void clear() {
+    closeBlobSearches();
     while (count > 0) {
       evictOldest();
     }

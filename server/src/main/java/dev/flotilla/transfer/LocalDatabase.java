@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -181,15 +180,7 @@ final class LocalDatabase implements Supervisor, Closeable {
       for (int index = 0; index < arguments.length; index++) {
         statement.bindText(index + 1, ByteBuffer.wrap(arguments[index].getBytes(UTF_8)));
       }
-      List<List<String>> rows = new ArrayList<>();
-      while (statement.step() == Statement.Step.ROW) {
-        List<String> row = new ArrayList<>();
-        for (int column = 0; column < statement.columnCount(); column++) {
-          row.add(new String(statement.getText(column), UTF_8));
-        }
-        rows.add(row);
-      }
-      return rows;
+      return statement.textRows();
     }
   }
 

@@ -583,6 +583,10 @@ class IndexUpgradeTest extends SessionFixture {
         assertThat(database.isIdle()).isTrue();
       }
       nanosPerClockReading = 0;
+      // At some speeds of the clock, the index outlasts a request and is left to its owner.
+      if (client.send(Requests.execute(DEAR)).getError().getMessage().contains("Run REINDEX")) {
+        client.run("REINDEX dear");
+      }
       assertThat(client.query(DEAR)).as("after %s readings", readings).isEqualTo("pad");
       client.session.close();
     }

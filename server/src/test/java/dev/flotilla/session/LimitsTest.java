@@ -205,7 +205,7 @@ class LimitsTest extends SessionFixture {
     Client client = connect("CREATE TABLE t (a)");
     long committed = 0;
     for (int round = 0; round < 3000; round++) {
-      nanosPerClockReading = REQUEST_NANOS / (3 + round % 3);
+      nanosPerClockReading = REQUEST_NANOS / (2 + round % 4);
       committed += client.send(execute("INSERT INTO t VALUES (1), (2), (3)")).hasOk() ? 1 : 0;
     }
     nanosPerClockReading = 0;

@@ -88,6 +88,12 @@ final class SessionBenchmark {
         "create 3 tables, 3 indexes and 10 rows, and read",
         1000,
         _ -> send(create(0, schema(3), 10), reads[0]));
+    report(
+        "join with USING, compiled each time",
+        10_000,
+        one,
+        requests(10_000, id -> execute("SELECT b.name FROM t0 JOIN t0 b USING (score) WHERE t0.id = " + id)));
+    reportPatterns();
 
     MemoryDatabase[] many = new MemoryDatabase[DATABASES];
     for (boolean own : new boolean[] {false, true}) {
@@ -109,6 +115,20 @@ final class SessionBenchmark {
       Buffer[] scan = requests(1, _ -> execute("SELECT sum(length(name) + count) FROM t0"));
       report("scan of 3 million rows", 1, large, scan);
     }
+  }
+
+  private void reportPatterns() {
+    String index = "CREATE INDEX by_name ON t0 (%s name COLLATE NOCASE);";
+    MemoryDatabase[] first = {create(0, schema(1) + index.formatted(""), 10_000)};
+    MemoryDatabase[] second = {create(0, schema(1) + index.formatted("count,"), 10_000)};
+    String search = "SELECT id FROM t0 WHERE count = 0 AND name LIKE ";
+    IntFunction<String> start = id -> "name " + (1000 + id) + "%";
+    Buffer[] bound = requests(9000, id -> execute(search + "?", start.apply(id)));
+    Buffer[] literal = requests(9000, id -> execute(search + "'" + start.apply(id) + "'"));
+    report("pattern by an index", 20_000, first, bound);
+    report("pattern by an index, compiled each time", 10_000, first, literal);
+    report("pattern by an index's second column", 10_000, second, bound);
+    report("pattern on 10,000 rows", 200, first, requests(1, _ -> execute(search + "?", "%7777%")));
   }
 
   private static String schema(int tables) {

@@ -52,6 +52,7 @@ final class Api {
   final NativeFunction dbReleaseMemory;
   final NativeFunction interrupt;
   final NativeFunction prepare;
+  final NativeFunction exec;
   final NativeFunction step;
   final NativeFunction reset;
   final NativeFunction finalizeStatement;
@@ -60,6 +61,7 @@ final class Api {
   final NativeFunction stmtReadonly;
   final NativeFunction stmtIsexplain;
   final NativeFunction stmtExplain;
+  final NativeFunction expired;
   final NativeFunction stmtStatus;
   final NativeFunction bindParameterCount;
   final NativeFunction bindParameterName;
@@ -127,6 +129,7 @@ final class Api {
     dbReleaseMemory = find(library, "sqlite3_db_release_memory");
     interrupt = find(library, "sqlite3_interrupt");
     prepare = find(library, "sqlite3_prepare_v3");
+    exec = find(library, "sqlite3_exec");
     step = find(library, "sqlite3_step");
     reset = find(library, "sqlite3_reset");
     finalizeStatement = find(library, "sqlite3_finalize");
@@ -135,6 +138,7 @@ final class Api {
     stmtReadonly = find(library, "sqlite3_stmt_readonly");
     stmtIsexplain = find(library, "sqlite3_stmt_isexplain");
     stmtExplain = find(library, "sqlite3_stmt_explain");
+    expired = find(library, "sqlite3_expired");
     stmtStatus = find(library, "sqlite3_stmt_status");
     bindParameterCount = find(library, "sqlite3_bind_parameter_count");
     bindParameterName = find(library, "sqlite3_bind_parameter_name");

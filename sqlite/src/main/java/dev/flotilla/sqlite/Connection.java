@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Connection implements AutoCloseable {
     static final History NONE = new History(true, 0, 0, 0);
   }
 
+  private static final int DBCONFIG_LOOKASIDE = 1001;
   private static final int DBCONFIG_ENABLE_FKEY = 1002;
   private static final int DBCONFIG_ENABLE_TRIGGER = 1003;
   private static final int DBCONFIG_ENABLE_FTS3_TOKENIZER = 1004;
@@ -99,6 +102,8 @@ public final class Connection implements AutoCloseable {
   private final CostlyFunctions costlyFunctions;
   private final RollbackDetector rollbackDetector;
   private final RowUpdate rowUpdate;
+  private @Nullable PatternFunctions patterns;
+  private boolean isAuthorizing = true;
   private long handle;
   private @Nullable Throwable callbackFailure;
   private @Nullable RuntimeException denial;
@@ -120,10 +125,10 @@ public final class Connection implements AutoCloseable {
     this.rowUpdate = new RowUpdate(this, api);
   }
 
-  static Connection open(Api api, Supervisor supervisor) {
+  static Connection open(Api api, long patternMatcher, Supervisor supervisor) {
     Connection connection = new Connection(api, supervisor);
     try {
-      connection.connect();
+      connection.connect(patternMatcher);
       return connection;
     } catch (RuntimeException e) {
       connection.close();
@@ -131,7 +136,7 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  private void connect() {
+  private void connect(long patternMatcher) {
     long result = enter().scratch.address();
     long code = api.open.call(DATABASE_NAME, result, OPEN_FLAGS, NULL);
     handle = Memory.getLong(result);
@@ -152,6 +157,9 @@ public final class Connection implements AutoCloseable {
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
     execute("PRAGMA journal_mode = " + (supervisor().providesJournals() ? "DELETE" : "MEMORY"));
+    patterns = new PatternFunctions(api, handle, patternMatcher);
+    // Only now, because each function that is defined would keep two of these blocks for good.
+    check(api.dbConfig.callVariadic(handle, DBCONFIG_LOOKASIDE, NULL, Sqlite.LOOKASIDE_SLOT_BYTES, Sqlite.LOOKASIDE_SLOTS));
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
   }
@@ -204,6 +212,45 @@ public final class Connection implements AutoCloseable {
    */
   public void setStablePlans(boolean stable) {
     configure(DBCONFIG_ENABLE_QPSG, stable);
+  }
+
+  /**
+   * Does work in which SQLite may plan to search an index for the fixed start of a LIKE or a GLOB.
+   * Such a search skips blobs, so the caller must check the {@link TextRanges} of each statement
+   * that is compiled here, whenever it is to run.
+   */
+  public <T extends @Nullable Object> T withIndexedPatterns(Supplier<T> work) {
+    PatternFunctions functions = requireNonNull(patterns);
+    functions.restoreAfterPragma();
+    functions.setMayUseIndexes(true);
+    try {
+      return work.get();
+    } finally {
+      functions.setMayUseIndexes(false);
+    }
+  }
+
+  /** Has each statement compiled again before its next run, as setting an authorizer does. */
+  public void expireStatements() {
+    check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
+  }
+
+  /** Does work of our own, whose actions the supervisor neither judges nor hears of. */
+  public boolean withoutAuthorizer(BooleanSupplier work) {
+    isAuthorizing = false;
+    try {
+      return work.getAsBoolean();
+    } finally {
+      isAuthorizing = true;
+    }
+  }
+
+  /** SQLite is about to compile this action. False if the supervisor is not to be asked. */
+  boolean beforeAuthorizing(Action action) {
+    if (action == Action.PRAGMA) {
+      requireNonNull(patterns).beforePragma();
+    }
+    return isAuthorizing;
   }
 
   public void setLimit(Limit limit, int value) {
@@ -520,6 +567,7 @@ public final class Connection implements AutoCloseable {
     rollbackDetector.close();
     check(api.close.call(handle));
     costlyFunctions.close();
+    patterns = null;
     handle = NULL;
     thread.connection = null;
   }
@@ -529,6 +577,9 @@ public final class Connection implements AutoCloseable {
     CallingThread thread = CallingThread.current();
     if (!equals(thread.connection)) {
       thread.connection = this;
+    }
+    if (patterns != null) {
+      patterns.restoreAfterPragma();
     }
     callbackFailure = null;
     denial = null;

@@ -1,6 +1,5 @@
 package dev.flotilla.sqlite;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -13,13 +12,6 @@ import java.util.Set;
  * the authorizer does not report. A table or an index is known by its root page.
  */
 public final class Footprint {
-  // The columns of EXPLAIN.
-  private static final int OPCODE = 1;
-  private static final int ROOT_PAGE = 3;
-  private static final int DATABASE = 4;
-  private static final int VIRTUAL_TABLE = 5;
-  private static final int FLAGS = 6;
-
   private static final int MAIN = 0;
 
   /** The flag of a b-tree that the statement itself creates, whose root page is not yet known. */
@@ -49,27 +41,23 @@ public final class Footprint {
     return footprint;
   }
 
-  private void note(Statement instruction) {
-    switch (text(instruction, OPCODE)) {
+  private void note(Instruction instruction) {
+    switch (instruction.opcode()) {
       case "OpenRead", "ReopenIdx" -> {
-        readsTemporary |= instruction.getLong(DATABASE) != MAIN;
+        readsTemporary |= instruction.p3() != MAIN;
         addRootPage(instruction, read);
       }
       case "OpenWrite" -> addRootPage(instruction, written);
-      case "VOpen" -> virtualTables.add(text(instruction, VIRTUAL_TABLE));
+      case "VOpen" -> virtualTables.add(instruction.p4());
       default -> {}
     }
   }
 
-  private static void addRootPage(Statement instruction, Set<Integer> rootPages) {
-    if (instruction.getLong(DATABASE) == MAIN
-        && (instruction.getLong(FLAGS) & ROOT_IN_REGISTER) == 0) {
-      rootPages.add((int) instruction.getLong(ROOT_PAGE));
+  private static void addRootPage(Instruction instruction, Set<Integer> rootPages) {
+    if (instruction.p3() == MAIN
+        && (instruction.p5() & ROOT_IN_REGISTER) == 0) {
+      rootPages.add(instruction.p2());
     }
-  }
-
-  private static String text(Statement instruction, int column) {
-    return new String(instruction.getText(column), UTF_8);
   }
 
   /** Whether it opens this table or index of the main database for reading. */

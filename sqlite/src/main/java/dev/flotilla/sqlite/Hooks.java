@@ -25,6 +25,9 @@ final class Hooks {
     Connection connection = CallingThread.caller();
     Supervisor supervisor = connection.supervisor();
     Action action = Action.of(code);
+    if (!connection.beforeAuthorizing(action)) {
+      return OK;
+    }
     try {
       boolean writes =
           action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;

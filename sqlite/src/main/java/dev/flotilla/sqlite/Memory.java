@@ -2,6 +2,7 @@ package dev.flotilla.sqlite;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -26,6 +27,10 @@ final class Memory {
 
   static void putLong(long address, long value) {
     ALL.set(JAVA_LONG, address, value);
+  }
+
+  static int getInt(long address) {
+    return ALL.get(JAVA_INT_UNALIGNED, address);
   }
 
   static void putInt(long address, int value) {

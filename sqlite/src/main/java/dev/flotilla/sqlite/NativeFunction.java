@@ -24,7 +24,7 @@ record NativeFunction(MemorySegment address) {
   private static final MethodHandle LEAF =
       LINKER.downcallHandle(words(3), Linker.Option.critical(false));
   private static final MethodHandle VARIADIC =
-      LINKER.downcallHandle(words(4), Linker.Option.firstVariadicArg(1));
+      LINKER.downcallHandle(words(5), Linker.Option.firstVariadicArg(1));
   private static final MethodHandle TAKES_DOUBLE =
       LINKER.downcallHandle(words(2).appendArgumentLayouts(JAVA_DOUBLE));
   private static final MethodHandle GIVES_DOUBLE =
@@ -89,8 +89,12 @@ record NativeFunction(MemorySegment address) {
   }
 
   long callVariadic(long a, long b, long c, long d) {
+    return callVariadic(a, b, c, d, 0);
+  }
+
+  long callVariadic(long a, long b, long c, long d, long e) {
     try {
-      return (long) VARIADIC.invokeExact(address, a, b, c, d);
+      return (long) VARIADIC.invokeExact(address, a, b, c, d, e);
     } catch (Throwable thrown) {
       throw failed(thrown);
     }

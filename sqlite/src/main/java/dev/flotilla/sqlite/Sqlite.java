@@ -29,8 +29,8 @@ public final class Sqlite {
   // Each connection has pages and small blocks of its own, enough for a point read to allocate
   // nothing. SQLite's defaults would come to over 100 KiB.
   private static final int OWN_PAGES = 4;
-  private static final int LOOKASIDE_SLOT_BYTES = 768;
-  private static final int LOOKASIDE_SLOTS = 8;
+  static final int LOOKASIDE_SLOT_BYTES = 768;
+  static final int LOOKASIDE_SLOTS = 8;
 
   private static final int CONFIG_MALLOC = 4;
   private static final int CONFIG_GETMALLOC = 5;
@@ -44,6 +44,7 @@ public final class Sqlite {
 
   private final Api api;
   private final int versionNumber;
+  private final long patternMatcher;
 
   private Sqlite(Api api) {
     this.api = api;
@@ -59,9 +60,11 @@ public final class Sqlite {
     configure(CONFIG_MEMSTATUS, 0);
     configure(CONFIG_URI, 0);
     check(api.config.callVariadic(CONFIG_PAGECACHE, NULL, 0, OWN_PAGES));
-    check(api.config.callVariadic(CONFIG_LOOKASIDE, LOOKASIDE_SLOT_BYTES, LOOKASIDE_SLOTS, 0));
+    // A connection gets its small blocks once it is set up.
+    check(api.config.callVariadic(CONFIG_LOOKASIDE, 0, 0, 0));
     check(api.initialize.call(0));
     check(api.vfsRegister.call(Vfs.create(api.vfsFind.call(NULL)), /* as the default */ 1));
+    this.patternMatcher = PatternFunctions.linkMatcher(api);
   }
 
   /** The library that {@link #LIBRARY_VARIABLE} names, or else Flotilla's own. */
@@ -108,7 +111,7 @@ public final class Sqlite {
 
   /** Opens the supervisor's database, and reads its schema. */
   public Connection open(Supervisor supervisor) {
-    return Connection.open(api, supervisor);
+    return Connection.open(api, patternMatcher, supervisor);
   }
 
   private void configure(int option, long value) {

@@ -1,10 +1,13 @@
 package dev.flotilla.sqlite;
 
 import static dev.flotilla.sqlite.Memory.NULL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,14 +69,15 @@ public final class Statement implements AutoCloseable {
   }
 
   /** Shows the statement's program as the rows of {@code EXPLAIN}, and runs none of it. */
-  void forEachInstruction(Consumer<Statement> action) {
+  void forEachInstruction(Consumer<Instruction> action) {
+    Instruction current = new Instruction(this);
     // Resetting a write zeroes changes(), even if it was only explained.
     connection.keepingLastChange(() -> {
       connection.enter();
       connection.check(api.stmtExplain.call(handle, 1));
       try {
         while (step() == Step.ROW) {
-          action.accept(this);
+          action.accept(current);
         }
       } finally {
         api.reset.call(handle);
@@ -193,6 +197,19 @@ public final class Statement implements AutoCloseable {
     return getBytes(api.columnText, column);
   }
 
+  /** Runs a query that has few rows, and gives them as text. */
+  public List<List<String>> textRows() {
+    List<List<String>> rows = new ArrayList<>();
+    while (step() == Step.ROW) {
+      List<String> row = new ArrayList<>();
+      for (int column = 0; column < columnCount(); column++) {
+        row.add(new String(getText(column), UTF_8));
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
   public byte[] getBlob(int column) {
     return getBytes(api.columnBlob, column);
   }
@@ -241,6 +258,17 @@ public final class Statement implements AutoCloseable {
   /** How often SQLite has compiled the statement again, which may change its columns. */
   public int recompilations() {
     return (int) api.stmtStatus.callLeaf(handle, STATUS_REPREPARE, 0);
+  }
+
+  /** Whether its next run begins with compiling it again. */
+  public boolean isExpired() {
+    return (int) api.expired.callLeaf(handle, 0) != 0;
+  }
+
+  /** Takes a statement that waits for a lock back to its start, with the same arguments. */
+  public void rewind() {
+    connection.enter();
+    connection.keepingLastChange(() -> api.reset.call(handle));
   }
 
   public int memoryBytes() {

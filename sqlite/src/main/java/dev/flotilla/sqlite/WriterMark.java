@@ -1,12 +1,14 @@
 package dev.flotilla.sqlite;
 
 /**
- * The field of a database's header in which SQLite leaves its version. We add 500 to it, to say
- * that what was computed in the database is up to date for that version. Release 0.2.0 missed some
- * of that, and left the plain version. No SQLite reads the field.
+ * The field of a database's header in which SQLite leaves its version. We add 600 to it, to say
+ * that what was computed in the database is up to date for that version. Release 0.3.0, in which no
+ * pattern matched a blob, added 500. Release 0.2.0 missed some of what was computed, and left the
+ * plain version. No SQLite reads the field.
  */
 public record WriterMark(int value) {
-  private static final int CHECKED = 500;
+  private static final int CHECKED = 600;
+  private static final int CHECKED_BY_RELEASE_0_3 = 500;
   private static final int SQLITE_OF_RELEASE_0_2 = 3_054_001;
 
   public static WriterMark of(Sqlite library) {
@@ -15,11 +17,26 @@ public record WriterMark(int value) {
 
   /** As SQLite writes it: 3,040,001 for 3.40.1. */
   public int version() {
-    return value % 1000 >= CHECKED ? value - CHECKED : value;
+    return value - added();
+  }
+
+  private int added() {
+    int hundreds = value % 1000 - value % 100;
+    return hundreds >= CHECKED_BY_RELEASE_0_3 ? hundreds : 0;
+  }
+
+  /** Whether all is up to date for its version, except what a LIKE or a GLOB has computed. */
+  public boolean isOfRelease03() {
+    return added() == CHECKED_BY_RELEASE_0_3;
+  }
+
+  /** Whether it is certain that a fleet was the last to write the file. */
+  public boolean isAFleets() {
+    return added() > 0;
   }
 
   /** Whether a fleet may have been the last to write the file. */
   public boolean mayBeAFleets() {
-    return value != version() || value == SQLITE_OF_RELEASE_0_2;
+    return isAFleets() || value == SQLITE_OF_RELEASE_0_2;
   }
 }
