@@ -72,7 +72,8 @@ final class BlobSearch {
     String index = isTable ? primaryKey(schema, table) : entry.getFirst();
     IndexText text = IndexText.of(isTable ? "" : entry.get(2));
     List<String> columns = new ArrayList<>();
-    for (List<String> column : rows("PRAGMA %s.index_xinfo(%s)".formatted(schema, Quote.text(index)))) {
+    for (List<String> column :
+        rows("PRAGMA %s.index_xinfo(%s)".formatted(schema, Quote.text(index)))) {
       String value =
           column.get(COLUMN_NUMBER).equals(EXPRESSION)
               ? text.terms().get(columns.size())
@@ -114,9 +115,9 @@ final class BlobSearch {
     return tables.isEmpty()
         ? blobs
         : """
-          WITH RECURSIVE %1$s SELECT count(*) FROM (SELECT * FROM %2$s LIMIT %3$s + 1)
-          HAVING count(*) > %3$s OR max(EXISTS (%4$s))
-          """
+        WITH RECURSIVE %1$s SELECT count(*) FROM (SELECT * FROM %2$s LIMIT %3$s + 1)
+        HAVING count(*) > %3$s OR max(EXISTS (%4$s))
+        """
             .formatted(String.join(",", tables), groups, MAX_GROUPS, blobs);
   }
 

@@ -153,7 +153,8 @@ final class Compiler {
     if (script.isFinished()) {
       return null;
     }
-    return connection.<@Nullable Prepared>withIndexedPatterns(() -> prepare(script, applySettings, keep));
+    return connection.<@Nullable Prepared>withIndexedPatterns(
+        () -> prepare(script, applySettings, keep));
   }
 
   private @Nullable Prepared prepare(Script script, boolean applySettings, boolean keep) {

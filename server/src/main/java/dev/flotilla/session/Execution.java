@@ -158,7 +158,10 @@ final class Execution {
     // Charged first, because once a write has finished it is too late to refuse it.
     answer.charge(current.columnsCharge());
     var _ = file.takeRefusedLock();
-    Step step = checkPatterns(current) && adoptChanges(current) && watch(current) ? firstStep(current) : Step.BUSY;
+    Step step =
+        checkPatterns(current) && adoptChanges(current) && watch(current)
+            ? firstStep(current)
+            : Step.BUSY;
     if (step == Step.BUSY) {
       checkWaitsForLock();
       return false;
@@ -275,7 +278,9 @@ final class Execution {
     return true;
   }
 
-  /** The rollback detector does that, as it joins the open transaction. False if the lock is busy. */
+  /**
+   * The rollback detector does that, as it joins the open transaction. False if the lock is busy.
+   */
   private boolean takeWriteLock() {
     Connection.History history = connection.history();
     if (connection.rollbackDetector().join(lastChanges)) {

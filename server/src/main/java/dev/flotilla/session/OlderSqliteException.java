@@ -28,7 +28,8 @@ public final class OlderSqliteException extends RuntimeException {
     if (writer.version() < own.version()) {
       return IndexUpgrade.Need.OLDER_SQLITE;
     }
-    boolean isUpToDate = writer.equals(own) || (writer.isOfRelease03() && !schema.mayStorePatterns());
+    boolean isUpToDate =
+        writer.equals(own) || (writer.isOfRelease03() && !schema.mayStorePatterns());
     return isUpToDate ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
   }
 

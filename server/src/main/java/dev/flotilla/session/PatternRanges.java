@@ -49,6 +49,8 @@ final class PatternRanges {
   }
 
   private boolean mayMissBlobs() {
-    return ranges.maySearchOwnRows() || ranges.all().stream().anyMatch(range -> cache.blobSearch(connection, range).mayFindOne());
+    return ranges.maySearchOwnRows()
+        || ranges.all().stream()
+            .anyMatch(range -> cache.blobSearch(connection, range).mayFindOne());
   }
 }

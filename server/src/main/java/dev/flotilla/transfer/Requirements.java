@@ -91,7 +91,9 @@ final class Requirements {
   private void checkFullText(FullTextIndexes.Table table) {
     String failure = "the virtual table " + table.name() + " cannot be used";
     if (table.isFts5()) {
-      String search = "SELECT 1 FROM main.%s('flotilla') ORDER BY rank LIMIT 1".formatted(Quote.name(table.name()));
+      String search =
+          "SELECT 1 FROM main.%s('flotilla') ORDER BY rank LIMIT 1"
+              .formatted(Quote.name(table.name()));
       attempt(failure, () -> database.column(search));
     }
     for (SqlTokens tokens = new SqlTokens(table.module()); !tokens.isAt(""); tokens.next()) {

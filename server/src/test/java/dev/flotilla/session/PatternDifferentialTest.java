@@ -34,9 +34,19 @@ class PatternDifferentialTest extends SessionFixture {
       END;
       """;
   private static final String[] INDEXES = {
-    "(v)", "(v DESC)", "(v COLLATE NOCASE)", "(v COLLATE BINARY, g)", "(g, v)",
-    "(g DESC, v COLLATE NOCASE DESC)", "(g, h DESC, v)", "(h COLLATE NOCASE, v)", "(id % 50, v)",
-    "(v) WHERE g = 1 -- some", "(substr(v, 1, 2) DESC)", "(id) WHERE v LIKE 'a%'", "(v GLOB 'a*')"
+    "(v)",
+    "(v DESC)",
+    "(v COLLATE NOCASE)",
+    "(v COLLATE BINARY, g)",
+    "(g, v)",
+    "(g DESC, v COLLATE NOCASE DESC)",
+    "(g, h DESC, v)",
+    "(h COLLATE NOCASE, v)",
+    "(id % 50, v)",
+    "(v) WHERE g = 1 -- some",
+    "(substr(v, 1, 2) DESC)",
+    "(id) WHERE v LIKE 'a%'",
+    "(v GLOB 'a*')"
   };
 
   private final List<Object> arguments = new ArrayList<>();
@@ -63,7 +73,11 @@ class PatternDifferentialTest extends SessionFixture {
       client.run("CREATE INDEX i%s ON t %s".formatted(index, pick(INDEXES)));
     }
     boolean mayHeedCase =
-        client.query("SELECT count(*) FROM (SELECT * FROM sqlite_schema UNION SELECT * FROM sqlite_temp_schema) WHERE type = 'index' AND instr(sql, 'LIKE')").equals("0");
+        client
+            .query(
+                "SELECT count(*) FROM (SELECT * FROM sqlite_schema UNION SELECT * FROM"
+                    + " sqlite_temp_schema) WHERE type = 'index' AND instr(sql, 'LIKE')")
+            .equals("0");
     if (!schema.contains("TEMP")) {
       client = connect();
     }
@@ -73,7 +87,10 @@ class PatternDifferentialTest extends SessionFixture {
       for (int step = 0; step < STEPS; step++) {
         arguments.clear();
         boolean setsCase = mayHeedCase && random.nextInt(200) == 0;
-        compare(client, stock, setsCase ? "PRAGMA case_sensitive_like = " + pick("ON", "OFF") : statement(step));
+        compare(
+            client,
+            stock,
+            setsCase ? "PRAGMA case_sensitive_like = " + pick("ON", "OFF") : statement(step));
       }
     }
     client.run("VACUUM");
@@ -109,10 +126,25 @@ class PatternDifferentialTest extends SessionFixture {
       case 10 -> "SELECT id FROM renamed WHERE " + condition("w");
       case 11 -> "SELECT id FROM t WHERE " + condition("substr(v, 1, 2)");
       case 12 -> "SELECT id FROM t WHERE %s OR %s".formatted(condition("v"), condition("v"));
-      case 13 -> "SELECT count(*) FROM t a %s JOIN t b USING (%s) WHERE %s".formatted(pick("", "LEFT"), pick(joinColumn, "g"), condition("b.v"));
-      case 14 -> "SELECT id FROM t WHERE g IS %s AND h IS %s AND %s".formatted(group(), group(), condition("v"));
-      case 15, 16 -> "SELECT id FROM t WHERE %s AND %s".formatted(pick("g = 1", "g IS NULL", "g IN (1, 'x')", "h = 'x' COLLATE NOCASE", "id % 50 IN (1, 2, 3, 47, 48, 49)"), condition("v"));
-      default -> "SELECT id FROM t WHERE %s %s".formatted(condition("v"), pick("", "ORDER BY v DESC", "ORDER BY v NULLS LAST"));
+      case 13 ->
+          "SELECT count(*) FROM t a %s JOIN t b USING (%s) WHERE %s"
+              .formatted(pick("", "LEFT"), pick(joinColumn, "g"), condition("b.v"));
+      case 14 ->
+          "SELECT id FROM t WHERE g IS %s AND h IS %s AND %s"
+              .formatted(group(), group(), condition("v"));
+      case 15, 16 ->
+          "SELECT id FROM t WHERE %s AND %s"
+              .formatted(
+                  pick(
+                      "g = 1",
+                      "g IS NULL",
+                      "g IN (1, 'x')",
+                      "h = 'x' COLLATE NOCASE",
+                      "id % 50 IN (1, 2, 3, 47, 48, 49)"),
+                  condition("v"));
+      default ->
+          "SELECT id FROM t WHERE %s %s"
+              .formatted(condition("v"), pick("", "ORDER BY v DESC", "ORDER BY v NULLS LAST"));
     };
   }
 
@@ -125,7 +157,9 @@ class PatternDifferentialTest extends SessionFixture {
   }
 
   private String value() {
-    return random.nextInt(20) == 0 ? "7" : operand(pick("a", "A", "b", "é", "1") + pick("", "b", "B", "%"));
+    return random.nextInt(20) == 0
+        ? "7"
+        : operand(pick("a", "A", "b", "é", "1") + pick("", "b", "B", "%"));
   }
 
   /** As text or as a blob, and as a literal or as an argument. */

@@ -58,7 +58,11 @@ class PatternUpgradeTest extends SessionFixture {
   @Test
   void aDatabaseWithNoPatternInItsTablesAndIndexesIsLeftAlone() {
     database = new MemoryDatabase();
-    database.load(new String(file, ISO_8859_1).replaceAll("NOT LIKE", "  IS NOT").replaceAll("LIKE|GLOB", " IS ").getBytes(ISO_8859_1));
+    database.load(
+        new String(file, ISO_8859_1)
+            .replaceAll("NOT LIKE", "  IS NOT")
+            .replaceAll("LIKE|GLOB", " IS ")
+            .getBytes(ISO_8859_1));
 
     assertThat(connect().query("SELECT count(*) FROM files")).isEqualTo("2");
     assertThat(database.commits).isEmpty();

@@ -13,7 +13,9 @@ class PatternsTest extends SessionFixture {
 
   private Client withThousandNames(String definitions) {
     connect(
-        definitions + ";" + NUMBERS.formatted(1000)
+        definitions
+            + ";"
+            + NUMBERS.formatted(1000)
             + "INSERT INTO t SELECT 1, 'other ' || i FROM n UNION ALL VALUES (1, 'keep.txt')");
     return connect();
   }

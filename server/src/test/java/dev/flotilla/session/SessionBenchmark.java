@@ -92,7 +92,9 @@ final class SessionBenchmark {
         "join with USING, compiled each time",
         10_000,
         one,
-        requests(10_000, id -> execute("SELECT b.name FROM t0 JOIN t0 b USING (score) WHERE t0.id = " + id)));
+        requests(
+            10_000,
+            id -> execute("SELECT b.name FROM t0 JOIN t0 b USING (score) WHERE t0.id = " + id)));
     reportPatterns();
 
     MemoryDatabase[] many = new MemoryDatabase[DATABASES];

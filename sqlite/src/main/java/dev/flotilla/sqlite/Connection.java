@@ -159,7 +159,9 @@ public final class Connection implements AutoCloseable {
     execute("PRAGMA journal_mode = " + (supervisor().providesJournals() ? "DELETE" : "MEMORY"));
     patterns = new PatternFunctions(api, handle, patternMatcher);
     // Only now, because each function that is defined would keep two of these blocks for good.
-    check(api.dbConfig.callVariadic(handle, DBCONFIG_LOOKASIDE, NULL, Sqlite.LOOKASIDE_SLOT_BYTES, Sqlite.LOOKASIDE_SLOTS));
+    check(
+        api.dbConfig.callVariadic(
+            handle, DBCONFIG_LOOKASIDE, NULL, Sqlite.LOOKASIDE_SLOT_BYTES, Sqlite.LOOKASIDE_SLOTS));
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
   }

@@ -54,8 +54,7 @@ public final class Footprint {
   }
 
   private static void addRootPage(Instruction instruction, Set<Integer> rootPages) {
-    if (instruction.p3() == MAIN
-        && (instruction.p5() & ROOT_IN_REGISTER) == 0) {
+    if (instruction.p3() == MAIN && (instruction.p5() & ROOT_IN_REGISTER) == 0) {
       rootPages.add(instruction.p2());
     }
   }

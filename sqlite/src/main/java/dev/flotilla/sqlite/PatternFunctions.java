@@ -66,7 +66,9 @@ final class PatternFunctions {
             connection, name, arguments, UTF8_DETERMINISTIC_INNOCUOUS, syntax, LOCATE, NULL, NULL));
   }
 
-  /** The functions' first body, which leaves the address of each one's definition in the scratch. */
+  /**
+   * The functions' first body, which leaves the address of each one's definition in the scratch.
+   */
   static void locate(long context, int count) {
     long definition = Memory.getLong(context + DEFINITION);
     long index = Memory.getLong(definition + USER_DATA) == GLOB_SYNTAX ? 2 : count - 2;
@@ -123,7 +125,8 @@ final class PatternFunctions {
       long own = Memory.getLong(like + BODY);
       checkLayout(own != LOCATE);
       return new Matcher(
-              new NativeFunction(MemorySegment.ofAddress(own)), api.valueType, api.valueText).link();
+              new NativeFunction(MemorySegment.ofAddress(own)), api.valueType, api.valueText)
+          .link();
     } finally {
       api.close.call(connection);
     }

@@ -52,6 +52,7 @@ public final class Sqlite {
     if ((int) api.threadsafe.call(0) == 0) {
       throw new IllegalArgumentException("it was built without threads");
     }
+    useUtc();
     CallingThread.current().connection = null;
     long allocator = Memory.constant(new long[Allocator.FIELDS]);
     configure(CONFIG_GETMALLOC, allocator);
@@ -65,6 +66,17 @@ public final class Sqlite {
     check(api.initialize.call(0));
     check(api.vfsRegister.call(Vfs.create(api.vfsFind.call(NULL)), /* as the default */ 1));
     this.patternMatcher = PatternFunctions.linkMatcher(api);
+  }
+
+  /**
+   * SQL's {@code 'localtime'} and {@code 'utc'} ask the C library, and must give one answer on
+   * every host. So this makes the process's time zone UTC, by a rule that needs no zone file.
+   */
+  private static void useUtc() {
+    check(
+        NativeFunction.libc("setenv")
+            .call(Memory.constant("TZ"), Memory.constant("UTC0"), /* overwrite */ 1));
+    NativeFunction.libc("tzset").call(0);
   }
 
   /** The library that {@link #LIBRARY_VARIABLE} names, or else Flotilla's own. */
