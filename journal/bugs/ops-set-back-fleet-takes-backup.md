@@ -13,6 +13,6 @@ within an era it never may. That can be seen only until the log has passed that 
 confirmed it, leaves a note in the store. A note about the catalog stops the shards too.
 
 A random identity for each founding, as the report proposed, would not tell an old copy of a disk from the disk. One case is left: if the store is out of
-reach from the fleet's start until its log has been cut past the archive's end, the contradiction is not seen, and the backup begins anew. That is [now so only for a shard](ops9-set-back-while-store-away.md).
+reach from the fleet's start until its log has been cut past the archive's end, the contradiction is not seen, and the backup begins anew. That has [since been fixed](ops9-set-back-while-store-away.md).
 
 The tester saw the script fail, and it holds with the fix. The unit test runs the uploader on a stand-in for the log, and was not run against the old code.

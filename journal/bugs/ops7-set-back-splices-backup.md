@@ -16,4 +16,6 @@ and a log that passed that index before its uploader first looked seemed to cont
 
 **Its limit.** Entries that the log has already cut cannot be compared. `backup verify` checks objects, and replays none, so it does not find a backup that 0.2.0 spliced.
 
+[An identity for each history](../history-identity.md) has since replaced the comparison, and needs no log.
+
 The test failed before the fix. The tester saw the script fail, and it holds now.

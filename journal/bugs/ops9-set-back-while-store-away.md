@@ -1,15 +1,15 @@
 # A fleet that was set back while the backup's store was away replaced the catalog's backup
 
 - **Promise:** O27, O33
-- **State:** partly fixed
-- **Test:** `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`, `aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `CommitWitnessTest`; expected to fail: `CommitWitnessTest.aLostCommitShowsThoughItsDatabaseHasGivenUpThatHistory`, `UploaderTest.evenByALedgerShardWhichHasNoWitness`
-- **Cost:** A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later, and first reads back to the last commit that it can check: mostly one object, and about 128 MiB at most.
+- **State:** fixed
+- **Test:** `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `aSetBackIsKnownWhateverTheArchiveEndsWith`, `aShardThatWasIdleTakesNoSnapshotThatDoesNotFitTheCatalogsBackup`, `TermsTest`, `TrimmingTest.theIdOfAnEpochOutlastsItsEntriesAndReachesANewCopy`, `RestoreTest.hostUploadsNothingOfACatalogThatWasSetBack`
+- **Cost:** One key for each election. A new leader reads the archive's last object, and a shard's snapshot first lists the catalog's archive and reads its last object.
 
 An independent test of the operator's tools set a fleet back with the backup's folder not mounted for a minute. The catalog's backup began anew, and `fleet restore` joined it to the shards of the lost history: all 12 backed-up databases were gone.
 
 **Cause.** A set-back shows only by comparing the log with the archive's end, and the catalog trims after 30 s.
 
-**Fix.** A control node holds its trimming until the store has answered, and a sequencer until its uploader has compared. The note that follows stops every shard.
+**The first fix.** A control node holds its trimming until the store has answered, and a sequencer until its uploader has compared. The note that follows stops every shard.
 A shard whose own log can no longer be compared waits 6 s for that note before it begins anew.
 
 The tester saw the script fail, and it holds with the fix. The unit tests failed with the fix switched off.
@@ -22,7 +22,7 @@ A wrong note would stop a sound backup, so nothing counts that the shard may rig
 On a real cluster, the hosts were set back past 20 rows, and another database of that shard took 680 MB of updates while the folder was away. Before the fix, the backup's last state had none of the rows. Now it has all, and the shard stops.
 With no set-back, the backup begins anew as before. Each case was run once.
 
-**What is left.** The state cannot tell if every database that lost a write has since given up that history, by its period or its bound in bytes, or has begun a move. The load that cuts the log can do that to the one database that it rewrites: with the 20 rows in that one, the same script still loses them.
+**What those two left.** The state cannot tell if every database that lost a write has since given up that history, by its period or its bound in bytes, or has begun a move. The load that cuts the log can do that to the one database that it rewrites: with the 20 rows in that one, the same script still loses them.
 Nor can it if the lost commits are more than 128 MiB, 1,024 objects or two snapshots before the archive's end. A ledger shard has no such history.
 Nor has the catalog, after a million entries, or if its control nodes have been replaced by empty ones meanwhile.
 
@@ -33,4 +33,6 @@ Nor has the catalog, after a million entries, or if its control nodes have been 
 | Never destroy what cannot be shown to be of this history | Beginning anew deletes nothing: the old objects stay for the retention. The harm is that the new snapshot is the latest, as it must be after a mere outage. Keeping them longer breaks O34. |
 | Refuse to begin anew when the state cannot tell | A fleet would have no backup after a long outage of the store. |
 | Keep the log, or the history, until the store answers | It would fill the disks. |
-| A random number for each term, kept in the shard's state with the index at which the term ended, and in the archive | It would close the rest, but changes the state, the objects and the restores. It was not built. |
+| A random number for each term, kept in the shard's state with the index at which the term ended, and in the archive | It would close the rest, but changes the state, the objects and the restores. It was not built then. |
+
+**The fix that stands** is the last of those: [an identity for each history](../history-identity.md). It replaced both earlier fixes.

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.backup.Entries;
@@ -56,8 +55,9 @@ record Archive(BlobStore store, String root, String title) {
   /** The objects that a reader fetches at once. */
   private static final int READ_AHEAD = 4;
 
-  void put(Segment segment, List<ByteString> entries) {
-    write(LOG, segment.name(), Entries.newBuilder().addAllEntries(entries).build());
+  void put(Segment segment, long termId, List<ByteString> entries) {
+    write(
+        LOG, segment.name(), Entries.newBuilder().addAllEntries(entries).setTermId(termId).build());
   }
 
   void put(Point snapshot, int number, Part part) {
@@ -172,6 +172,14 @@ record Archive(BlobStore store, String root, String title) {
     return new Chain.Listing(this, marks, snapshots, segmentsAfter(snapshot).toList());
   }
 
+  /** The same from the newest snapshot, or from the start if there is none. */
+  Chain.Listing listFromNewest() {
+    List<Point> marks = points(MARKS);
+    List<Point> snapshots = snapshots();
+    Point newest = snapshots.isEmpty() ? Point.START : snapshots.getLast();
+    return new Chain.Listing(this, marks, snapshots, segmentsAfter(newest).toList());
+  }
+
   Stream<Segment> segmentsAfter(Point point) {
     return store
         .list(root + LOG, Point.nameOf(point.position()))
@@ -217,16 +225,8 @@ record Archive(BlobStore store, String root, String title) {
     return read(LOG, segment.name(), Entries.parser()).getEntriesList();
   }
 
-  /** For comparisons. A damaged object says nothing about the log, and must not stop its backup. */
-  List<ByteString> entriesIfSound(Segment segment) {
-    try {
-      return entries(segment);
-    } catch (Failure failure) {
-      if (failure.code() != Code.CONFLICT) {
-        throw failure;
-      }
-      return List.of();
-    }
+  long termId(Segment segment) {
+    return read(LOG, segment.name(), Entries.parser()).getTermId();
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -51,11 +52,15 @@ record CatalogSource(Control control, Epoch epoch, AgreedClock clock) implements
   }
 
   @Override
-  public boolean contradicts(Position position) {
-    var found = epoch.log.position(position.getIndex());
-    return position.getIndex() > last().getIndex()
-        || position.getTerm() > last().getTerm()
-        || (found != null && found.getEpoch() != position.getTerm());
+  public OptionalLong termIdAt(Position position) {
+    return epoch.log.epochIdAt(inFeed(position));
+  }
+
+  static dev.flotilla.wire.feed.Position inFeed(Position position) {
+    return dev.flotilla.wire.feed.Position.newBuilder()
+        .setEpoch(position.getTerm())
+        .setSequence(position.getIndex())
+        .build();
   }
 
   @Override

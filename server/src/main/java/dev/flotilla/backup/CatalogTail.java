@@ -1,9 +1,9 @@
 package dev.flotilla.backup;
 
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.feed.Position;
-import dev.flotilla.wire.feed.Read;
+import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,7 +29,8 @@ final class CatalogTail {
   private static final int REST = 10;
 
   private final Archive archive;
-  private final Function<Read, dev.flotilla.wire.feed.Segment> routing;
+  private final History history;
+  private final Function<Position, dev.flotilla.wire.feed.Segment> pageAfter;
 
   /** The last published entry at each of the last steps. */
   private final Deque<Long> published = new ArrayDeque<>();
@@ -38,9 +39,13 @@ final class CatalogTail {
 
   private int restingSteps;
 
-  CatalogTail(Archive archive, Function<Read, dev.flotilla.wire.feed.Segment> routing) {
+  CatalogTail(
+      Archive archive,
+      History history,
+      Function<Position, dev.flotilla.wire.feed.Segment> pageAfter) {
     this.archive = archive;
-    this.routing = routing;
+    this.history = history;
+    this.pageAfter = pageAfter;
   }
 
   /** Call it once in each period. */
@@ -78,6 +83,9 @@ final class CatalogTail {
     Chain newest = archive.latest();
     Chain chain = logOf(newest);
     Point reached = chain.end();
+    if (!new ArchiveEnd(archive.listFromNewest()).isIn(history, 0)) {
+      throw notInReach();
+    }
     while (reached.index() < due && archive.forks().isEmpty()) {
       var page = read(reached);
       List<Entry> entries =
@@ -93,10 +101,16 @@ final class CatalogTail {
           new Point(Point.position(last.getEpoch(), last.getSequence()), passed.completeMillis());
       archive.put(
           new Segment(reached.position(), next, 0),
+          history.termIdAt(next.position()).orElseThrow(CatalogTail::notInReach),
           entries.stream().map(Entry::toByteString).toList());
       reached = next;
     }
     return reached;
+  }
+
+  /** A replica may only be behind, so it is for the sequencer to note a fork. */
+  private static Failure notInReach() {
+    return Code.UNAVAILABLE.because("no routing replica in reach has that history");
   }
 
   /** Going on from a snapshot that the log has yet to reach would leave a gap before it. */
@@ -111,8 +125,6 @@ final class CatalogTail {
   }
 
   private dev.flotilla.wire.feed.Segment read(Point after) {
-    Position.Builder cursor =
-        Position.newBuilder().setEpoch(after.term()).setSequence(after.index());
-    return routing.apply(Read.newBuilder().setCursor(cursor).build());
+    return pageAfter.apply(after.position());
   }
 }

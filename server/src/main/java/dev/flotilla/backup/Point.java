@@ -20,6 +20,9 @@ record Point(Position position, long timeMillis) {
   static final Comparator<Position> ORDER =
       Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
 
+  /** Before every entry. */
+  static final Point START = new Point(Position.getDefaultInstance(), 0);
+
   private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}");
 
   /** The point with which a name starts. */

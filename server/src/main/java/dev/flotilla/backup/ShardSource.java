@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.LeaderLog;
 import dev.flotilla.consensus.Restoration;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.fleet.Shards;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.backup.Manifest;
@@ -17,11 +16,14 @@ import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A shard that this node leads. */
-record ShardSource(NodeContext context, LeaderLog log, AgreedClock clock) implements Source.Agreed {
+record ShardSource(
+    NodeContext context, LeaderLog log, AgreedClock clock, RemoteCatalog remoteCatalog)
+    implements Source.Agreed {
   /** Entries that have left memory are read from the disk, on the loop. */
   private static final int READ_BYTES = 256 << 10;
 
@@ -51,17 +53,13 @@ record ShardSource(NodeContext context, LeaderLog log, AgreedClock clock) implem
   }
 
   @Override
-  public boolean contradicts(Position position) {
-    return log.contradicts(position);
+  public OptionalLong termIdAt(Position position) {
+    return log.termIdAt(position);
   }
 
   @Override
-  public Optional<Witness> witness() {
-    if (Shards.isLedger(log.shard())) {
-      return Optional.empty();
-    }
-    log.showStateInStore();
-    return Optional.of(new CommitWitness(context.store().snapshot(), log.shard()));
+  public Optional<History> catalog() {
+    return Optional.of(remoteCatalog);
   }
 
   @Override

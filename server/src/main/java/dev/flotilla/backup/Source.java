@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  * A log that this node backs up, for as long as it leads it. Call it on the loop. Sources are equal
  * if they are of the same log and term.
  */
-interface Source {
+interface Source extends History {
   /** Some entries, and the position of the last. */
   record Stretch(List<ByteString> entries, Position last) {}
 
@@ -27,15 +27,6 @@ interface Source {
     /** Empty after the last part. */
     CompletableFuture<Optional<Part>> next(int maxBytes);
 
-    void close();
-  }
-
-  /** What a state shows of entries that its log no longer has. For any thread. */
-  interface Witness extends AutoCloseable {
-    /** Empty if it cannot tell. */
-    Optional<Boolean> hasApplied(ByteString entry);
-
-    @Override
     void close();
   }
 
@@ -62,20 +53,17 @@ interface Source {
   /** Whether the log has led through this position, and still has every entry after it. */
   boolean continues(Position position);
 
-  /** Whether it shows that it has not led through this position, with no override to say why. */
-  boolean contradicts(Position position);
-
-  /** The state at {@link #last}, if it keeps any trace of single entries. */
-  default Optional<Witness> witness() {
-    return Optional.empty();
-  }
-
   /** At least one committed entry after a position that the log continues, and that is not last. */
   Stretch read(Position after);
 
   /** The catalog's entries among a shard's. For any thread. */
   default List<Entry> feedEntriesIn(List<ByteString> entries) {
     return List.of();
+  }
+
+  /** The catalog that a shard follows, which may be asked on any thread but the loop. */
+  default Optional<History> catalog() {
+    return Optional.empty();
   }
 
   /** The backup no longer needs the entries up to here. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import dev.flotilla.consensus.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -67,9 +67,6 @@ final class Uploader {
   /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
   private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
 
-  /** The sequencer has this long to find that the fleet was set back, once the store answers. */
-  private static final Duration FORK_PATIENCE = Duration.ofSeconds(6);
-
   /** A snapshot that is whole in the store, and from which the log goes on. */
   private record Base(Point point, long bytes) {}
 
@@ -109,14 +106,6 @@ final class Uploader {
 
   private long claimedNanos;
 
-  /** Whether the archive's last entries have been found to be the log's. Once a term is enough. */
-  private boolean isCompared;
-
-  private long comparedNanos;
-
-  /** Whether it is known if the archive is this fleet's. */
-  private volatile boolean isJudged;
-
   private volatile long completeAsOfMillis;
   private volatile String problem = "";
 
@@ -147,11 +136,6 @@ final class Uploader {
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
   long completeAsOfMillis() {
     return completeAsOfMillis;
-  }
-
-  /** Until it is, only the log's old entries can show that the fleet has been set back. */
-  boolean isJudged() {
-    return isJudged;
   }
 
   /** What has last held it up, or empty. */
@@ -215,9 +199,10 @@ final class Uploader {
 
   /** Finds out where to go on from. */
   private void review() {
-    List<Point> snapshots = archive.snapshots();
-    Chain chain = snapshots.isEmpty() ? null : archive.chainFrom(snapshots.getLast());
-    checkIsOwn(chain);
+    Chain.Listing listing = archive.listFromNewest();
+    List<Point> snapshots = listing.snapshots();
+    Chain chain = snapshots.isEmpty() ? null : listing.from(snapshots.getLast());
+    checkIsOwn(new ArchiveEnd(listing));
     Position last = fromSource(source::last);
     boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
     completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
@@ -229,10 +214,8 @@ final class Uploader {
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
       throw Code.UNAVAILABLE.because(problem);
-    } else if (chain != null && isOfThisEra(chain) && !isOver(FORK_PATIENCE, comparedNanos)) {
-      // The log could not be compared, and a snapshot would replace what the archive has.
-      throw Code.UNAVAILABLE.because("it is about to begin anew");
     } else {
+      source.catalog().ifPresent(this::checkCatalogIsIn);
       LOG.info("The backup of {} begins anew, with a snapshot", archive.title());
       base = null;
       snapshot = null;
@@ -251,26 +234,32 @@ final class Uploader {
   }
 
   /**
-   * A fleet whose disks were emptied or set back must not replace the history that it has lost.
-   * That shows only until its own log has gone past the archive's, so the store keeps a note of it.
+   * A fleet whose disks were emptied or set back must not replace the history that it has lost. The
+   * note that it leaves stops the shards too if the log is the catalog's, and tells restores.
    */
-  private void checkIsOwn(@Nullable Chain chain) {
+  private void checkIsOwn(ArchiveEnd end) {
     Point self = new Point(fromSource(source::last), source.nowMillis());
-    boolean isForeign =
-        !catalog.forks().isEmpty()
-            || archive.forks().stream().anyMatch(fork -> fork.era() >= self.era());
-    if (!isForeign && chain != null && contradicts(chain)) {
-      confirmLeadership();
-      archive.noteFork(self);
-      isForeign = true;
-    }
-    isJudged = true;
-    if (isForeign) {
+    if (!catalog.forks().isEmpty()
+        || archive.forks().stream().anyMatch(fork -> fork.era() >= self.era())) {
       throw foreign();
     }
-    if (!isCompared) {
-      isCompared = true;
-      comparedNanos = loop.nanoTime();
+    boolean isKnown = tail != null && end.isAt(tail.end());
+    if (!isKnown && !end.isIn(this::termIdAt, self.era())) {
+      confirmLeadership();
+      archive.noteFork(self);
+      throw foreign();
+    }
+  }
+
+  /**
+   * A shard that was idle in a history that the fleet has lost continues its own archive. Its
+   * snapshot would still not fit the catalog's archive, and the sequencer's note may be yet to
+   * come.
+   */
+  private void checkCatalogIsIn(History fleets) {
+    if (!new ArchiveEnd(catalog.listFromNewest()).isIn(fleets, 0)) {
+      throw Code.UNAVAILABLE.because(
+          "its snapshot waits for a routing replica that has all that the catalog's backup has");
     }
   }
 
@@ -292,40 +281,8 @@ final class Uploader {
             + " or choose a new place for it");
   }
 
-  private boolean contradicts(Chain chain) {
-    Position end = chain.end().position();
-    if (fromSource(() -> source.contradicts(end))) {
-      return true;
-    }
-    if (isCompared) {
-      return false;
-    }
-    if (!continues(chain)) {
-      return isOfThisEra(chain) && stateContradicts(chain);
-    }
-    while (fromSource(source::last).getIndex() < end.getIndex()) {
-      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
-    }
-    return new Overlap(archive, after -> fromSource(() -> readIfKept(after))).differs(chain);
-  }
-
-  private boolean stateContradicts(Chain chain) {
-    Optional<Source.Witness> state = fromSource(source::witness);
-    try {
-      return state.filter(it -> new LastCommits(archive, it).differ(chain)).isPresent();
-    } finally {
-      state.ifPresent(Source.Witness::close);
-    }
-  }
-
-  private boolean isOfThisEra(Chain chain) {
-    return chain.end().era() == Restoration.eraOf(fromSource(source::last).getTerm());
-  }
-
-  private Optional<Source.Stretch> readIfKept(Position after) {
-    return source.continues(after) && after.getIndex() < source.last().getIndex()
-        ? Optional.of(source.read(after))
-        : Optional.empty();
+  private OptionalLong termIdAt(Position position) {
+    return fromSource(() -> source.termIdAt(position));
   }
 
   private boolean continues(Chain chain) {
@@ -374,7 +331,7 @@ final class Uploader {
         confirmLeadership();
       }
       checkCatalogIsOwn(end);
-      archive.put(segment, gathered);
+      archive.put(segment, termIdAt(gatheredThrough).orElseThrow(), gathered);
       claim(end);
       tail = segment;
       logBytes += gatheredBytes;
@@ -423,8 +380,10 @@ final class Uploader {
   }
 
   private Source.Stretch readOn() {
-    return readIfKept(gatheredThrough)
-        .orElseThrow(() -> Code.UNAVAILABLE.because("the log has gone on without it"));
+    if (!source.continues(gatheredThrough)) {
+      throw Code.UNAVAILABLE.because("the log has gone on without it");
+    }
+    return source.read(gatheredThrough);
   }
 
   private void tendSnapshot() {
@@ -459,7 +418,9 @@ final class Uploader {
         fromSource(() -> new Taken(new Point(source.last(), source.nowMillis()), source.copy()));
     try {
       confirmLeadership();
+      source.catalog().ifPresent(this::checkCatalogIsIn);
       Manifest.Builder manifest = taken.copy().manifest().toBuilder();
+      manifest.setTermId(termIdAt(taken.point().position()).orElseThrow());
       Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(MAX_OBJECT_BYTES));
       for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
         archive.put(taken.point(), manifest.getParts(), part.get());

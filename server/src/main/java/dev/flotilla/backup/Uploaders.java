@@ -1,7 +1,6 @@
 package dev.flotilla.backup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.consensus.Replicas;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
@@ -19,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,14 +51,12 @@ public final class Uploaders {
   /** Call it before any of the replicas can have led. */
   public void addShards(Replicas replicas, CommitClock clock) {
     replicas.keepLogsUntilReleased();
+    RemoteCatalog catalog =
+        new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
     suppliers.add(() ->
-        replicas.leaderLogs().stream().map(log -> new ShardSource(context, log, clock.agreed())));
-    LoopCalls onLoop = new LoopCalls(context.loop());
-    RoutingClient routing = new RoutingClient(context);
-    CatalogTail tail =
-        new CatalogTail(
-            backup.catalog(),
-            read -> onLoop.await(() -> routing.call(FeedCalls.READ, read, CatalogTail.PERIOD)));
+        replicas.leaderLogs().stream()
+            .map(log -> new ShardSource(context, log, clock.agreed(), catalog)));
+    CatalogTail tail = new CatalogTail(backup.catalog(), catalog, catalog::read);
     threads
         .newThread(() -> {
           while (true) {
@@ -79,36 +75,18 @@ public final class Uploaders {
   }
 
   public void addCatalog(Control control) {
-    AtomicBoolean isReached = new AtomicBoolean();
     // A standby must know the place too, or it would take an unmounted disk for a new one.
     threads
         .newThread(() -> {
           while (!backup.isInReach()) {
             Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_FAILURE);
           }
-          isReached.set(true);
         })
         .start();
-    // Only the entries since its start can show that the fleet was set back, so they must be kept.
-    context
-        .loop()
-        .repeat(
-            Duration.ZERO,
-            PAUSE_AFTER_FAILURE,
-            () -> {
-              if (!isReached.get()
-                  || running.values().stream().anyMatch(Uploaders::isUnjudgedCatalog)) {
-                control.keepLog();
-              }
-            });
     suppliers.add(() ->
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
     control.backUpRevocationsWith(this::backUpCatalog);
-  }
-
-  private static boolean isUnjudgedCatalog(Running it) {
-    return it.source() instanceof CatalogSource && !it.uploader().isJudged();
   }
 
   /** Ends once the store has what is published now, or is seen to fail, or the time is up. */

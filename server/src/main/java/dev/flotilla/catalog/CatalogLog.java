@@ -142,6 +142,20 @@ public final class CatalogLog {
     return position.equals(position(position.getSequence()));
   }
 
+  /**
+   * The id of the epoch in which this log had an entry of that number, even if the entry has been
+   * trimmed. It is empty if the position alone shows that the log has not come through it.
+   */
+  public OptionalLong epochIdAt(Position position) {
+    long sequence = position.getSequence();
+    Position own = position(sequence);
+    boolean mayHaveHeld =
+        own != null
+            ? own.equals(position)
+            : sequence <= last().getSequence() && position.getEpoch() <= last().getEpoch();
+    return mayHaveHeld ? OptionalLong.of(map.epochIdAt(sequence)) : OptionalLong.empty();
+  }
+
   /** The first entries past {@code after}, up to {@code through}. */
   public List<Entry> entries(long after, long through, int limit) {
     long published = published().getSequence();

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,16 @@ public final class CatalogMap {
   /** The entry that a request with this key made in the last day. */
   public @Nullable Entry request(ByteString requestKey) {
     return subjects.latest(Keys.request(requestKey));
+  }
+
+  /**
+   * Bits of the id of the last permanent opening up to an entry. They are 0 only if there is none.
+   */
+  long epochIdAt(long sequence) {
+    return subjects.range(Keys.opening(sequence), Key.after(Keys.OPENINGS), _ -> true, 1).stream()
+        .mapToLong(it -> UUID.fromString(it.getOpening().getId()).getLeastSignificantBits())
+        .findFirst()
+        .orElse(0);
   }
 
   public @Nullable Entry checkpoint() {

@@ -110,7 +110,7 @@ public final class Changes {
   static boolean leavesNothing(Entry entry) {
     return switch (entry.getChangeCase()) {
       case DATABASE_DELETED, GROUP_DELETED, OBJECT_RESTORED, OBJECT_REMOVED, REFUSAL -> true;
-      case OPENING -> entry.getSequence() > 1;
+      case OPENING -> entry.getSequence() > 1 && !entry.getOpening().getPermanent();
       default -> false;
     };
   }

@@ -36,6 +36,7 @@ final class Keys {
   static final byte[] SHARD_NUMBERS = tag('r');
   static final byte[] NODES = tag('f');
   static final byte[] VOTERS = tag('v');
+  static final byte[] OPENINGS = tag('i');
   static final byte[] EXPIRING = tag('x');
 
   private Keys() {}
@@ -94,6 +95,11 @@ final class Keys {
     return new Key().tag('f').text(name).bytes();
   }
 
+  /** Later openings sort first, so a scan from any sequence number finds the epoch of it. */
+  static byte[] opening(long sequence) {
+    return new Key().tag('i').int64(~sequence).bytes();
+  }
+
   static byte[] request(ByteString requestKey) {
     return Bytes.concat(tag('k'), requestKey.toByteArray());
   }
@@ -113,7 +119,9 @@ final class Keys {
       case CHECKPOINT -> List.of(CHECKPOINT);
       case LAST_ENTRIES -> List.of(lastEntries(entry.getLastEntries().getBlock()));
       case SHARD_NUMBERS -> List.of(SHARD_NUMBERS);
-      case OPENING, OBJECT_RESTORED, OBJECT_REMOVED, REFUSAL -> List.of();
+      case OPENING ->
+          entry.getOpening().getPermanent() ? List.of(opening(entry.getSequence())) : List.of();
+      case OBJECT_RESTORED, OBJECT_REMOVED, REFUSAL -> List.of();
       case CHANGE_NOT_SET ->
           throw new IllegalStateException(
               "catalog entry " + entry.getSequence() + " was written by a later release");

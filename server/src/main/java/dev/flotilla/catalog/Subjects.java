@@ -26,8 +26,12 @@ record Subjects(Store store, Space space, Tail tail) {
 
   /** The first wanted entries whose subjects have {@code prefix}. */
   List<Entry> range(byte[] prefix, Predicate<Entry> wanted, int limit) {
-    try (View.Scan scan = store.scanPrefix(space, prefix)) {
-      return merge(scan, tail.subjects().subMap(prefix, Key.after(prefix)), wanted, limit);
+    return range(prefix, Key.after(prefix), wanted, limit);
+  }
+
+  List<Entry> range(byte[] from, byte[] until, Predicate<Entry> wanted, int limit) {
+    try (View.Scan scan = store.scan(space, from, until)) {
+      return merge(scan, tail.subjects().subMap(from, until), wanted, limit);
     }
   }
 

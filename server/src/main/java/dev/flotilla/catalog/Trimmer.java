@@ -13,7 +13,6 @@ public final class Trimmer {
 
   private static final Duration EXPIRY_AGE = Duration.ofDays(1);
   private static final Duration HOLD = Duration.ofSeconds(10);
-  private static final long MOST_HELD_ENTRIES = 1_000_000;
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
 
   /** The longest wait for an entry to come of age, since the feed's clock can leap. */
@@ -43,13 +42,6 @@ public final class Trimmer {
   /** Keeps the horizon still for a while, because a reader that is behind depends on it. */
   public void hold() {
     heldUntilNanos = loop.nanoTime() + HOLD.toNanos();
-  }
-
-  /** The same, for a holder that may go on for ever. */
-  public void holdUnlessFarBehind() {
-    if (limit(Sweep.TRIM, log.horizon()) - log.horizon().getTrimmed() < MOST_HELD_ENTRIES) {
-      hold();
-    }
   }
 
   /**

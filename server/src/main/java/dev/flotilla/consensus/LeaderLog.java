@@ -3,7 +3,9 @@ package dev.flotilla.consensus;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Stamp;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -84,10 +86,15 @@ public final class LeaderLog {
         && log.has(position);
   }
 
-  /** Whether it lacks an entry that was committed in this era or a later one. */
-  public boolean contradicts(Position committed) {
-    return HardState.era(committed.getTerm()) >= HardState.era(member.raft.term())
-        && !log.has(committed);
+  /**
+   * The id of the term in which the shard applied an entry of that index. It is empty if the
+   * position is of another era, or shows by itself that the shard has not come through it.
+   */
+  public OptionalLong termIdAt(Position position) {
+    Stamp own = member.stampOf(position);
+    return log.has(position) && member.hasApplied(own)
+        ? OptionalLong.of(own.getTermId())
+        : OptionalLong.empty();
   }
 
   /** The applied entries after an index, each an encoded {@code LogEntry}. */
@@ -98,11 +105,6 @@ public final class LeaderLog {
   /** See {@link Replicas#keepLogsUntilReleased}. */
   public void release(long through) {
     leader.release(through);
-  }
-
-  /** Makes the store show all that has been applied. */
-  public void showStateInStore() {
-    member.stageState();
   }
 
   public State state() {

@@ -163,11 +163,6 @@ public final class Control {
     this.backUp = backUp;
   }
 
-  /** Puts this node's trimming off for some seconds, unless that has kept too much already. */
-  public void keepLog() {
-    trimmer.holdUnlessFarBehind();
-  }
-
   /** Makes way for a standby, so that a planned stop goes unseen, and never takes over again. */
   public CompletableFuture<Void> handOver() {
     stopping = true;

@@ -118,6 +118,7 @@ public final class RoutingReplica {
     network.serve(FeedCalls.APPEND, this::append);
     network.listen(FeedCalls.PASS_ON, voter::takeFromPeer);
     network.serve(FeedCalls.READ, (_, read) -> source.readWithTail(read));
+    network.serve(FeedCalls.EPOCH_ID, (_, position) -> source.epochIdAt(position));
     CatalogRepairer repairer = new CatalogRepairer(context, Space.ROUTING, log);
     network.listen(FeedCalls.SCRUB, (_, sample) -> repairer.compare(sample));
   }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 final class ArchivedLog {
   final Archive archive;
   long term = 1;
+  long termId;
   long index;
   Point end = new Point(Point.position(1, 0), 0);
 
@@ -26,13 +27,13 @@ final class ArchivedLog {
   void snapshot(long timeMillis, Part part, Manifest.Builder manifest) {
     end = new Point(Point.position(term, index), timeMillis);
     archive.put(end, 0, part);
-    archive.put(end, manifest.setParts(1).build());
+    archive.put(end, manifest.setParts(1).setTermId(termId).build());
   }
 
   void add(long timeMillis, ByteString... entries) {
     index += entries.length;
     Point next = new Point(Point.position(term, index), timeMillis);
-    archive.put(new Segment(end.position(), next, 0), List.of(entries));
+    archive.put(new Segment(end.position(), next, 0), termId, List.of(entries));
     end = next;
   }
 

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,15 +175,7 @@ class RestoreTest {
 
   @Test
   void hostUploadsThePublishedEntriesThatTheSequencerHasLeft() {
-    List<Entry> log = List.of(created(database(3)), created(database(4)));
-    CatalogTail tail =
-        new CatalogTail(
-            backup.catalog(),
-            read ->
-                dev.flotilla.wire.feed.Segment.newBuilder()
-                    .setPublished(3)
-                    .addAllEntries(log.subList((int) read.getCursor().getSequence() - 2, 2))
-                    .build());
+    CatalogTail tail = tailOf(3, _ -> OptionalLong.of(catalog.termId));
     tail.step();
     assertThat(new CatalogRestore(backup).sequence()).isEqualTo(2);
 
@@ -194,18 +187,42 @@ class RestoreTest {
   }
 
   @Test
-  void hostBringsTheLogUpToSnapshotThatWasAheadOfIt() {
+  void hostUploadsNothingOfACatalogThatWasSetBack() {
+    CatalogTail tail = tailOf(4, _ -> OptionalLong.of(catalog.termId + 1));
+    for (int step = 0; step < 10; step++) {
+      tail.step();
+    }
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void hostGivesItsSegmentTheIdOfTheLastEntrysEpoch() {
+    History history = it -> OptionalLong.of(it.getIndex() < 4 ? catalog.termId : 44);
+    CatalogTail tail = tailOf(4, history);
+    for (int step = 0; step < 4; step++) {
+      tail.step();
+    }
+    assertThat(catalog.archive.termId(catalog.archive.latest().segments().getLast())).isEqualTo(44);
+  }
+
+  /** Its routing replica has entries 3 and 4. */
+  private CatalogTail tailOf(long published, History history) {
     List<Entry> log = List.of(created(database(3)), created(database(4)));
+    return new CatalogTail(
+        backup.catalog(),
+        history,
+        after ->
+            dev.flotilla.wire.feed.Segment.newBuilder()
+                .setPublished(published)
+                .addAllEntries(log.subList((int) after.getIndex() - 2, 2))
+                .build());
+  }
+
+  @Test
+  void hostBringsTheLogUpToSnapshotThatWasAheadOfIt() {
     catalog.index = 3;
-    catalog.snapshot(3_000, ACCOUNT, created(APP), log.getFirst());
-    CatalogTail tail =
-        new CatalogTail(
-            backup.catalog(),
-            read ->
-                dev.flotilla.wire.feed.Segment.newBuilder()
-                    .setPublished(4)
-                    .addAllEntries(log.subList((int) read.getCursor().getSequence() - 2, 2))
-                    .build());
+    catalog.snapshot(3_000, ACCOUNT, created(APP), created(database(3)));
+    CatalogTail tail = tailOf(4, _ -> OptionalLong.of(catalog.termId));
     for (int step = 0; step < 4; step++) {
       tail.step();
     }

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -250,7 +250,7 @@ class UploaderTest {
       run(6);
     }
     Point end = archive.latest().end();
-    source.rewritten = Range.closed(6L, 10L);
+    source.rewritten = Range.atLeast(6L);
     source.append();
     uploader = newLeader();
     run(6);
@@ -293,14 +293,20 @@ class UploaderTest {
   }
 
   @Test
-  void aLogThatCannotBeComparedWaitsForTheSequencersNote() {
+  void aShardThatWasIdleTakesNoSnapshotThatDoesNotFitTheCatalogsBackup() {
+    ArchivedLog catalog = new ArchivedLog(backup.catalog());
+    catalog.termId = source.catalogId;
+    catalog.snapshot(1);
     Point end = setBackAndCutWhileTheStoreIsAway();
-    source.hasWitness = false;
-    run(4);
-    backup.catalog().noteFork(end);
-    run(20);
-
+    source.rewritten = Range.lessThan(0L);
+    source.catalogId++;
+    write(60);
+    assertThat(archive.snapshots()).hasSize(1);
     assertThat(archive.latest().end()).isEqualTo(end);
+
+    source.catalogId--;
+    run(6);
+    assertRestoresAll();
   }
 
   @Test
@@ -308,19 +314,46 @@ class UploaderTest {
     Point end = setBackAndCutWhileTheStoreIsAway();
     run(20);
 
-    assertThat(archive.latest().end()).as("the backup's end").isEqualTo(end);
+    assertThat(archive.latest().end()).isEqualTo(end);
     assertThat(uploader.problem()).contains("a later history");
-    assertThat(source.openWitnesses).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a snapshot", "a damaged segment", "a gap", "no snapshot"})
+  void aSetBackIsKnownWhateverTheArchiveEndsWith(String ending) {
+    write(20);
+    if (ending.equals("a snapshot")) {
+      run(6);
+      clock.advance(RETENTION.toMillis() / 2);
+    }
+    run(6);
+    List<String> log = store.names("/log/");
+    switch (ending) {
+      case "a damaged segment" -> store.objects.put(log.getLast(), new byte[0]);
+      case "a gap" -> store.objects.remove(log.getFirst());
+      case "no snapshot" -> store.names("/snapshots/").forEach(store.objects::remove);
+      default -> assertThat(archive.latest().segments()).isEmpty();
+    }
+    List<String> before = store.names("");
+    source.rewritten = Range.atLeast(6L);
+    uploader = newLeader();
+    source.append();
+    source.base = source.entries.size();
+    write(20);
+
+    assertThat(uploader.problem()).contains("a later history");
+    assertThat(store.names("")).filteredOn(it -> !it.contains("/forks/")).isEqualTo(before);
   }
 
   @Test
-  @ExpectedToFail("the backup's end")
-  void evenByALedgerShardWhichHasNoWitness() {
-    Point end = setBackAndCutWhileTheStoreIsAway();
-    source.hasWitness = false;
-    run(20);
+  void aDamagedLastSegmentIsNoSignOfASetBack() {
+    write(10);
+    run(6);
+    store.objects.put(store.names("/log/").getLast(), new byte[0]);
+    uploader = newLeader();
+    write(1);
 
-    assertThat(archive.latest().end()).as("the backup's end").isEqualTo(end);
+    assertThat(archive.latest().end().position()).isEqualTo(source.last());
   }
 
   @Test
@@ -338,10 +371,9 @@ class UploaderTest {
     run(6);
     Point end = archive.latest().end();
     store.isDown = true;
-    source.rewritten = Range.closed(6L, 10L);
+    source.rewritten = Range.atLeast(6L);
     uploader = newLeader();
     write(10);
-    assertThat(uploader.isJudged()).isFalse();
     source.base = source.entries.size();
     store.isDown = false;
     return end;
@@ -535,14 +567,13 @@ class UploaderTest {
     long released;
     List<Entry> feed = List.of();
 
-    /** These entries have other contents than they had. */
+    /** These entries have other contents than they had, and their terms have other ids. */
     Range<Long> rewritten = Range.lessThan(0L);
 
     /** It finds that out only when it asks. */
     boolean isDeposed;
 
-    boolean hasWitness = true;
-    int openWitnesses;
+    long catalogId;
 
     private boolean hasAsked;
 
@@ -594,30 +625,16 @@ class UploaderTest {
     }
 
     @Override
-    public boolean contradicts(Position position) {
-      return position.getTerm() >> 32 >= term >> 32
-          && position.getIndex() >= Math.max(base, 1)
-          && !entries.contains(position);
+    public OptionalLong termIdAt(Position position) {
+      long id = rewritten.contains(position.getIndex()) ? -position.getTerm() : position.getTerm();
+      return position.getIndex() == 0 || entries.contains(position)
+          ? OptionalLong.of(id)
+          : OptionalLong.empty();
     }
 
     @Override
-    public Optional<Witness> witness() {
-      if (!hasWitness) {
-        return Optional.empty();
-      }
-      openWitnesses++;
-      return Optional.of(
-          new Witness() {
-            @Override
-            public Optional<Boolean> hasApplied(ByteString entry) {
-              return Optional.of(contents().contains(entry));
-            }
-
-            @Override
-            public void close() {
-              openWitnesses--;
-            }
-          });
+    public Optional<History> catalog() {
+      return Optional.of(_ -> OptionalLong.of(catalogId));
     }
 
     @Override

@@ -60,6 +60,13 @@ final class TermsTest {
     assertThat(leader(rig).appliedStamp().getPosition()).isEqualTo(lost.getPosition());
     assertThat(leader(rig).hasApplied(lost)).isFalse();
     assertThat(leader(rig).hasApplied(shared)).isTrue();
+
+    rig.write(100);
+    rig.runSeconds(1);
+    LeaderLog cut = rig.driver("a").leaderLogs().getFirst();
+    assertThat(cut.continues(lost.getPosition())).isFalse();
+    assertThat(cut.termIdAt(lost.getPosition()).orElseThrow()).isNotEqualTo(lost.getTermId());
+    assertThat(cut.termIdAt(shared.getPosition())).hasValue(shared.getTermId());
   }
 
   private static Replica leader(Rig rig) {

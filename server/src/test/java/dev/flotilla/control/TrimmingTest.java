@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -16,6 +17,7 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.feed.LogHeader;
+import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.move.ShardLoad;
 import java.util.ArrayList;
@@ -65,24 +67,36 @@ class TrimmingTest {
   }
 
   @Test
-  void aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward() {
+  void theIdOfAnEpochOutlastsItsEntriesAndReachesANewCopy() {
     CatalogRig rig = CatalogRig.started();
-    String sequencer = rig.sequencer();
-    long before = trimmedOn(rig, sequencer);
-    for (int i = 0; i < 45; i++) {
-      rig.control(sequencer).keepLog();
-      rig.churn(2);
-      rig.runSeconds(2);
-    }
-    assertThat(trimmedOn(rig, sequencer)).isEqualTo(before);
-    assertThat(rig.stuck()).isEmpty();
+    rig.world.machine(rig.sequencer()).restart();
+    rig.runSeconds(5);
+    long sequence = rig.create("brief").getRoute().getSequence();
+    rig.world.await(rig.send(rig.deleting("brief")));
+    Position position = requireNonNull(sequencersLog(rig).position(sequence));
+    long id = sequencersLog(rig).epochIdAt(position).orElseThrow();
 
+    rig.world.machine(rig.sequencer()).restart();
+    rig.runSeconds(5);
+    rig.churn(20);
+    rig.runSeconds(60);
+    rig.world.machine(COPIER).crash();
+    rig.world.machine(COPIER).disk().wipe();
+    rig.world.machine(COPIER).restart();
     rig.runSeconds(20);
-    assertThat(trimmedOn(rig, sequencer)).isGreaterThan(before + 100);
+
+    CatalogLog copy = new CatalogLog(rig.world.context(COPIER), Space.ROUTING);
+    for (CatalogLog log : List.of(sequencersLog(rig), copy)) {
+      Position next = log.last().toBuilder().setSequence(log.last().getSequence() + 1).build();
+      assertThat(log.entry(sequence)).isNull();
+      assertThat(log.epochIdAt(position)).hasValue(id);
+      assertThat(log.epochIdAt(log.last()).orElseThrow()).isNotIn(id, 0L);
+      assertThat(log.epochIdAt(next)).isEmpty();
+    }
   }
 
-  private static long trimmedOn(CatalogRig rig, String control) {
-    return new CatalogLog(rig.world.context(control), Space.CONTROL).horizon().getTrimmed();
+  private static CatalogLog sequencersLog(CatalogRig rig) {
+    return new CatalogLog(rig.world.context(rig.sequencer()), Space.CONTROL);
   }
 
   @Test

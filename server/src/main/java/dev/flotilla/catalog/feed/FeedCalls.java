@@ -5,8 +5,10 @@ import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
+import dev.flotilla.wire.feed.EpochId;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
+import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Sample;
 import dev.flotilla.wire.feed.Segment;
@@ -30,6 +32,10 @@ public final class FeedCalls {
 
   public static final Method<Read, Segment> READ =
       new Method<>(252, "feed.read", Lane.REPLICATION, Read.parser(), Segment.parser());
+
+  /** By this a host finds out whether the catalog's backup is of the fleet's own history. */
+  public static final Method<Position, EpochId> EPOCH_ID =
+      new Method<>(255, "feed.epoch_id", Lane.REQUEST, Position.parser(), EpochId.parser());
 
   /** One-way. The replica compares the sample with its own map, and mends that. */
   public static final Method<Sample, Empty> SCRUB =

@@ -8,6 +8,7 @@ import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.EpochId;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Read;
 import dev.flotilla.wire.feed.Segment;
@@ -69,6 +70,12 @@ public final class FeedSource {
     return callsForPruning(read)
         ? guidePruning(read)
         : completedFuture(read(read, PAGE_ENTRIES, false));
+  }
+
+  public CompletableFuture<EpochId> epochIdAt(Position position) {
+    EpochId.Builder answer = EpochId.newBuilder();
+    log.epochIdAt(position).ifPresent(answer::setId);
+    return completedFuture(answer.build());
   }
 
   /** Whether the reader cannot go on as it is, but need not start from nothing. */

@@ -57,7 +57,8 @@ public final class Sequencer {
     Opening.Builder opening =
         Opening.newBuilder()
             .setNode(epoch.context.name())
-            .setId(Ids.random(epoch.context.random()));
+            .setId(Ids.random(epoch.context.random()))
+            .setPermanent(true);
     epoch.after(
         settling(append(Entry.newBuilder().setOpening(opening))),
         _ -> {
