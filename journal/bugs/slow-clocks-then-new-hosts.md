@@ -20,6 +20,8 @@ Its three disks were then replaced in turn, and the state before that commit exp
 
 It takes most members' lag, so one host that was down for days holds nothing back. A spell that ends in the future counts for nothing: that jump was taken back. All six tests failed without the fix. So did a script that replaces two disks of a real cluster, and it holds now.
 
+That fix has since been replaced by [date marks](../age-of-history.md), which pass the same tests.
+
 **Its limits, by reasoning.** A jump is not logged at once, which is [a bug of its own](move-before-leap-is-logged.md).
 The third case needs a new host that compares its clock with that shard's members, and a host compares with only one of its shards.
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.HoldingsScan;
 import dev.flotilla.host.state.ObjectRecords;
@@ -47,7 +47,7 @@ final class Billing {
   private static final Duration LONGEST_JUMP = Duration.ofHours(Hours.KEPT_HOURS / 10);
 
   private final NodeContext context;
-  private final HistoryClock clock;
+  private final HourClock clock;
   private final ShardLeader leader;
   private final LoadMeter load;
   private final ReadTally reads;
@@ -65,7 +65,7 @@ final class Billing {
 
   Billing(Services services, ShardLeader leader, LoadMeter load) {
     this.context = services.context();
-    this.clock = services.historyClock();
+    this.clock = services.hourClock();
     this.leader = leader;
     this.load = load;
     this.turns =

@@ -48,6 +48,9 @@ final class DataShard extends Shard implements ShardState.Listener {
   /** When this replica saw the receipts age, or else opened. No leader aged them later. */
   private long agedNanos;
 
+  /** When this replica applied the last date mark, or else opened. */
+  private long markedNanos;
+
   private HandedStreams handed = HandedStreams.getDefaultInstance();
 
   DataShard(Services services, Replica replica) {
@@ -57,6 +60,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     this.state = new ShardState(context.store(), replica.shard(), services.cachedRecords(), this);
     this.recentWrites = new RecentWrites(context.loop(), state.receipts.highestAttempts());
     this.agedNanos = context.loop().nanoTime();
+    this.markedNanos = agedNanos;
   }
 
   /**
@@ -219,7 +223,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       return;
     }
     resumeFeed();
-    leadership = new Leadership(services, this, state, recentWrites, agedNanos);
+    leadership = new Leadership(services, this, state, recentWrites, agedNanos, markedNanos);
     if (cursor() > 0) {
       leadership.billing.start();
     }
@@ -340,6 +344,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   @Override
   public void onOlder() {
     agedNanos = context.loop().nanoTime();
+  }
+
+  @Override
+  public void onDateMark() {
+    markedNanos = context.loop().nanoTime();
   }
 
   @Override

@@ -11,7 +11,7 @@ import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.host.history.CommitClock;
-import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
@@ -91,7 +91,7 @@ public final class Host {
             quotas,
             meter,
             new Retention(context.loop(), routing),
-            new HistoryClock(context, commitClock),
+            new HourClock(context),
             commitClock,
             new DiskWatch(context, this::diskShares),
             new Quarantine(context),
@@ -106,7 +106,7 @@ public final class Host {
   public void start() {
     services.quarantine().start();
     replicas.start();
-    services.historyClock().start();
+    services.hourClock().start();
     services.commitClock().start();
     services.disks().start();
     serve(context.network());
@@ -319,7 +319,7 @@ public final class Host {
     phase = (phase + 1) % PHASES;
     if (phase == 0) {
       services.disks().tick();
-      services.historyClock().tick();
+      services.hourClock().tick();
       dataShards().stream()
           .filter(it -> it.replica().members().contains(context.name()))
           // Most members of a shard that it serves answer.

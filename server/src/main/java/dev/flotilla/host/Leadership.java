@@ -9,6 +9,7 @@ import dev.flotilla.host.copy.Templates;
 import dev.flotilla.host.copy.Uploads;
 import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.DateLog;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.move.Moves;
@@ -37,6 +38,7 @@ import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.IdleStream;
+import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.EntriesQuery;
@@ -77,6 +79,7 @@ final class Leadership implements ShardPort, ShardLeader {
   private final Services services;
   private final Shard shard;
   private final ShardState state;
+  private final DateLog dates;
   private final SharedRun<Long> catchUp;
   private final DeleteCeilings deleteCeilings = new DeleteCeilings();
   private final Unstaging unstaging = new Unstaging(this, this::log);
@@ -88,10 +91,22 @@ final class Leadership implements ShardPort, ShardLeader {
   private boolean ended;
 
   Leadership(
-      Services services, Shard shard, ShardState state, RecentWrites recentWrites, long agedNanos) {
+      Services services,
+      Shard shard,
+      ShardState state,
+      RecentWrites recentWrites,
+      long agedNanos,
+      long markedNanos) {
     this.services = services;
     this.shard = shard;
     this.state = state;
+    this.dates =
+        new DateLog(
+            services.context().loop(),
+            state.summary(),
+            this::commitTime,
+            this::logMark,
+            markedNanos);
     this.requests = services.awake().requests();
     this.restrictions = new Restrictions(services, shard.replica());
     this.gate = new CutOverGate(services.context().loop());
@@ -114,9 +129,7 @@ final class Leadership implements ShardPort, ShardLeader {
     this.load = new LoadMeter(services.context(), state);
     this.billing = new Billing(services, this, load);
     this.slowStatements = new SlowStatements(services.context().loop());
-    this.reclaimer =
-        new Reclaimer(
-            services.context(), this, services.retention(), services.historyClock(), load::onSwept);
+    this.reclaimer = new Reclaimer(services.context(), this, services.retention(), load::onSwept);
     this.totals = new TotalReports(services, this, reclaimer);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
@@ -314,7 +327,19 @@ final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public CompletableFuture<Void> replicate(ByteString entry) {
-    return CommitEntry.isOne(entry) ? unstaging.replicate(new CommitEntry(entry)) : log(entry);
+    if (!CommitEntry.isOne(entry)) {
+      return log(entry);
+    }
+    CommitEntry commit = new CommitEntry(entry);
+    dates.beforeLogging(commit);
+    return unstaging.replicate(commit);
+  }
+
+  /** A later term of this node has another steady clock. */
+  private void logMark(DateMark mark) {
+    if (!ended) {
+      propose(DataCommand.newBuilder().setDateMark(mark));
+    }
   }
 
   private CompletableFuture<Void> log(ByteString entry) {
@@ -409,8 +434,8 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public long millisBeforeUnloggedLeaps() {
-    return reclaimer.millisBeforeUnloggedLeaps();
+  public DateLog dates() {
+    return dates;
   }
 
   @Override

@@ -2,7 +2,7 @@ package dev.flotilla.host;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.CommitClock;
-import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.routing.RoutingClient;
@@ -26,7 +26,7 @@ record Services(
     Quotas quotas,
     Meter meter,
     Retention retention,
-    HistoryClock historyClock,
+    HourClock hourClock,
     CommitClock commitClock,
     DiskWatch disks,
     Quarantine quarantine,

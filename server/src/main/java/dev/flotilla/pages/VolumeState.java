@@ -2,6 +2,7 @@ package dev.flotilla.pages;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.wire.pages.ClockJump;
+import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.pages.Volume;
@@ -32,6 +33,7 @@ public final class VolumeState {
   private final boolean isLeased;
   private @Nullable ClockJump clockJump;
   private final List<SlowSpell> slowSpells;
+  private final List<DateMark> dateMarks;
   private int stagedParts;
   private long stagedHistoryBytes;
 
@@ -52,6 +54,7 @@ public final class VolumeState {
     this.isLeased = volume.getLeased();
     this.clockJump = volume.hasClockJump() ? volume.getClockJump() : null;
     this.slowSpells = volume.getSlowSpellsList();
+    this.dateMarks = volume.getDateMarksList();
     this.stagedParts = volume.getStagedParts();
     this.stagedHistoryBytes = volume.getStagedHistoryBytes();
     this.recent = volume.getRecent().toByteArray();
@@ -66,6 +69,7 @@ public final class VolumeState {
             .setIsBranch(isBranch)
             .setLeased(isLeased)
             .addAllSlowSpells(slowSpells)
+            .addAllDateMarks(dateMarks)
             .setStagedParts(stagedParts)
             .setStagedHistoryBytes(stagedHistoryBytes)
             .setRecent(ByteString.copyFrom(recent, 0, recentLength));

@@ -5,7 +5,6 @@ import static dev.flotilla.host.HostRig.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.wire.raft.ChangeMembers;
 import java.time.Duration;
@@ -73,7 +72,6 @@ class SlowSpellsTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("just within the period")
   void byNewDisksWithinSecondsOfTheLeap() {
     putRightBetween(HOSTS, 1_300, 0);
     for (String host : List.of("b", "a", "c")) {
@@ -84,7 +82,7 @@ class SlowSpellsTest extends OneDatabase {
     checkHistoryLastsItsPeriod();
   }
 
-  /** The waits put the leap and the move at several points between the leader's questions. */
+  /** The waits put the leap and the move at several points between the leader's sweeps. */
   static Stream<Arguments> leaps() {
     return Stream.of(HOSTS, List.of("b", "c"), List.of("a", "b"))
         .flatMap(hosts ->

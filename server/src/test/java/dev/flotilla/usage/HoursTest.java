@@ -4,8 +4,7 @@ import static dev.flotilla.usage.LedgerRig.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.history.CommitClock;
-import dev.flotilla.host.history.HistoryClock;
+import dev.flotilla.host.history.HourClock;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Usage;
@@ -93,7 +92,7 @@ class HoursTest {
   }
 
   private static void tellTime(NodeContext host) {
-    new HistoryClock(host, new CommitClock(host)).start();
+    new HourClock(host).start();
   }
 
   @Test

@@ -6,11 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.pages.DateMarks;
 import dev.flotilla.pages.History;
-import dev.flotilla.pages.SlowSpells;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
-import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.ToLongBiFunction;
 
 /** Goes round a leader's databases, a few at a time, for history that has outlived its period. */
 final class HistorySweeper {
@@ -30,9 +28,14 @@ final class HistorySweeper {
   /** Between rounds, or less for a short period. It keeps an idle shard's cost down. */
   private static final Duration REST = Duration.ofSeconds(10);
 
+  /**
+   * A restart loses the time since the last date mark, and history then stays that much longer. An
+   * idle shard logs no more marks once its history has expired.
+   */
+  private static final int MARKS_PER_PERIOD = 64;
+
   private final NodeContext context;
   private final Retention retention;
-  private final HistoryClock clock;
   private final ShardLeader leader;
   private final HistoryFloors floors;
   private final Consumer<List<ObjectRecord>> onSwept;
@@ -45,12 +48,10 @@ final class HistorySweeper {
       NodeContext context,
       ShardLeader leader,
       Retention retention,
-      HistoryClock clock,
       HistoryFloors floors,
       Consumer<List<ObjectRecord>> onSwept) {
     this.context = context;
     this.retention = retention;
-    this.clock = clock;
     this.leader = leader;
     this.floors = floors;
     this.onSwept = onSwept;
@@ -86,42 +87,37 @@ final class HistorySweeper {
     return true;
   }
 
-  /** By this host's clock and the periods that it remembers, which costs no call. */
+  /** By the periods that this host remembers, which costs no call. */
   private CompletableFuture<List<ObjectRecord>> dueAmong(List<ObjectRecord> records) {
     if (records.isEmpty()) {
       return completedFuture(records);
     }
-    long now = context.loop().wallMillis();
     return retention
         .recent(records)
         .thenCompose(periods -> {
-          periods.values().forEach(it -> restMillis = Math.min(restMillis, it / SLACK_DIVISOR));
-          return context.offload(() -> newFloors(records, periods, (_, _) -> now));
+          for (long period : periods.values()) {
+            restMillis = Math.min(restMillis, period / SLACK_DIVISOR);
+            leader.dates().markIfDue(period / MARKS_PER_PERIOD);
+          }
+          return newFloors(records, periods);
         })
         .thenApply(due -> records.stream().filter(it -> due.containsKey(sequenceOf(it))).toList());
   }
 
   private CompletableFuture<Map<Long, Revision>> confirm(List<ObjectRecord> due) {
-    return clock
-        .ask(leader.replicas())
-        .thenCompose(times ->
-            retention
-                .current(due)
-                .thenCompose(periods -> {
-                  List<SlowSpell> spells =
-                      List.copyOf(leader.state().summary().getSlowSpellsList());
-                  ToLongBiFunction<Volume, Long> now =
-                      (volume, period) ->
-                          times.expiringAfter(
-                              period, SlowSpells.joined(spells, volume.getSlowSpellsList()));
-                  return context.offload(() -> newFloors(due, periods, now));
-                }));
+    return retention.current(due).thenCompose(periods -> newFloors(due, periods));
+  }
+
+  /** A commit must be as old as the period by both the steady clock and the wall clocks. */
+  private CompletableFuture<Map<Long, Revision>> newFloors(
+      List<ObjectRecord> records, Map<Long, Long> periods) {
+    DateMarks marks = leader.dates().marks();
+    long now = leader.commitTime().earliestMillis();
+    return context.offload(() -> newFloors(records, periods, marks, now));
   }
 
   private Map<Long, Revision> newFloors(
-      List<ObjectRecord> records,
-      Map<Long, Long> periods,
-      ToLongBiFunction<Volume, Long> nowForPeriod) {
+      List<ObjectRecord> records, Map<Long, Long> periods, DateMarks marks, long nowMillis) {
     Map<Long, Revision> found = new HashMap<>();
     for (ObjectRecord record : records) {
       Long period = periods.get(record.getDatabase().getAccount());
@@ -129,13 +125,13 @@ final class HistorySweeper {
         continue;
       }
       Volume volume = record.getVolume();
-      long now = nowForPeriod.applyAsLong(volume, period);
+      long expired = Math.min(nowMillis - period, marks.dateOfAge(volume, period));
       History history = leader.state().volumes.history(sequenceOf(record), volume);
       if (history
-          .at(now - period - period / SLACK_DIVISOR)
+          .at(expired - period / SLACK_DIVISOR)
           .filter(at -> at.getVersion() > volume.getFloor().getVersion())
           .isPresent()) {
-        history.at(now - period).ifPresent(at -> found.put(sequenceOf(record), at));
+        history.at(expired).ifPresent(at -> found.put(sequenceOf(record), at));
       }
     }
     return found;

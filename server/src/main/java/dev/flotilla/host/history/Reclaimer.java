@@ -50,7 +50,6 @@ public final class Reclaimer {
   private final NodeContext context;
   private final ShardLeader leader;
   private final HistoryTrimmer trimmer;
-  private final SlowSpellWatch spells;
   private final List<Job> jobs;
 
   private Position position;
@@ -60,21 +59,14 @@ public final class Reclaimer {
       NodeContext context,
       ShardLeader leader,
       Retention retention,
-      HistoryClock clock,
       Consumer<List<ObjectRecord>> onSwept) {
     this.context = context;
     this.leader = leader;
     this.position = Position.start(leader.shard());
     HistoryFloors floors = new HistoryFloors(leader);
-    HistorySweeper sweeper = new HistorySweeper(context, leader, retention, clock, floors, onSwept);
+    HistorySweeper sweeper = new HistorySweeper(context, leader, retention, floors, onSwept);
     this.trimmer = new HistoryTrimmer(context, leader, floors);
-    this.spells = new SlowSpellWatch(context.loop(), leader, clock);
-    this.jobs =
-        List.of(
-            new Job(spells::run),
-            new Job(this::collectIfDue),
-            new Job(sweeper::run),
-            new Job(trimmer::run));
+    this.jobs = List.of(new Job(this::collectIfDue), new Job(sweeper::run), new Job(trimmer::run));
   }
 
   public void onGarbage() {
@@ -83,10 +75,6 @@ public final class Reclaimer {
 
   public void onTotal(Total total) {
     trimmer.onTotal(total);
-  }
-
-  public long millisBeforeUnloggedLeaps() {
-    return spells.millisBeforeUnloggedLeaps();
   }
 
   public void tick() {

@@ -31,8 +31,7 @@ public interface ShardLeader {
   /** The time to log in place of one that may be provisional. */
   CompletableFuture<CommitTime> settled(CommitTime time);
 
-  /** The earliest such time, less any leap of the clocks that the log may not have yet. */
-  long millisBeforeUnloggedLeaps();
+  DateLog dates();
 
   CompletableFuture<Void> propose(DataCommand.Builder command);
 

@@ -11,8 +11,6 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.pages.SlowSpells;
-import dev.flotilla.pages.VolumeState;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -29,7 +27,6 @@ import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
 import dev.flotilla.wire.move.Unpack;
-import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,18 +138,12 @@ public final class IncomingMoves {
         .forEach(Move::start);
   }
 
-  /** If the source's clocks are still slow, no host of this shard will see them leap. */
-  private Parcel withSourcesLag(Parcel parcel) {
+  /** The ages of the database's commits go on by this shard's steady clock. */
+  private Parcel withOwnDateMarks(Parcel parcel) {
     if (!parcel.hasHandover()) {
       return parcel;
     }
-    Volume sent = parcel.getHandover().getVolume();
-    long now = leader.commitTime().latestMillis();
-    List<SlowSpell> lag =
-        VolumeState.isBehind(sent.getSentMillis(), now)
-            ? List.of(SlowSpells.of(now, now - sent.getSentMillis()))
-            : List.of();
-    Volume volume = SlowSpells.addedTo(sent.toBuilder().clearSentMillis().build(), lag);
+    Volume volume = leader.dates().receive(parcel.getHandover().getVolume());
     return parcel.toBuilder()
         .setHandover(parcel.getHandover().toBuilder().setVolume(volume))
         .build();
@@ -258,7 +249,7 @@ public final class IncomingMoves {
         pull();
         return;
       }
-      Parcel parcel = withSourcesLag(pulled.getParcel());
+      Parcel parcel = withOwnDateMarks(pulled.getParcel());
       progress = parcel.getNext();
       DataCommand.Builder unpack =
           DataCommand.newBuilder()

@@ -10,7 +10,6 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.pages.SlowSpells;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -29,7 +28,6 @@ import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.move.Progress.Part;
 import dev.flotilla.wire.move.Pull;
 import dev.flotilla.wire.move.Pulled;
-import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -245,7 +243,8 @@ public final class OutgoingMoves {
         .thenApply(parcel -> {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
           if (parcel.hasHandover()) {
-            addClocks(pulled.getParcelBuilder().getHandoverBuilder());
+            Handover.Builder handover = pulled.getParcelBuilder().getHandoverBuilder();
+            handover.setVolume(leader.dates().marks().sendWith(handover.getVolume()));
           }
           List<List<IdleStream>> streams = StreamParts.of(database.cutOver().streams());
           if (parcel.hasHandover() && streamPart < streams.size()) {
@@ -255,13 +254,6 @@ public final class OutgoingMoves {
           }
           return pulled.build();
         });
-  }
-
-  /** The target must not expire what this shard's clocks have dated early. */
-  private void addClocks(Handover.Builder handover) {
-    Volume volume =
-        SlowSpells.addedTo(handover.getVolume(), leader.state().summary().getSlowSpellsList());
-    handover.setVolume(volume.toBuilder().setSentMillis(leader.millisBeforeUnloggedLeaps()));
   }
 
   private ObjectRecord leavingRecordOf(Depart depart) {

@@ -65,6 +65,8 @@ public final class ShardState {
 
     /** The receipts have aged by one period. */
     default void onOlder() {}
+
+    default void onDateMark() {}
   }
 
   /**
@@ -277,6 +279,10 @@ public final class ShardState {
       case FORMAT -> sums.advanceFormat(command.getFormat());
       case HOUR -> sums.advanceHour(command.getHour());
       case SLOW_SPELL -> sums.addSlowSpell(command.getSlowSpell());
+      case DATE_MARK -> {
+        sums.addDateMark(command.getDateMark());
+        listener.onDateMark();
+      }
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);

@@ -3,7 +3,7 @@ package dev.flotilla.host.state;
 import static dev.flotilla.storage.Space.STATE;
 
 import dev.flotilla.catalog.Digests;
-import dev.flotilla.pages.SlowSpells;
+import dev.flotilla.pages.DateMarks;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
@@ -12,11 +12,16 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.Summary;
 import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.SlowSpell;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** A data shard's {@link Summary}, under the key {@code shard s}. Entries change it in place. */
 final class ShardSums {
+  private static final int MAX_SLOW_SPELLS = 8;
+
   private final byte[] key;
   private final Summary.Builder sums;
   private boolean changed;
@@ -61,8 +66,23 @@ final class ShardSums {
     changed = true;
   }
 
+  void addDateMark(DateMark mark) {
+    DateMarks all = DateMarks.at(mark.getSteadyMillis(), sums.getDateMarksList()).followedBy(mark);
+    sums.clearDateMarks().addAllDateMarks(all.marks());
+    changed = true;
+  }
+
+  /** Stores exactly what format 3 did, since another replica may have applied the entry then. */
   void addSlowSpell(SlowSpell spell) {
-    List<SlowSpell> all = SlowSpells.joined(sums.getSlowSpellsList(), List.of(spell));
+    List<SlowSpell> all = new ArrayList<>(sums.getSlowSpellsList());
+    if (!all.contains(spell)) {
+      all.add(spell);
+    }
+    all.sort(Comparator.comparingLong(SlowSpell::getUntilMillis));
+    if (all.size() > MAX_SLOW_SPELLS) {
+      long lag = Math.max(all.removeFirst().getLagMillis(), all.getFirst().getLagMillis());
+      all.set(0, all.getFirst().toBuilder().setLagMillis(lag).build());
+    }
     sums.clearSlowSpells().addAllSlowSpells(all);
     changed = true;
   }
