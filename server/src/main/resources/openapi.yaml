@@ -393,6 +393,9 @@ paths:
               required: [accept_data_loss]
               properties:
                 accept_data_loss: { type: boolean, description: It must be true. }
+                accept_older:
+                  type: boolean
+                  description: Take a backup that ends before the shard's last override or restore.
             example: { accept_data_loss: true }
       responses:
         "200":

@@ -82,7 +82,8 @@ final class LocalCluster {
   void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
     await(http, cluster, status -> status.hasNonNull("sequencer") && hasEveryReplica(status));
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
-    new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken())).restoreAll();
+    new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken()), /* acceptOlder= */ false)
+        .restoreAll();
   }
 
   /** Until its members answer, a shard that an earlier run restored seems to have no copy. */

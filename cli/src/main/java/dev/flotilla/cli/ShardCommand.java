@@ -22,7 +22,7 @@ final class ShardCommand {
       name = "override",
       description = {
         "Let a shard that cannot prove its safety go on with the members that are up.",
-        "Use it only if the absent members will never return.",
+        "Use it only if the absent members will never return. It needs a sequencer.",
         RISK
       })
   void override(
@@ -60,11 +60,15 @@ final class ShardCommand {
               description = "Their numbers (default: all that have no copy).")
           @Nullable List<Integer> shards,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
+      @Option(
+              names = "--accept-older",
+              description = "Take a backup that ends before the shard's last override or restore.")
+          boolean acceptOlder,
       @Mixin Target target)
       throws IOException, InterruptedException {
     checkArgument(
         accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
-    ShardRestores restores = new ShardRestores(target.admin());
+    ShardRestores restores = new ShardRestores(target.admin(), acceptOlder);
     Collection<JsonNode> answers =
         shards == null ? restores.restoreAll() : restores.restore(shards);
     target.print(

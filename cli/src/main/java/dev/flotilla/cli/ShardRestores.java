@@ -19,11 +19,13 @@ final class ShardRestores {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Api admin;
+  private final boolean acceptOlder;
   private final Map<Integer, JsonNode> restored = new TreeMap<>();
   private final Set<Integer> refused = new HashSet<>();
   private long progressNanos = System.nanoTime();
 
-  ShardRestores(Api admin) {
+  ShardRestores(Api admin, boolean acceptOlder) {
+    this.acceptOlder = acceptOlder;
     this.admin = admin;
   }
 
@@ -51,7 +53,7 @@ final class ShardRestores {
       JsonNode answer =
           admin
               .at("shards", Integer.toString(shard), "restore")
-              .post(Api.object().put("accept_data_loss", true));
+              .post(Api.object().put("accept_data_loss", true).put("accept_older", acceptOlder));
       progressNanos = System.nanoTime();
       if (answer.path("done").asBoolean()) {
         restored.put(shard, answer);

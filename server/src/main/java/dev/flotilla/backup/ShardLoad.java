@@ -14,6 +14,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.backup.ShardFeed;
@@ -43,14 +44,16 @@ final class ShardLoad {
   private final NodeContext context;
   private final LoopCalls onLoop;
   private final int shard;
+  private final boolean acceptsOlder;
   private final Restoration target;
   private final Loading.Builder progress = Loading.newBuilder();
   private long index;
 
-  ShardLoad(NodeContext context, int shard, Restoration target) {
+  ShardLoad(NodeContext context, LoadBackup order, Restoration target) {
     this.context = context;
     this.onLoop = new LoopCalls(context.loop());
-    this.shard = shard;
+    this.shard = order.getShard();
+    this.acceptsOlder = order.getAcceptOlder();
     this.target = target;
   }
 
@@ -99,6 +102,14 @@ final class ShardLoad {
         "the backup has a later history than the fleet's catalog; use `flotilla fleet restore`");
   }
 
+  private static Failure ofEarlierEra(Chain chain) {
+    return Code.CONFLICT.because(
+        "its backup ends at %s, before its last override or restore; an earlier place of the backup"
+                .formatted(chain.end().time())
+            + " may have the rest, and otherwise `flotilla shard restore --accept-older` takes"
+            + " this");
+  }
+
   private void restore(Archive archive, Origin origin) {
     List<Point> snapshots = archive.snapshots();
     Point snapshot =
@@ -107,6 +118,9 @@ final class ShardLoad {
             .findFirst()
             .orElseThrow(ShardLoad::noSnapshot);
     Chain chain = archive.latestFrom(snapshot);
+    if (!acceptsOlder && chain.end().era() < feed(Long.MAX_VALUE).getLedEra()) {
+      throw ofEarlierEra(chain);
+    }
     load(chain, origin.cut());
     catchUp(origin);
     onLoop.run(() -> {

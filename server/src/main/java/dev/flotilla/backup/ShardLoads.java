@@ -8,6 +8,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,6 @@ public final class ShardLoads {
   public ShardLoads(
       NodeContext context,
       Replicas replicas,
-      @Nullable BackupSettings settings,
       @Nullable Backup own,
       @Nullable Ancestor ancestor,
       ThreadFactory threads) {
@@ -44,28 +44,28 @@ public final class ShardLoads {
     if (own != null) {
       origins.add(new ShardLoad.Origin(() -> own, CatalogCut.NONE));
     }
-    addOrigins(ancestor, settings);
+    addOrigins(ancestor);
   }
 
-  private void addOrigins(@Nullable Ancestor ancestor, @Nullable BackupSettings successor) {
+  private void addOrigins(@Nullable Ancestor ancestor) {
     if (ancestor != null) {
-      origins.add(new ShardLoad.Origin(() -> ancestor.standInFor(successor), ancestor.cut()));
-      addOrigins(ancestor.earlier(), ancestor.backup());
+      origins.add(
+          new ShardLoad.Origin(() -> ancestor.backup().open(ancestor.id()), ancestor.cut()));
+      addOrigins(ancestor.earlier());
     }
   }
 
   public void start() {
-    context
-        .network()
-        .serve(BackupCalls.LOAD, (_, order) -> completedFuture(load(order.getShard())));
+    context.network().serve(BackupCalls.LOAD, (_, order) -> completedFuture(load(order)));
   }
 
-  private Loading load(int shard) {
+  private Loading load(LoadBackup order) {
+    int shard = order.getShard();
     if (origins.isEmpty()) {
       throw Code.BAD_REQUEST.because("the fleet file of " + context.name() + " names no backup");
     }
     running.values().removeIf(it -> !it.target().isUndisturbed());
-    Running it = running.computeIfAbsent(shard, this::begin);
+    Running it = running.computeIfAbsent(shard, _ -> begin(order));
     if (it.end().isCompletedExceptionally()) {
       running.remove(shard);
       throw Code.CONFLICT.because(
@@ -75,10 +75,11 @@ public final class ShardLoads {
     return it.load().progress();
   }
 
-  private Running begin(int shard) {
+  private Running begin(LoadBackup order) {
+    int shard = order.getShard();
     Restoration target = replicas.restore(shard);
     LOG.warn("Loading shard {} from its backup", shard);
-    ShardLoad load = new ShardLoad(context, shard, target);
+    ShardLoad load = new ShardLoad(context, order, target);
     return new Running(
         target,
         load,

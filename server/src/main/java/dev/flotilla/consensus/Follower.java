@@ -82,6 +82,11 @@ final class Follower implements Role {
     if (!raft.isLongLeaderless()) {
       return Optional.empty();
     }
+    if (raft.isOfEarlierEra()) {
+      return Optional.of(
+          "waits for a leader, since this node has nothing from after its last override or"
+              + " restore");
+    }
     if (raft.isBelowFloor()) {
       Position floor = raft.hardState.floor();
       return Optional.of(
@@ -160,7 +165,6 @@ final class Follower implements Role {
 
   private void follow(String from) {
     raft.onElected();
-    raft.isHeir = false;
     if (!from.equals(leader)) {
       leader = from;
       electionTicks = isFirstSuccessor() ? Timing.MIN_ELECTION_TICKS : Timing.MAX_ELECTION_TICKS;

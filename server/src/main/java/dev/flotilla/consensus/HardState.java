@@ -32,10 +32,6 @@ final class HardState {
     return term >>> ERA_SHIFT;
   }
 
-  static long firstTermOfNextEra(long term) {
-    return firstTermOf(era(term) + 1);
-  }
-
   static long firstTermOf(long era) {
     return era << ERA_SHIFT;
   }
@@ -56,6 +52,10 @@ final class HardState {
 
   Position floor() {
     return floor;
+  }
+
+  Position startOfEra() {
+    return Positions.startOfEra(era(term));
   }
 
   void enterTerm(long next) {

@@ -1,19 +1,32 @@
 package dev.flotilla.consensus;
 
 import dev.flotilla.wire.raft.Position;
+import java.util.Comparator;
 
 /** The order of log positions, which is the paper's "more up to date". */
-final class Positions {
+public final class Positions {
   /** Before every entry. Only a replica that has nothing is here. */
   static final Position NONE = Position.getDefaultInstance();
 
+  public static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
+
   private Positions() {}
 
-  static Position of(long term, long index) {
+  /** After every entry of the earlier eras, and before every entry of this one. */
+  public static Position startOfEra(long era) {
+    return of(HardState.firstTermOf(era), 0);
+  }
+
+  public static long eraOf(Position position) {
+    return HardState.era(position.getTerm());
+  }
+
+  public static Position of(long term, long index) {
     return Position.newBuilder().setTerm(term).setIndex(index).build();
   }
 
-  static boolean isBefore(Position a, Position b) {
+  public static boolean isBefore(Position a, Position b) {
     return a.getTerm() != b.getTerm() ? a.getTerm() < b.getTerm() : a.getIndex() < b.getIndex();
   }
 

@@ -59,12 +59,6 @@ final class Raft {
   /** See {@link Replicas#keepLogsUntilReleased}. */
   boolean keepsLogUntilReleased;
 
-  /**
-   * An override has found no better copy than this one, and no other leader has been heard since.
-   * It stands even if it has no vote, which is safe since only voters count toward its quorums.
-   */
-  boolean isHeir;
-
   private final List<Outgoing> outgoing = new ArrayList<>();
 
   /** Other threads read it. */
@@ -183,7 +177,7 @@ final class Raft {
    */
   void foundAnew(Membership founders, int era, ByteString firstCommand, Condition state, long now) {
     this.now = now;
-    if (isEmpty()) {
+    if (mayFoundAnew(era)) {
       long start = HardState.firstTermOf(era);
       begin(
           founders,
@@ -193,9 +187,31 @@ final class Raft {
     }
   }
 
+  boolean mayFoundAnew(int era) {
+    return isEmpty() && term() <= HardState.firstTermOf(era);
+  }
+
+  /**
+   * The catalog has published this era, so the replica takes no further part in an earlier one. A
+   * leader steps down, and a replica that does not trust its disk still does not.
+   */
+  void enterEra(long era) {
+    long first = HardState.firstTermOf(era);
+    if (takesPart()) {
+      observe(first);
+    } else if (first > term()) {
+      hardState.enterTerm(first);
+    }
+  }
+
   /** Whether it has no state, and knows of nobody who has. */
   boolean isEmpty() {
-    return condition == Condition.ABSENT && role.leader().isEmpty();
+    return condition == Condition.ABSENT && !knowsLeader();
+  }
+
+  /** A removed member only guesses at the leader. */
+  boolean knowsLeader() {
+    return takesPart() && !role.leader().isEmpty();
   }
 
   /** From here on it makes promises, and only this disk holds them. */
@@ -350,7 +366,6 @@ final class Raft {
 
   /** Deletes the log and the state. */
   void discardAll(Membership committed) {
-    isHeir = false;
     log.reset(Positions.NONE, committed);
     setCondition(Condition.ABSENT);
   }
@@ -358,6 +373,14 @@ final class Raft {
   /** Whether the log may lack entries that this replica once acknowledged. */
   boolean isBelowFloor() {
     return Positions.isBefore(log.last(), hardState.floor());
+  }
+
+  /**
+   * Whether the log has no entry of the present era. Such a log wins no vote, so only the copy that
+   * the sequencer has appointed can begin an era.
+   */
+  boolean isOfEarlierEra() {
+    return Positions.isBefore(log.last(), hardState.startOfEra());
   }
 
   /**
@@ -369,7 +392,8 @@ final class Raft {
         && !leaving
         && !isDiskHung()
         && !isBelowFloor()
-        && (isHeir || Memberships.isVoter(log.membership(), node.name()));
+        && !isOfEarlierEra()
+        && Memberships.isVoter(log.membership(), node.name());
   }
 
   boolean isHoldingVotes() {
@@ -455,8 +479,7 @@ final class Raft {
     return committedStatus()
         .setLast(log.last())
         .setFloor(hardState.floor())
-        .setLatest(log.membership())
-        .setOverridden(isHeir || (role instanceof Recovering own && own.isOverriding()));
+        .setLatest(log.membership());
   }
 
   private MemberStatus.Builder committedStatus() {
@@ -478,7 +501,8 @@ final class Raft {
         && (message.hasHeartbeat() || message.getProbe().getCommitted().getVotersCount() > 1);
   }
 
-  private boolean takesPart() {
+  /** Whether it is a member that trusts its disk. */
+  boolean takesPart() {
     return !(role instanceof NonMember || role instanceof Recovering);
   }
 
@@ -489,9 +513,9 @@ final class Raft {
     }
   }
 
-  /** The last entry that this replica has, or may have had. */
+  /** The last entry that this replica has or may have had, and at least the era's start. */
   private Position reach() {
-    return Positions.later(log.last(), hardState.floor());
+    return Positions.later(Positions.later(log.last(), hardState.floor()), hardState.startOfEra());
   }
 
   /** This replica's own life changes only by a recovery. */
@@ -513,10 +537,7 @@ final class Raft {
 
   /** A replica that reaches further than the sender's commit may have been added again since. */
   private void onStatus(String from, MemberStatus status) {
-    // A sender with no state may know of a removal that an override has given up.
-    boolean mayRemove = !isHeir || status.getCondition() != Condition.ABSENT;
-    if (mayRemove
-        && !Memberships.includes(status.getCommitted(), node.name())
+    if (!Memberships.includes(status.getCommitted(), node.name())
         && Positions.isBefore(
             reach(), Positions.later(status.getCommit(), status.getCommitted().getPosition()))) {
       NonMember.retire(this, status.getCommitted());

@@ -1,7 +1,5 @@
 package dev.flotilla.consensus;
 
-import com.google.common.collect.Sets;
-import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
@@ -35,12 +33,6 @@ import java.util.stream.Stream;
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;
 
-  /** How long an override listens for the members that are within reach. */
-  private static final int OVERRIDE_TICKS = 10;
-
-  /** An override is called off if a copy that was within reach stays silent for this long. */
-  private static final int CALL_OFF_TICKS = 300;
-
   private final Raft raft;
   private final long nonce;
 
@@ -52,22 +44,15 @@ final class Recovering implements Role {
   /** Hosts that have answered a lone voter that they have no log. That vouches for no promise. */
   private final Set<String> strangers = new LinkedHashSet<>();
 
-  /** The other nodes whose copies an override must weigh, however slow they are to answer. */
-  private final Set<String> copies = new LinkedHashSet<>();
-
   private Membership committed;
   private long highestTerm;
   private int ticks;
-  private boolean overriding;
-  private int leastEra;
   private boolean underMark;
 
   Recovering(Raft raft) {
     this.raft = raft;
     this.nonce = raft.node.random().nextLong() | 1;
     this.committed = raft.log.committedMembership();
-    this.highestTerm = raft.term();
-    raft.isHeir = false;
     beginLifeAfter(raft.life());
   }
 
@@ -78,40 +63,12 @@ final class Recovering implements Role {
     return recovering;
   }
 
-  /**
-   * The operator accepts the loss of whatever only the unreachable members hold. That may be the
-   * whole era of an earlier override, so {@code leastEra} must be above it.
-   */
-  static boolean tryOverride(Raft raft, int leastEra, List<String> copies) {
-    if (raft.role() instanceof NonMember || !raft.role().leader().isEmpty()) {
-      return false;
-    }
-    Recovering fresh = new Recovering(raft);
-    fresh.overriding = true;
-    fresh.leastEra = leastEra;
-    fresh.copies.addAll(copies);
-    fresh.copies.remove(raft.node.name());
-    fresh.informants.addAll(fresh.copies);
-    raft.become(fresh);
-    return true;
-  }
-
-  boolean isOverriding() {
-    return overriding;
-  }
-
   @Override
   public void tick() {
     if (ticks++ % PROBE_TICKS == 0) {
       probeAll();
     }
-    if (overriding && ticks >= OVERRIDE_TICKS && answers.keySet().containsAll(copies)) {
-      finishByOverride();
-    } else if (overriding && ticks >= CALL_OFF_TICKS) {
-      raft.become(new Recovering(raft));
-    } else {
-      finishIfAllAnswered();
-    }
+    finishIfAllAnswered();
   }
 
   @Override
@@ -133,11 +90,6 @@ final class Recovering implements Role {
     if (ticks <= Timing.STUCK_TICKS) {
       return Optional.empty();
     }
-    if (overriding) {
-      return Optional.of(
-          "waits to hear from %s, whose copy the override must weigh"
-              .formatted(String.join(" and ", Sets.difference(copies, answers.keySet()))));
-    }
     return Optional.of(
         "waits to hear from %s, because this node's disk %s"
             .formatted(
@@ -149,10 +101,10 @@ final class Recovering implements Role {
 
   /**
    * "I have nothing" is no answer, and neither is a log that is known to be old: this node may have
-   * held the only other copy of an entry. An override accepts that, and looks for the best log.
+   * held the only other copy of an entry.
    */
   private boolean mayVouch() {
-    return !raft.hardState.isBlank() && (overriding || !raft.hardState.isKnownOld());
+    return !raft.hardState.isBlank() && !raft.hardState.isKnownOld();
   }
 
   private String describeDisk() {
@@ -171,9 +123,6 @@ final class Recovering implements Role {
       informants.add(from);
     } else if (message.hasProbe()) {
       learn(message.getProbe().getCommitted());
-      if (overriding) {
-        informants.add(from);
-      }
     }
   }
 
@@ -191,10 +140,6 @@ final class Recovering implements Role {
   private void probeAll() {
     Set<String> asked = recoveryPeers();
     asked.addAll(informants);
-    if (overriding) {
-      memberships().map(Memberships::everyone).forEach(asked::addAll);
-      asked.remove(raft.node.name());
-    }
     asked.forEach(this::probe);
   }
 
@@ -223,7 +168,7 @@ final class Recovering implements Role {
     if (status.getConfirmed() && !mayVote(raft.node.name())) {
       // The true leader says that no quorum counts on this node, so a learner can join a group
       // that has lost a member.
-      finish(highestTerm, bestReach());
+      finish();
     } else {
       finishIfAllAnswered();
     }
@@ -232,8 +177,8 @@ final class Recovering implements Role {
   private void finishIfAllAnswered() {
     boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
     boolean hasAll = !awaitsSequencer() && committed.hasPosition() && awaited().isEmpty();
-    if (!overriding && !isListening && (hasAll || mayTrustMark())) {
-      finish(highestTerm, bestReach());
+    if (!isListening && (hasAll || mayTrustMark())) {
+      finish();
     }
   }
 
@@ -244,82 +189,16 @@ final class Recovering implements Role {
         && memberships().noneMatch(each -> Memberships.isNewer(each, raft.log.membership()));
   }
 
-  /** Settles for the best log that comes with a state. */
-  private void finishByOverride() {
-    String self = raft.node.name();
-    Optional<Map.Entry<String, MemberStatus>> best =
-        answers.entrySet().stream()
-            .filter(answer -> mayLead(answer.getKey(), answer.getValue()))
-            .reduce((one, other) -> isBetter(other, one) ? other : one);
-    MemberStatus own = raft.status().build();
-    boolean isHeir =
-        raft.condition() == Condition.SOUND
-            && mayLead(self, own)
-            && best.map(other -> isBetter(Map.entry(self, own), other)).orElse(true);
-    if (isHeir) {
-      goBackIfRemoved(self, own);
-    } else {
-      best.ifPresent(it -> goBackIfRemoved(it.getKey(), it.getValue()));
-    }
-    if (best.isPresent() && raft.condition() == Condition.ABSENT) {
-      // Its log would only make it refuse the candidates that can serve.
-      raft.discardAll(committed);
-    } else if (raft.condition() == Condition.ABSENT) {
-      raft.setCondition(Condition.ABSENT); // It may be founded anew, and not on half a snapshot.
-    }
-    if (committed.hasPosition()) {
-      raft.isHeir = isHeir;
-      finish(
-          Math.max(HardState.firstTermOf(leastEra), HardState.firstTermOfNextEra(highestTerm)),
-          best.map(it -> it.getValue().getLast()).orElse(Positions.NONE));
-    } else {
-      overriding = false;
-    }
-  }
-
-  /**
-   * Whether an override can go on from this copy. One with no vote stands only if it has the order
-   * too. A removed one must count on all of today's voters, or some could go on apart from it.
-   */
-  private boolean mayLead(String node, MemberStatus copy) {
-    if (mayVote(node)) {
-      return copy.getCondition() != Condition.ABSENT;
-    }
-    return copy.getCondition() == Condition.SOUND
-        && copy.getOverridden()
-        && (isMember(node)
-            || memberships()
-                .allMatch(it -> copy.getLatest().getVotersList().containsAll(it.getVotersList())));
-  }
-
-  /** Between equal logs a voter's is better, and then the name decides, so that all agree. */
-  private boolean isBetter(
-      Map.Entry<String, MemberStatus> one, Map.Entry<String, MemberStatus> other) {
-    if (!one.getValue().getLast().equals(other.getValue().getLast())) {
-      return Positions.isBefore(other.getValue().getLast(), one.getValue().getLast());
-    }
-    return mayVote(one.getKey()) == mayVote(other.getKey())
-        ? one.getKey().compareTo(other.getKey()) < 0
-        : mayVote(one.getKey());
-  }
-
-  /** If the best copy is a removed member's, its removal is among the entries that are lost. */
-  private void goBackIfRemoved(String node, MemberStatus copy) {
-    if (!isMember(node)) {
-      committed = copy.getCommitted();
-      answers.clear();
-    }
-  }
-
-  private void finish(long term, Position floor) {
-    if (!raft.isHeir && !isMember(raft.node.name())) {
+  private void finish() {
+    if (!isMember(raft.node.name())) {
       NonMember.retire(raft, committed);
       return;
     }
+    Position floor = bestReach();
     if (raft.hardState.isBlank()) {
       raft.log.reset(Positions.NONE, committed);
     }
-    raft.trustDisk(term, floor);
+    raft.trustDisk(Math.max(highestTerm, raft.term()), floor);
     raft.become(new Follower(raft, ""));
   }
 

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.fleet.Shards;
-import dev.flotilla.protocol.OrderReceiver;
-import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -21,15 +19,16 @@ import dev.flotilla.storage.View;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.placer.Target;
+import dev.flotilla.wire.placer.LedEra;
+import dev.flotilla.wire.raft.Appointment;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Membership;
-import dev.flotilla.wire.raft.Overridden;
-import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
@@ -47,6 +46,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,8 +117,10 @@ public final class Replicas {
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.listen(PeerCalls.VERIFIED, (_, point) -> onVerified(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
-    new OrderReceiver(context).serve(ReplicaCalls.OVERRIDE, this::override);
-    network.serve(ReplicaCalls.DESCRIBE_COPY, (_, about) -> describeCopy(about.getShard()));
+    network.serve(
+        ReplicaCalls.DESCRIBE_COPY, (_, about) -> completedFuture(describeCopy(about.getShard())));
+    network.serve(ReplicaCalls.FENCE, (_, order) -> fence(order));
+    network.serve(ReplicaCalls.APPOINT, (_, order) -> appoint(order));
     network.onPeerGone(this::onGone);
     context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
     context.metrics().gauge("flotilla.raft.log.entries", logEntries);
@@ -149,7 +151,7 @@ public final class Replicas {
             .build();
     if (request.getEra() == 0) {
       member.raft.found(founders, driver.now());
-    } else if (member.raft.isEmpty()) {
+    } else if (member.raft.mayFoundAnew(request.getEra())) {
       foundAnew(member, founders, request);
     }
     member.settle();
@@ -205,14 +207,27 @@ public final class Replicas {
     return isDiskHung.getAsBoolean();
   }
 
-  /** Of the shards that it leads, those whose logs may have lost a change of members. */
-  public List<Target> targetsInDoubt() {
+  /** Takes the replica out of any era before this one, which the catalog must have published. */
+  public void enterEra(int shard, int era) {
+    Member member = members.get(shard);
+    if (member != null && member.era() < era) {
+      member.raft.enterEra(era);
+      member.settle();
+    }
+  }
+
+  /** The same, for every replica. {@code eras} gives the catalog's era for a shard. */
+  public void enterEras(IntUnaryOperator eras) {
+    members.keySet().forEach(shard -> enterEra(shard, eras.applyAsInt(shard)));
+  }
+
+  /** The eras of the shards that it leads, if they have ever been overridden or restored. */
+  public List<LedEra> ledEras() {
     return members.values().stream()
         .filter(member -> member.leader() != null && member.era() > 0)
         .map(member ->
-            Target.newBuilder()
+            LedEra.newBuilder()
                 .setShard(member.shard())
-                .addAllMembers(member.raft.log.membership().getTargetList())
                 .setEra(Math.toIntExact(member.era()))
                 .build())
         .toList();
@@ -461,26 +476,25 @@ public final class Replicas {
     return member.confirmLeadership().thenApply(_ -> answer);
   }
 
-  private CompletableFuture<Overridden> override(OverrideSafety order, Validity validity) {
-    validity.check();
-    int shard = order.getShard();
-    Member member = members.get(shard);
-    int era = Shards.nextEra(order.getLastEra(), context.loop().wallMillis());
-    if (member != null && Recovering.tryOverride(member.raft, era, order.getCopiesList())) {
-      LOG.warn("An operator has accepted that shard {} may lose writes", shard);
-      member.settle();
-    }
-    return describeCopy(shard);
+  private CompletableFuture<Copy> fence(Fence order) {
+    Member member = member(order.getShard());
+    member.raft.enterEra(order.getEra());
+    member.settle();
+    return driver.nextSync().thenApply(_ -> describeCopy(order.getShard()));
   }
 
-  private CompletableFuture<Overridden> describeCopy(int shard) {
-    Member member = members.get(shard);
-    return completedFuture(
-        Overridden.newBuilder()
-            .setEmpty(member == null || member.raft.isEmpty())
-            .setIncarnation(node.incarnation())
-            .setRestoredEra(restoredEra(shard))
-            .build());
+  private CompletableFuture<Empty> appoint(Appointment order) {
+    Member member = member(order.getShard());
+    Succession.accept(member.raft, order);
+    member.settle();
+    return driver.nextSync().thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private Copy describeCopy(int shard) {
+    return Succession.describe(member(shard).raft)
+        .setRestoredEra(restoredEra(shard))
+        .setDiskHung(isDiskHung())
+        .build();
   }
 
   private int restoredEra(int shard) {

@@ -9,7 +9,7 @@ import java.util.Optional;
  * <pre>
  * NonMember   -> Follower    it founds the shard
  * NonMember   -> Recovering  a member speaks to it
- * Recovering -> Follower    it has heard from all the other voters
+ * Recovering -> Follower    it has heard from all the other voters, or the shard is overridden
  * Follower   -> Candidate   the leader is silent, or hands over
  * Candidate  -> Leader      it wins a pre-vote, and then a vote
  * Candidate  -> Follower    it hears of a leader, or of a later term

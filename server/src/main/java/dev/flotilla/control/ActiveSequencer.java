@@ -1,6 +1,5 @@
 package dev.flotilla.control;
 
-import com.google.protobuf.Empty;
 import dev.flotilla.control.commands.Accounts;
 import dev.flotilla.control.commands.BirthClock;
 import dev.flotilla.control.commands.Databases;
@@ -10,7 +9,6 @@ import dev.flotilla.control.placement.HostReports;
 import dev.flotilla.control.placement.Pins;
 import dev.flotilla.control.placement.Placer;
 import dev.flotilla.control.placement.Policy;
-import dev.flotilla.control.placement.Refounding;
 import dev.flotilla.control.placement.ShardChooser;
 import dev.flotilla.control.sequencer.Admission;
 import dev.flotilla.control.sequencer.Epoch;
@@ -19,11 +17,8 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
-import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.wire.feed.Horizon;
-import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.status.NodeStatus;
-import java.util.concurrent.CompletableFuture;
 
 /** What a node runs while it is the active sequencer. */
 final class ActiveSequencer {
@@ -35,7 +30,6 @@ final class ActiveSequencer {
   final Moves moves;
   final Repairs repairs;
   final Placer placer;
-  final Refounding refounding;
   private final Epoch epoch;
   final Sequencer sequencer;
 
@@ -59,8 +53,16 @@ final class ActiveSequencer {
     this.repairs = new Repairs(epoch, sequencer);
 
     this.placer =
-        new Placer(epoch, sequencer, hostReports, policy, pins, chooser, moves::move, handover);
-    this.refounding = new Refounding(epoch, sequencer);
+        new Placer(
+            epoch,
+            sequencer,
+            hostReports,
+            policy,
+            pins,
+            chooser,
+            moves::move,
+            moves::endAllTo,
+            handover);
 
     this.scrubber = new StoreScrubber(epoch);
   }
@@ -72,17 +74,6 @@ final class ActiveSequencer {
     births.start();
     new Expiries(epoch, sequencer.checkpoints(), admission, databases).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
-  }
-
-  CompletableFuture<Empty> refound(OverrideSafety order, Validity validity) {
-    return refounding
-        .refound(order, validity)
-        .thenApply(founded -> {
-          if (!order.getFromBackup()) {
-            moves.endAllTo(order.getShard());
-          }
-          return founded;
-        });
   }
 
   long epoch() {

@@ -133,8 +133,9 @@ public final class Control {
     serve(MoveCalls.START, _ -> OPERATOR, active -> active.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
-    orders.serve(FleetCalls.REFOUND, (order, validity) -> active().refound(order, validity));
-    context.network().serve(BackupCalls.FEED, (_, query) -> active().refounding.feed(query));
+    orders.serve(
+        FleetCalls.OVERRIDE, (order, validity) -> active().placer.overrides.order(order, validity));
+    context.network().serve(BackupCalls.FEED, (_, query) -> active().placer.overrides.feed(query));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);
     serve(

@@ -187,7 +187,12 @@ final class Delivery extends QueryCall implements Call {
       return false;
     }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
+    era = knownEra();
     return true;
+  }
+
+  private int knownEra() {
+    return deliveries.shards.directory().era(route.getShard());
   }
 
   private void sendTo(String node, long leftNanos) {
@@ -301,7 +306,12 @@ final class Delivery extends QueryCall implements Call {
   private CompletableFuture<Settlement> callSettle() {
     deliveries.settlements.increment();
     Settle settle =
-        Settle.newBuilder().setRoute(route).setAttempt(toAttempt()).setBaton(baton).build();
+        Settle.newBuilder()
+            .setRoute(route)
+            .setAttempt(toAttempt())
+            .setBaton(baton)
+            .setEra(knownEra())
+            .build();
     Duration left = Duration.ofNanos(deadlineNanos - loop.nanoTime());
     return deliveries.shards.call(route.getShard(), ShardCalls.SETTLE, settle, left);
   }

@@ -1,5 +1,9 @@
 package dev.flotilla.fleet;
 
+import dev.flotilla.wire.catalog.Placement;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** A shard's number tells its kind. Numbers start at 1 and are never reused. */
 public final class Shards {
   /** Lower numbers are the usage ledger's. */
@@ -14,12 +18,18 @@ public final class Shards {
   private Shards() {}
 
   /**
-   * The least era for a shard that is overridden or founded anew. No disk in reach may know its
-   * last era. The catalog does, unless it has had no time to hear of it, and the clock covers for
-   * that.
+   * The era for a shard that is overridden or founded anew. The clock covers for a catalog that
+   * lacks the shard's last era: one that was restored, or that a release up to 0.3.0 wrote.
    */
-  public static int nextEra(int lastInCatalog, long wallMillis) {
-    return Math.max(lastInCatalog + 1, Math.toIntExact(wallMillis / ERA_MILLIS));
+  public static int nextEra(int lastKnown, long wallMillis) {
+    return Math.max(lastKnown + 1, Math.toIntExact(wallMillis / ERA_MILLIS));
+  }
+
+  /** The members, and then those that are joining, which may have the best copy or the only one. */
+  public static List<String> holders(Placement shard) {
+    return Stream.concat(shard.getMembersList().stream(), shard.getWantedMembersList().stream())
+        .distinct()
+        .toList();
   }
 
   public static boolean isLedger(int shard) {

@@ -20,7 +20,8 @@ import java.util.Set;
 /**
  * A data shard's leader after an override or a restore. The entries that were lost may have held
  * deletes, rotations, blocks and moves, so it serves nothing until it has made up for them. Only
- * the sequencer can tell it: a routing replica may be behind.
+ * the sequencer can tell it: a routing replica may be behind. Before it does, it notes in the
+ * catalog that this era has had a leader.
  */
 final class EraStart {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -48,7 +49,11 @@ final class EraStart {
       return;
     }
     FeedQuery query =
-        FeedQuery.newBuilder().setShard(shard.replica().shard()).setAfter(shard.cursor()).build();
+        FeedQuery.newBuilder()
+            .setShard(shard.replica().shard())
+            .setAfter(shard.cursor())
+            .setEra(Math.toIntExact(shard.replica().era()))
+            .build();
     for (Topology.Node control : context.topology().with(Role.CONTROL)) {
       if (asked.add(control.name())) {
         Futures.on(

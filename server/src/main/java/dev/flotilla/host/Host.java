@@ -98,7 +98,7 @@ public final class Host {
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
-    this.gates = new QueryGates(services, this::leader);
+    this.gates = new QueryGates(services, call -> leader(call.route.getShard(), call.era));
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
@@ -202,7 +202,8 @@ public final class Host {
         (_, list) -> shard(list.getShard(), DataShard.class).listObjects(list.getAfter()));
     network.serve(
         ShardCalls.SETTLE,
-        (_, settle) -> leader(settle.getRoute().getShard()).deduplicator.settle(settle));
+        (_, settle) ->
+            leader(settle.getRoute().getShard(), settle.getEra()).deduplicator.settle(settle));
     network.serve(
         ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.descriptions.at(route)));
     network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
@@ -274,6 +275,7 @@ public final class Host {
   }
 
   private CompletableFuture<Cursor> follow(Follow follow) {
+    replicas.enterEra(follow.getShard(), follow.getEra());
     Shard shard = shard(follow.getShard(), Shard.class);
     return shard
         .follow(follow.getEntriesList())
@@ -294,7 +296,7 @@ public final class Host {
     return HostSummary.newBuilder()
         .setShortOfDisk(services.disks().isShort())
         .setSpareBytes(services.disks().spareBytes())
-        .addAllTargets(replicas.targetsInDoubt())
+        .addAllLedEras(replicas.ledEras())
         .addAllShards(
             dataShards().stream().filter(DataShard::isServing).map(DataShard::load).toList())
         .build();
@@ -316,6 +318,7 @@ public final class Host {
   }
 
   private void tick() {
+    replicas.enterEras(services.shards().directory()::era);
     phase = (phase + 1) % PHASES;
     if (phase == 0) {
       services.disks().tick();
@@ -345,6 +348,15 @@ public final class Host {
 
   Leadership leader(int number) {
     return shard(number, DataShard.class).leadership();
+  }
+
+  /** The caller may have heard of the shard's {@code era} before this host has. */
+  private Leadership leader(int number, int era) {
+    DataShard shard = shard(number, DataShard.class);
+    if (shard.replica().era() < era) {
+      replicas.enterEra(number, era);
+    }
+    return shard.leadership();
   }
 
   private <S extends Shard> S shard(int number, Class<S> kind) {

@@ -20,7 +20,7 @@ import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
 /** Takes a query from an edge to its object. Everything that can hold or refuse it is here. */
 final class QueryGates implements QueryCall.Handler {
@@ -34,10 +34,10 @@ final class QueryGates implements QueryCall.Handler {
   private final RequestShares requests;
   private final Quarantine quarantine;
 
-  private final IntFunction<Leadership> leaders;
+  private final Function<QueryCall, Leadership> leaders;
 
-  /** {@code leaders} gives a shard's, and throws {@code NOT_LEADER} if that is not here. */
-  QueryGates(Services services, IntFunction<Leadership> leaders) {
+  /** {@code leaders} gives a query's, and throws {@code NOT_LEADER} if that is not here. */
+  QueryGates(Services services, Function<QueryCall, Leadership> leaders) {
     this.loop = services.context().loop();
     this.network = services.context().network();
     this.requests = services.awake().requests();
@@ -72,7 +72,7 @@ final class QueryGates implements QueryCall.Handler {
     long sequence = call.route.getSequence();
     Leadership leader;
     try {
-      leader = leaders.apply(call.route.getShard());
+      leader = leaders.apply(call);
       if (leader.moves.holds(call)) {
         resume(call, leader.requests.during(call, () -> leader.gate.await(sequence)), hasCaughtUp);
         return;

@@ -120,9 +120,6 @@ public record FleetFile(
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);
     }
-    if (restoredFrom != null && backup != null) {
-      restoredFrom = restoredFrom.succeededAt(backup);
-    }
     ConfigJson.override(Limits.DEFAULT, limits);
     checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null && onlyFor == null);
     if (onlyFor == null || node(nodes, onlyFor).has(Role.EDGE)) {
@@ -174,7 +171,7 @@ public record FleetFile(
         .with(
             "restored_from",
             new Ancestor(
-                lost.id(), lost.requireBackup(), feedSequence, undone, lost.restoredFrom(), null));
+                lost.id(), lost.requireBackup(), feedSequence, undone, lost.restoredFrom()));
   }
 
   public BackupSettings requireBackup() {

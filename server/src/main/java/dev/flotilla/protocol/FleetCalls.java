@@ -4,13 +4,14 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.control.Overridden;
+import dev.flotilla.wire.control.OverrideShard;
 import dev.flotilla.wire.placer.ClockReading;
 import dev.flotilla.wire.placer.DiskReport;
 import dev.flotilla.wire.placer.FleetNodes;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.SiteSummary;
-import dev.flotilla.wire.raft.OverrideSafety;
 
 /** The calls that keep track of the fleet's nodes. */
 public final class FleetCalls {
@@ -31,11 +32,11 @@ public final class FleetCalls {
       new Method<>(391, "host.bequeath", Lane.REQUEST, HandedStreams.parser(), Empty.parser());
 
   /**
-   * The sequencer founds a shard anew. {@code CONFLICT} unless every member says that it has no
-   * copy.
+   * The sequencer lets a leaderless shard go on from the best copy in reach, or founds it anew if
+   * no member has one. It answers once that is decided, and leaves a shard with a leader alone.
    */
-  public static final OrderMethod<OverrideSafety, Empty> REFOUND =
-      new OrderMethod<>(142, "control.refound", OverrideSafety.parser(), Empty.parser());
+  public static final OrderMethod<OverrideShard, Overridden> OVERRIDE =
+      new OrderMethod<>(142, "control.override", OverrideShard.parser(), Overridden.parser());
 
   /** The sequencer names the fleet's nodes, with no call to the central store. */
   public static final Method<Empty, FleetNodes> NODES =

@@ -43,6 +43,7 @@ public abstract class QueryCall {
   public String formerKey = "";
   public String edgeNode = "";
   public int patienceMillis = Integer.MAX_VALUE;
+  public int era;
 
   /**
    * Takes an encoded {@code Answer}. The host reuses the buffer once this returns, so whoever needs

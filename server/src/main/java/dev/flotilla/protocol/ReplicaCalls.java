@@ -1,13 +1,16 @@
 package dev.flotilla.protocol;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.raft.Appointment;
 import dev.flotilla.wire.raft.ChangeMembers;
+import dev.flotilla.wire.raft.Copy;
+import dev.flotilla.wire.raft.CopyQuery;
+import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.Members;
-import dev.flotilla.wire.raft.Overridden;
-import dev.flotilla.wire.raft.OverrideSafety;
 
-/** What the placer and the operator can ask of a shard's Raft group. */
+/** What the sequencer and the edges can ask of a shard's Raft group. */
 public final class ReplicaCalls {
   /**
    * Tells the leader which members the shard should have, and is answered at once. The group gets
@@ -17,18 +20,23 @@ public final class ReplicaCalls {
       new Method<>(
           500, "replica.change_members", Lane.REQUEST, ChangeMembers.parser(), Members.parser());
 
-  /**
-   * Lets a leaderless shard go on from the best copy within reach. Whatever only the absent members
-   * hold is lost, even if it was acknowledged. Send it to all members at once. One that has a
-   * leader does nothing.
-   */
-  public static final OrderMethod<OverrideSafety, Overridden> OVERRIDE =
-      new OrderMethod<>(501, "replica.override", OverrideSafety.parser(), Overridden.parser());
+  /** Asks what a node has of a shard. It changes nothing. */
+  public static final Method<CopyQuery, Copy> DESCRIBE_COPY =
+      new Method<>(502, "replica.describe_copy", Lane.REQUEST, CopyQuery.parser(), Copy.parser());
 
-  /** What a member would answer to an override. It changes nothing. */
-  public static final Method<OverrideSafety, Overridden> DESCRIBE_COPY =
-      new Method<>(
-          510, "replica.describe_copy", Lane.REQUEST, OverrideSafety.parser(), Overridden.parser());
+  /**
+   * Has a node leave the shard's earlier eras for good. It describes its copy once that is on disk.
+   * It trusts its disk no more and no less than before.
+   */
+  public static final Method<Fence, Copy> FENCE =
+      new Method<>(503, "replica.fence", Lane.REQUEST, Fence.parser(), Copy.parser());
+
+  /**
+   * Tells a fenced node whose copy the shard goes on from, and is answered once that is on disk.
+   * {@code CONFLICT} if the node has had another disk or a later era since it was fenced.
+   */
+  public static final Method<Appointment, Empty> APPOINT =
+      new Method<>(504, "replica.appoint", Lane.REQUEST, Appointment.parser(), Empty.parser());
 
   private ReplicaCalls() {}
 }

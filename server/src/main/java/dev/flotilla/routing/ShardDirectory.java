@@ -1,5 +1,6 @@
 package dev.flotilla.routing;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,6 +14,8 @@ import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +42,9 @@ public final class ShardDirectory implements ShardClient.Directory {
   private final Map<Integer, Placement> byShard = new TreeMap<>();
   private List<Placement> inOrder = List.of();
   private final Map<Integer, Placement> hints = new HashMap<>();
+
+  /** Every query looks here. Hints are left out, since they may never be published. */
+  private final IntObjectMap<Integer> eras = new IntObjectHashMap<>();
 
   /** The shards that callers wait to hear of. */
   private final Set<Integer> wanted = new HashSet<>();
@@ -78,6 +84,11 @@ public final class ShardDirectory implements ShardClient.Directory {
   @Override
   public List<Placement> known() {
     return inOrder;
+  }
+
+  @Override
+  public int era(int shard) {
+    return requireNonNullElse(eras.get(shard), 0);
   }
 
   /**
@@ -145,7 +156,10 @@ public final class ShardDirectory implements ShardClient.Directory {
     if (answer.getVersion() > version) {
       version = answer.getVersion();
       answer.getNodesList().forEach(context.roster()::adopt);
-      answer.getShardsList().forEach(placement -> byShard.put(placement.getShard(), placement));
+      for (Placement placement : answer.getShardsList()) {
+        byShard.put(placement.getShard(), placement);
+        eras.put(placement.getShard(), Integer.valueOf(placement.getEra()));
+      }
       inOrder = List.copyOf(byShard.values());
     }
   }

@@ -4,10 +4,14 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Ways to wait for futures on a {@link Loop}, by its clock. */
@@ -17,6 +21,19 @@ public final class Futures {
   /** Completes once all have, and fails if any did. */
   public static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Calls all the nodes at once, and gives the answers of those that gave one. It does not fail.
+   */
+  public static <A> CompletableFuture<Map<String, A>> gather(
+      Collection<String> nodes, Function<String, CompletableFuture<A>> call) {
+    Map<String, A> answers = new TreeMap<>();
+    List<CompletableFuture<Void>> calls =
+        nodes.stream()
+            .map(node -> call.apply(node).thenAccept(answer -> answers.put(node, answer)))
+            .toList();
+    return all(calls).handle((_, _) -> answers);
   }
 
   /** Completes after {@code time}. */

@@ -33,6 +33,9 @@ public final class QueryCodec {
     write(out, Query.IDEMPOTENCY_KEY_FIELD_NUMBER, call.idempotencyKey);
     write(out, Query.FORMER_KEY_FIELD_NUMBER, call.formerKey);
     WireWriter.number(out, Query.PATIENCE_MILLIS_FIELD_NUMBER, call.patienceMillis);
+    if (call.era != 0) {
+      WireWriter.number(out, Query.ERA_FIELD_NUMBER, call.era);
+    }
     int attempt = WireWriter.begin(out, Query.ATTEMPT_FIELD_NUMBER);
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
     WireWriter.number(out, Attempt.NUMBER_FIELD_NUMBER, call.attempt);
@@ -50,6 +53,7 @@ public final class QueryCodec {
     call.edge = 0;
     call.attempt = 0;
     call.patienceMillis = Integer.MAX_VALUE;
+    call.era = 0;
     int requestsEnd = 0;
     try {
       for (query.open(bytes); query.next(); ) {
@@ -62,6 +66,7 @@ public final class QueryCodec {
           case Query.FORMER_KEY_FIELD_NUMBER -> call.formerKey = query.string();
           case Query.EDGE_NODE_FIELD_NUMBER -> call.edgeNode = query.string();
           case Query.PATIENCE_MILLIS_FIELD_NUMBER -> call.patienceMillis = (int) query.number();
+          case Query.ERA_FIELD_NUMBER -> call.era = (int) query.number();
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}
         }

@@ -23,6 +23,15 @@ public final class ShardClient {
 
     /** Every shard that is known now, in order of number. */
     List<Placement> known();
+
+    /** The latest era that the catalog is known to have published for the shard, or 0. */
+    default int era(int shard) {
+      return known().stream()
+          .filter(placement -> placement.getShard() == shard)
+          .mapToInt(Placement::getEra)
+          .findAny()
+          .orElse(0);
+    }
   }
 
   final NodeContext context;

@@ -4,7 +4,6 @@ import static dev.flotilla.consensus.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Image;
 import dev.flotilla.wire.shard.Found;
 import java.time.Duration;
@@ -55,8 +54,7 @@ final class OverrideErasTest {
   }
 
   @Test
-  @ExpectedToFail("the earlier history has won")
-  void itGivesWayWithNoCatalogThoughTheClocksHaveGoneBack() {
+  void itGivesWayThoughTheClocksHaveGoneBack() {
     overrideWithoutA();
     ALL.forEach(node -> rig.machine(node).jumpWallClock(Duration.ofHours(-1)));
     overrideWithoutC();

@@ -51,17 +51,14 @@ final class OverrideInMoveTest {
   }
 
   @Test
-  void theOverrideCanBeRepeatedIfTheLearnerRestarts() {
+  void theOverrideOutlastsARestartOfTheLearner() {
     writeWithoutC(1);
     joinWithoutVote();
     loseDisks("a", "b");
     rig.override(SHARD, ALL);
-    rig.world.runUntil(() -> HardState.era(rig.replica("d").getTerm()) > 0);
-    rig.machine("d").restart();
-    rig.runSeconds(10);
     assertThat(rig.leader()).isEmpty();
 
-    rig.override(SHARD, ALL);
+    rig.machine("d").restart();
 
     assertGoesOnFrom(8);
   }

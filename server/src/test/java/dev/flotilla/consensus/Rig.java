@@ -3,10 +3,13 @@ package dev.flotilla.consensus;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.flotilla.control.placement.Copies;
+import dev.flotilla.control.placement.OverrideSteps;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
@@ -16,10 +19,10 @@ import dev.flotilla.sim.World;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Founder;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.Members;
-import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
@@ -53,6 +56,7 @@ final class Rig {
   private final Map<String, Replicas> drivers = new HashMap<>();
   private final Map<String, Map<Integer, Tally>> tallies = new TreeMap<>();
   private final Map<Integer, History> histories = new HashMap<>();
+  private final Map<Integer, Placement.Builder> placements = new HashMap<>();
   private int commands;
 
   Rig(long seed, Tuning tuning, String... nodes) {
@@ -111,6 +115,7 @@ final class Rig {
 
   void found(int shard, String... founders) {
     Found found = founding(shard, founders);
+    placement(shard).clearMembers().addAllMembers(List.of(founders));
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     for (String node : founders) {
       confirmations.add(driver(node).found(found));
@@ -259,6 +264,11 @@ final class Rig {
 
   /** The first member is the preferred leader. */
   CompletableFuture<Members> changeMembers(int shard, List<String> members) {
+    List<String> holders = Shards.holders(placement(shard).build());
+    if (!placement(shard).getWantedMembersList().equals(members)) {
+      placement(shard).clearMembers().addAllMembers(holders);
+      placement(shard).clearWantedMembers().addAllWantedMembers(members);
+    }
     ChangeMembers request =
         ChangeMembers.newBuilder()
             .setShard(shard)
@@ -288,23 +298,42 @@ final class Rig {
                   }
                 }));
     world.await(settled);
+    placement(shard).clearMembers().addAllMembers(members).clearWantedMembers();
   }
 
-  void override(int shard, List<String> nodes) {
-    override(shard, nodes, List.of());
-  }
-
-  /** Each of {@code nodes} must hear from all of {@code copies}. */
-  void override(int shard, List<String> nodes, List<String> copies) {
-    OverrideSafety request =
-        OverrideSafety.newBuilder().setShard(shard).addAllCopies(copies).build();
-    for (String node : nodes) {
-      NodeContext context = world.context(node);
-      long deadlineNanos = context.loop().nanoTime() + CALL_TIMEOUT.toNanos();
-      world.await(
-          new OrderSender(context.loop(), context.network())
-              .call(node, ReplicaCalls.OVERRIDE, request, deadlineNanos));
+  /**
+   * Plays a sequencer that reaches just these nodes. Returns false if it leaves the shard alone,
+   * and throws if it calls the override off.
+   */
+  boolean override(int shard, List<String> nodes) {
+    Copies copies = survey(shard, nodes);
+    if (copies.haveLeader()) {
+      return false;
     }
+    world.await(steps(nodes.getFirst()).carryOut(publish(copies), copies));
+    return true;
+  }
+
+  Copies survey(int shard, List<String> nodes) {
+    Copies all = world.await(steps(nodes.getFirst()).survey(placement(shard).build()));
+    return new Copies(all.placement(), Maps.filterKeys(all.byNode(), nodes::contains));
+  }
+
+  dev.flotilla.wire.catalog.Entry publish(Copies copies) {
+    String heir = copies.heir(copies.consent());
+    Placement.Builder decided =
+        placement(copies.placement().getShard())
+            .setEra(copies.nextEra(world.context(heir).loop().wallMillis()))
+            .setPending(copies.consent());
+    return dev.flotilla.wire.catalog.Entry.newBuilder().setPlacement(decided).build();
+  }
+
+  OverrideSteps steps(String sequencer) {
+    return new OverrideSteps(world.context(sequencer).network());
+  }
+
+  private Placement.Builder placement(int shard) {
+    return placements.computeIfAbsent(shard, Placement.newBuilder()::setShard);
   }
 
   private void boot(NodeContext context, Tuning tuning) {

@@ -10,8 +10,8 @@ import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.HostSummary;
+import dev.flotilla.wire.placer.LedEra;
 import dev.flotilla.wire.placer.SiteSummary;
-import dev.flotilla.wire.placer.Target;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -56,8 +56,8 @@ public final class HostReports {
   }
 
   /** What the leaders of shards that may have lost entries said in the last host poll. */
-  List<Target> targets() {
-    return summaries.values().stream().flatMap(it -> it.getTargetsList().stream()).toList();
+  List<LedEra> ledEras() {
+    return summaries.values().stream().flatMap(it -> it.getLedErasList().stream()).toList();
   }
 
   boolean isPresent(String host) {

@@ -6,6 +6,7 @@ import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 
 /** Looks after the fleet's shape. After each host poll it lets every part of the placer act. */
 public final class Placer {
@@ -13,6 +14,7 @@ public final class Placer {
   private static final Duration FOUNDING_PERIOD = Duration.ofMillis(500);
 
   public final Nodes nodes;
+  public final Overrides overrides;
 
   private final Epoch epoch;
   private final HostReports hostReports;
@@ -31,6 +33,7 @@ public final class Placer {
       Pins pins,
       ShardChooser chooser,
       DatabaseRebalancer.Mover mover,
+      IntConsumer onFoundedEmpty,
       SequencerHandover handover) {
     this.epoch = epoch;
     this.hostReports = hostReports;
@@ -38,6 +41,9 @@ public final class Placer {
     this.voterChanges = new VoterChanges(epoch, sequencer);
     this.shardFounder = new ShardFounder(epoch, sequencer, hostReports, policy);
     this.replicaRebalancer = new ReplicaRebalancer(epoch, sequencer, hostReports, policy, pins);
+    this.overrides =
+        new Overrides(
+            epoch, sequencer, hostReports, replicaRebalancer.relocations(), onFoundedEmpty);
     this.databaseRebalancer =
         new DatabaseRebalancer(epoch, hostReports, policy, mover, this::homeSite);
     this.proximity = new Proximity(epoch, hostReports, policy, chooser, mover);
@@ -57,6 +63,7 @@ public final class Placer {
     voterChanges.describe(status);
     shardFounder.describe(status);
     replicaRebalancer.describe(status);
+    overrides.describe(status);
   }
 
   /** Empty for a shard that has been founded but not placed yet. */
@@ -85,6 +92,7 @@ public final class Placer {
   }
 
   private void review() {
+    overrides.review();
     drains.review();
     databaseRebalancer.review();
     proximity.review();

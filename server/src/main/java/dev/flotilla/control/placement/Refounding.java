@@ -1,18 +1,12 @@
 package dev.flotilla.control.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.catalog.CatalogSnapshot;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.protocol.OrderReceiver.Validity;
-import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -20,17 +14,12 @@ import dev.flotilla.transport.Network;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.host.DataCommand;
-import dev.flotilla.wire.raft.Overridden;
-import dev.flotilla.wire.raft.OverrideSafety;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.usage.Report;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>If a member has loaded the shard's backup, the shard is founded on that instead.
  */
-public final class Refounding {
+final class Refounding {
   private static final Logger LOG = LoggerFactory.getLogger(Refounding.class);
   private static final Duration TIMEOUT = Duration.ofMillis(800);
 
@@ -50,36 +39,14 @@ public final class Refounding {
   private final Sequencer sequencer;
   private final Network network;
 
-  public Refounding(Epoch epoch, Sequencer sequencer) {
+  Refounding(Epoch epoch, Sequencer sequencer) {
     this.epoch = epoch;
     this.sequencer = sequencer;
     this.network = epoch.context.network();
   }
 
-  /** The members come from here, since those of an old placement may be empty for having left. */
-  public CompletableFuture<Empty> refound(OverrideSafety order, Validity validity) {
-    validity.check();
-    Entry placed = epoch.log.map().placementEntries().get(order.getShard());
-    if (placed == null) {
-      throw Code.NOT_FOUND.because("there is no shard " + order.getShard());
-    }
-    Placement placement = placed.getPlacement();
-    Map<String, CompletableFuture<Overridden>> answers = new LinkedHashMap<>();
-    for (String member :
-        Iterables.concat(placement.getMembersList(), placement.getWantedMembersList())) {
-      answers.computeIfAbsent(
-          member, _ -> network.call(member, ReplicaCalls.DESCRIBE_COPY, order, TIMEOUT));
-    }
-    return Futures.all(List.copyOf(answers.values()))
-        .thenCompose(_ -> sequencer.confirmLeadership())
-        .thenRun(validity::check)
-        .thenCompose(
-            _ -> found(order, placement, Maps.transformValues(answers, CompletableFuture::join)))
-        .thenApply(_ -> Empty.getDefaultInstance());
-  }
-
   /** What a shard that may have lost entries needs to know of the catalog. */
-  public CompletableFuture<ShardFeed> feed(FeedQuery query) {
+  CompletableFuture<ShardFeed> feed(FeedQuery query, int ledEra) {
     return sequencer
         .confirmLeadership()
         .thenCompose(_ -> {
@@ -95,6 +62,7 @@ public final class Refounding {
                       Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
                   .setLast(last)
                   .setCommitted(committed)
+                  .setLedEra(ledEra)
                   .addAllLeaving(snapshot.leaving(entries))
                   .build();
             }
@@ -102,46 +70,49 @@ public final class Refounding {
         });
   }
 
-  private CompletableFuture<Void> found(
-      OverrideSafety order, Placement placement, Map<String, Overridden> answers) {
-    int shard = placement.getShard();
-    answers.forEach((member, answer) -> {
-      if (!answer.getEmpty()) {
-        throw Code.CONFLICT.because(member + ", a member of shard " + shard + ", has a copy of it");
-      }
-    });
-    List<String> members = placement.getMembersList();
+  /** Names the founders. It refuses unless every member and joiner has said that it has no copy. */
+  Found plan(Copies copies, boolean fromBackup) {
+    int shard = copies.placement().getShard();
+    copies
+        .byNode()
+        .forEach((member, copy) -> {
+          if (!copy.getEmpty()) {
+            throw Code.CONFLICT.because(
+                member + ", a member of shard " + shard + ", has a copy of it");
+          }
+        });
+    List<String> absent = copies.missing(Shards.holders(copies.placement()));
+    if (!absent.isEmpty()) {
+      throw fromBackup
+          ? Code.UNAVAILABLE.because(absent.getFirst() + " does not answer the sequencer")
+          : copies.refusal("no member that is up has a copy");
+    }
+    List<String> members = copies.placement().getMembersList();
     String restoredBy =
-        members.stream()
-            .filter(it -> requireNonNull(answers.get(it)).getRestoredEra() > 0)
-            .findFirst()
-            .orElse("");
-    if (order.getFromBackup() && restoredBy.isEmpty()) {
+        members.stream().filter(it -> copies.of(it).getRestoredEra() > 0).findFirst().orElse("");
+    if (fromBackup && restoredBy.isEmpty()) {
       throw Code.UNAVAILABLE.because("no member of shard " + shard + " has loaded its backup");
     }
-    LOG.warn("Every copy of shard {} is lost, and it is being founded anew", shard);
-    String first = restoredBy.isEmpty() ? members.getFirst() : restoredBy;
-    int era = Shards.nextEra(placement.getEra(), epoch.context.loop().wallMillis());
     Found.Builder found =
         Found.newBuilder()
             .setShard(shard)
-            .setPreferredLeader(first)
-            .setRestoredBy(restoredBy)
-            .setEra(Math.max(era, requireNonNull(answers.get(first)).getRestoredEra()))
-            .setFirstCommand(
-                Command.newBuilder()
-                    .setOwn(firstCommand(shard, !restoredBy.isEmpty()).toByteString())
-                    .build()
-                    .toByteString());
+            .setPreferredLeader(restoredBy.isEmpty() ? members.getFirst() : restoredBy)
+            .setRestoredBy(restoredBy);
     for (String member : members) {
-      found
-          .addFoundersBuilder()
-          .setNode(member)
-          .setIncarnation(requireNonNull(answers.get(member)).getIncarnation());
+      found.addFoundersBuilder().setNode(member).setIncarnation(copies.of(member).getIncarnation());
     }
+    return found.build();
+  }
+
+  /** Call it once the era is published. */
+  CompletableFuture<Void> found(Found plan, int era) {
+    LOG.warn("Every copy of shard {} is lost, and it is being founded anew", plan.getShard());
+    MessageLite own = firstCommand(plan.getShard(), !plan.getRestoredBy().isEmpty());
+    Command first = Command.newBuilder().setOwn(own.toByteString()).build();
+    Found found = plan.toBuilder().setEra(era).setFirstCommand(first.toByteString()).build();
     return Futures.all(
-        members.stream()
-            .map(member -> network.call(member, ShardCalls.FOUND, found.build(), TIMEOUT))
+        found.getFoundersList().stream()
+            .map(founder -> network.call(founder.getNode(), ShardCalls.FOUND, found, TIMEOUT))
             .toList());
   }
 

@@ -8,14 +8,12 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.placer.Target;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -61,33 +59,13 @@ final class Relocations {
     Set<String> members = new LinkedHashSet<>(placement.getMembersList());
     members.addAll(placement.getWantedMembersList());
     return publish(
-        placement.toBuilder()
-            .clearMembers()
-            .addAllMembers(members)
-            .clearWantedMembers()
-            .addAllWantedMembers(wanted)
-            .setHomeSite(home));
-  }
-
-  /**
-   * Notes the shard's era, so that its next one is later whatever the clocks say. Then begins a
-   * finished change again if the shard has forgotten it, as it does when an override goes on from
-   * an older copy. If only the report is old, that change ends at once.
-   */
-  Optional<CompletableFuture<Void>> reconcile(Target reported) {
-    Entry placed = epoch.log.map().placementEntries().get(reported.getShard());
-    if (placed == null || !mayBegin(reported.getShard())) {
-      return Optional.empty();
-    }
-    Placement placement = placed.getPlacement();
-    if (reported.getEra() > placement.getEra()) {
-      return Optional.of(publish(placement.toBuilder().setEra(reported.getEra())));
-    }
-    List<String> members = placement.getMembersList();
-    return isUnderWay(placement)
-            || Set.copyOf(members).equals(Set.copyOf(reported.getMembersList()))
-        ? Optional.empty()
-        : Optional.of(begin(placement, members, placement.getHomeSite()));
+            placement.toBuilder()
+                .clearMembers()
+                .addAllMembers(members)
+                .clearWantedMembers()
+                .addAllWantedMembers(wanted)
+                .setHomeSite(home))
+        .thenAccept(_ -> {});
   }
 
   private void resume(int shard) {
@@ -125,7 +103,8 @@ final class Relocations {
         });
   }
 
-  private CompletableFuture<Void> publish(Placement.Builder placement) {
+  /** Replaces a shard's placement. Call it only if {@link #mayBegin} allows. */
+  CompletableFuture<Entry> publish(Placement.Builder placement) {
     int shard = placement.getShard();
     checkState(unpublished.add(shard), "shard %s is being placed twice", shard);
     Entry entry = sequencer.append(Sequencer.replacing(entry(shard)).setPlacement(placement));
@@ -136,7 +115,7 @@ final class Relocations {
           unpublished.remove(shard);
           resume(shard);
         });
-    return published;
+    return published.thenApply(_ -> entry);
   }
 
   private Entry entry(int shard) {

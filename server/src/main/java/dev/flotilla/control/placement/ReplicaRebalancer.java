@@ -67,6 +67,10 @@ final class ReplicaRebalancer {
     this.nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
   }
 
+  Relocations relocations() {
+    return relocations;
+  }
+
   void start() {
     relocations.start();
   }
@@ -182,9 +186,6 @@ final class ReplicaRebalancer {
         nextBalanceNanos = epoch.nanoTime() + policy.patience().toNanos();
       }
     }
-    hostReports
-        .targets()
-        .forEach(target -> relocations.reconcile(target).ifPresent(review.begun::add));
     return Futures.all(review.begun);
   }
 

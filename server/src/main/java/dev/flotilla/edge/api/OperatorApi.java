@@ -30,6 +30,8 @@ final class OperatorApi {
 
   record Consent(@Nullable Boolean acceptDataLoss) {}
 
+  record RestoreConsent(@Nullable Boolean acceptDataLoss, @Nullable Boolean acceptOlder) {}
+
   private static final String ACCOUNT = ADMIN + "/organizations/{org}";
   private static final Duration DEFAULT_HISTORY = Duration.ofDays(1);
   private static final Duration MAX_HISTORY = Duration.ofDays(3_650);
@@ -54,7 +56,7 @@ final class OperatorApi {
         this::override);
     routes.forOperator(
         Endpoint.post(ADMIN + "/shards/{shard}/restore").with(Trait.SLOW),
-        Consent.class,
+        RestoreConsent.class,
         this::restore);
     routes.forOperator(Endpoint.delete(ADMIN + "/quarantine/{id}").with(Trait.SLOW), this::release);
   }
@@ -107,18 +109,22 @@ final class OperatorApi {
   private CompletableFuture<?> override(Call call, Consent body) {
     int shard =
         shardAtRisk(
-            call, body, "an override loses the writes that only the absent members" + " hold");
+            call,
+            body.acceptDataLoss(),
+            "an override loses the writes that only the absent members hold");
     return management
         .fleet()
         .override(shard, call.deadline())
         .thenApply(members -> Json.object().put("shard", shard).putPOJO("members", members));
   }
 
-  private CompletableFuture<?> restore(Call call, Consent body) {
-    int shard = shardAtRisk(call, body, "a restore loses the writes that the backup lacks");
+  private CompletableFuture<?> restore(Call call, RestoreConsent body) {
+    int shard =
+        shardAtRisk(
+            call, body.acceptDataLoss(), "a restore loses the writes that the backup lacks");
     return management
         .fleet()
-        .restore(shard, call.deadline())
+        .restore(shard, Boolean.TRUE.equals(body.acceptOlder()), call.deadline())
         .thenApply(loading ->
             Json.object()
                 .put("shard", shard)
@@ -130,12 +136,12 @@ final class OperatorApi {
                     loading.getAsOfMillis() == 0 ? null : Views.time(loading.getAsOfMillis())));
   }
 
-  private static int shardAtRisk(Call call, Consent body, String risk) {
+  private static int shardAtRisk(Call call, @Nullable Boolean accepted, String risk) {
     Integer shard = Ints.tryParse(call.get("shard"));
     if (shard == null) {
       throw Code.BAD_REQUEST.because("a shard is named by its number");
     }
-    if (!Boolean.TRUE.equals(body.acceptDataLoss())) {
+    if (!Boolean.TRUE.equals(accepted)) {
       throw Code.BAD_REQUEST.because(risk + "; to accept that, send \"accept_data_loss\": true");
     }
     return shard;

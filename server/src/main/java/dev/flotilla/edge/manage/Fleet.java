@@ -3,21 +3,19 @@ package dev.flotilla.edge.manage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
-import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
@@ -26,12 +24,12 @@ import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.raft.Overridden;
-import dev.flotilla.wire.raft.OverrideSafety;
+import dev.flotilla.wire.control.OverrideShard;
+import dev.flotilla.wire.raft.Copy;
+import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.shard.Follow;
-import dev.flotilla.wire.status.ReplicaStatus;
 import dev.flotilla.wire.status.Suspect;
 import java.time.Duration;
 import java.util.Collection;
@@ -39,7 +37,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** What can be asked about the fleet as a whole. */
 public final class Fleet {
@@ -56,7 +53,6 @@ public final class Fleet {
   private final NodeContext context;
   private final Reads reads;
   private final SequencerClient sequencer;
-  private final OrderSender orders;
   private final NodePoll nodePoll;
   private final SharedRun<FleetStatus> statusPolls;
   private final SharedRun<Placements> probes;
@@ -65,7 +61,6 @@ public final class Fleet {
     this.sequencer = sequencer;
     this.context = context;
     this.reads = reads;
-    this.orders = new OrderSender(context.loop(), context.network());
     this.nodePoll = new NodePoll(context.network());
     Duration pause = PAUSE_FOR_EACH_NODE.multipliedBy(context.topology().nodes().size());
     this.statusPolls = new SharedRun<>(context.loop(), pause, this::pollStatus);
@@ -118,40 +113,64 @@ public final class Fleet {
   }
 
   /**
-   * Lets a leaderless shard go on from the best copy in reach, at the risk of acknowledged writes.
-   * If no member has one, the shard is founded anew. Gives the members that took the order, once
-   * the shard has a leader.
+   * Has the sequencer let a leaderless shard go on from the best copy in reach, at the risk of
+   * acknowledged writes. If no member has one, the shard is founded anew. Gives the members that
+   * took part, once the shard has a leader.
+   *
+   * <p>The operator has judged the risk by this edge's status. So the order names the nodes that
+   * answer here, and the sequencer must not pass over one that only it cannot reach.
    */
   public CompletableFuture<List<String>> override(int shard, Deadline deadline) {
-    return placement(shard).thenCompose(placement -> override(placement, deadline));
+    return placement(shard)
+        .thenCompose(placement -> {
+          deadline.check();
+          Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastSend().dividedBy(2));
+          CopyQuery query = CopyQuery.newBuilder().setShard(shard).build();
+          return Futures.gather(
+              Shards.holders(placement),
+              node -> context.network().call(node, ReplicaCalls.DESCRIBE_COPY, query, timeout));
+        })
+        .thenCompose(inReach -> override(shard, inReach.keySet(), deadline));
+  }
+
+  /** The same, but it is called off unless each of the {@code expected} nodes takes part. */
+  public CompletableFuture<List<String>> override(
+      int shard, Collection<String> expected, Deadline deadline) {
+    // The sequencer waits for silent members too, so its time begins anew.
+    Deadline forSequencer = new Deadline(context.loop());
+    deadline.check();
+    OverrideShard order =
+        OverrideShard.newBuilder().setShard(shard).addAllExpected(expected).build();
+    return sequencer
+        .call(FleetCalls.OVERRIDE, order, forSequencer)
+        .thenCompose(decided ->
+            awaitLeader(shard, decided.getEra()).thenApply(_ -> decided.getMembersList()));
   }
 
   /**
    * Takes the restore of a shard that has no copy a step further, and says how far it is. One
    * member loads the backup, and the call that finds it ready has the shard founded anew on that.
    */
-  public CompletableFuture<Loading> restore(int shard, Deadline deadline) {
-    OverrideSafety order = OverrideSafety.newBuilder().setShard(shard).setFromBackup(true).build();
+  public CompletableFuture<Loading> restore(int shard, boolean acceptOlder, Deadline deadline) {
+    LoadBackup load = LoadBackup.newBuilder().setShard(shard).setAcceptOlder(acceptOlder).build();
+    CopyQuery query = CopyQuery.newBuilder().setShard(shard).build();
     return placement(shard)
-        .thenApply(Fleet::holders)
+        .thenApply(Shards::holders)
         .thenCompose(members ->
             nodePoll
-                .ask(members, ReplicaCalls.DESCRIBE_COPY, order, TIMEOUT)
-                .thenCompose(answers -> restore(order, members, answers, deadline)));
+                .ask(members, ReplicaCalls.DESCRIBE_COPY, query, TIMEOUT)
+                .thenCompose(answers -> restore(load, members, answers, deadline)));
   }
 
   private CompletableFuture<Loading> restore(
-      OverrideSafety order,
-      List<String> members,
-      Map<String, Overridden> answers,
-      Deadline deadline) {
-    int shard = order.getShard();
+      LoadBackup load, List<String> members, Map<String, Copy> answers, Deadline deadline) {
+    int shard = load.getShard();
     boolean isFounded =
         answers.values().stream().anyMatch(it -> !it.getEmpty() && it.getRestoredEra() > 0);
     if (!isFounded) {
       checkAllEmpty(shard, members, answers);
     }
-    LoadBackup load = LoadBackup.newBuilder().setShard(shard).build();
+    OverrideShard order = OverrideShard.newBuilder().setShard(shard).setFromBackup(true).build();
     return Futures.unavailableIfLost(
             context.network().call(members.getFirst(), BackupCalls.LOAD, load, TIMEOUT))
         .thenCompose(loading -> {
@@ -161,7 +180,7 @@ public final class Fleet {
           CompletableFuture<?> founded =
               isFounded
                   ? completedFuture(null)
-                  : sequencer.call(FleetCalls.REFOUND, order, deadline);
+                  : sequencer.call(FleetCalls.OVERRIDE, order, deadline);
           return founded
               .thenCompose(_ ->
                   Futures.unavailableIfLost(
@@ -171,8 +190,7 @@ public final class Fleet {
         });
   }
 
-  private static void checkAllEmpty(
-      int shard, List<String> members, Map<String, Overridden> answers) {
+  private static void checkAllEmpty(int shard, List<String> members, Map<String, Copy> answers) {
     answers.forEach((member, answer) -> {
       if (!answer.getEmpty()) {
         throw Code.CONFLICT.because(
@@ -186,13 +204,6 @@ public final class Fleet {
             member + " does not answer; start it, with an empty folder if its disk is lost");
       }
     }
-  }
-
-  /** The members, and then those that are joining, which may have the best copy or the only one. */
-  private static List<String> holders(Placement shard) {
-    return Stream.concat(shard.getMembersList().stream(), shard.getWantedMembersList().stream())
-        .distinct()
-        .toList();
   }
 
   private CompletableFuture<Placement> placement(int shard) {
@@ -229,93 +240,16 @@ public final class Fleet {
                 shards -> context.offload(() -> new Reports(topology, reports).status(shards))));
   }
 
-  private CompletableFuture<List<String>> override(Placement shard, Deadline deadline) {
-    deadline.check();
-    Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastSend().dividedBy(2));
-    return NodePoll.gather(holders(shard), node -> replicaAt(node, shard.getShard(), timeout))
-        .thenCompose(inReach -> override(shard, inReach, deadline));
-  }
-
-  /** It is all zeros if the node has none. */
-  private CompletableFuture<ReplicaStatus> replicaAt(String node, int shard, Duration timeout) {
-    return context
-        .network()
-        .call(node, NodeCalls.STATUS, Empty.getDefaultInstance(), timeout)
-        .thenApply(status ->
-            status.getReplicasList().stream()
-                .filter(replica -> replica.getShard() == shard)
-                .findFirst()
-                .orElse(ReplicaStatus.getDefaultInstance()));
-  }
-
-  /** Only those in reach get the order, so that none takes it whose copy the others pass over. */
-  private CompletableFuture<List<String>> override(
-      Placement shard, Map<String, ReplicaStatus> inReach, Deadline deadline) {
-    List<String> reached = List.copyOf(inReach.keySet());
-    // A member that is cut off from a leader would take the order, and depose it when they meet.
-    if (inReach.values().stream().anyMatch(it -> !it.getLeader().isEmpty())) {
-      return awaitLeader(shard.getShard(), absent(shard, reached)).thenApply(_ -> reached);
-    }
-    if (!hasMajority(reached, shard.getMembersList())
-        && !hasMajority(reached, shard.getWantedMembersList())) {
-      throw stillStuck(shard.getShard(), absent(shard, reached));
-    }
-    OverrideSafety order =
-        OverrideSafety.newBuilder()
-            .setShard(shard.getShard())
-            .setLastEra(shard.getEra())
-            .addAllCopies(Maps.filterValues(inReach, it -> it.getAppliedIndex() > 0).keySet())
-            .build();
-    long expiryNanos = deadline.expiryNanos(context.loop());
-    return NodePoll.gather(
-            reached, member -> orders.call(member, ReplicaCalls.OVERRIDE, order, expiryNanos))
-        .thenCompose(answers -> {
-          List<String> absent = absent(shard, answers.keySet());
-          if (answers.isEmpty()) {
-            throw Code.OUTCOME_UNKNOWN.because(
-                "no member of shard " + shard.getShard() + " answered");
-          }
-          boolean noCopy = answers.values().stream().allMatch(Overridden::getEmpty);
-          if (noCopy && !absent.isEmpty()) {
-            throw stillStuck(shard.getShard(), absent);
-          }
-          CompletableFuture<?> ordered =
-              noCopy ? sequencer.call(FleetCalls.REFOUND, order, deadline) : completedFuture(null);
-          return ordered
-              .thenCompose(_ -> awaitLeader(shard.getShard(), absent))
-              .thenApply(_ -> List.copyOf(answers.keySet()));
-        });
-  }
-
-  private static boolean hasMajority(List<String> present, List<String> members) {
-    return 2 * members.stream().filter(present::contains).count() > members.size();
-  }
-
-  private static List<String> absent(Placement shard, Collection<String> present) {
-    return holders(shard).stream().filter(node -> !present.contains(node)).toList();
-  }
-
   /** It looks twice, since an override and the election after it can outlast one search. */
-  private CompletableFuture<?> awaitLeader(int shard, List<String> absent) {
-    Follow nothing = Follow.newBuilder().setShard(shard).build();
+  private CompletableFuture<?> awaitLeader(int shard, int era) {
+    Follow nothing = Follow.newBuilder().setShard(shard).setEra(era).build();
     return reads
         .fromShard(shard, ShardCalls.FOLLOW, nothing)
         .exceptionallyCompose(_ -> reads.fromShard(shard, ShardCalls.FOLLOW, nothing))
         .exceptionally(_ -> {
-          throw stillStuck(shard, absent);
+          throw Code.CONFLICT.because(
+              "shard " + shard + " still has no leader; the status says what it waits for");
         });
-  }
-
-  private static Failure stillStuck(int shard, List<String> absent) {
-    return Code.CONFLICT.because(
-        "shard "
-            + shard
-            + " still has no leader; "
-            + (absent.isEmpty()
-                ? "the status says what it waits for"
-                : "start "
-                    + String.join(" and ", absent)
-                    + ", with an empty folder if need be, and repeat the override"));
   }
 
   private CompletableFuture<List<Placement>> placements() {

@@ -13,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,18 +41,7 @@ final class NodePoll {
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> ask(
       List<String> nodes, Method<Q, A> method, Q request, Duration timeout) {
     return dial(nodes)
-        .thenCompose(_ -> gather(nodes, node -> call(node, method, request, timeout)));
-  }
-
-  /** The same, for so few nodes that none need wait its turn. */
-  static <A> CompletableFuture<Map<String, A>> gather(
-      List<String> nodes, Function<String, CompletableFuture<A>> call) {
-    Map<String, A> answers = new TreeMap<>();
-    List<CompletableFuture<Void>> calls =
-        nodes.stream()
-            .map(node -> call.apply(node).thenAccept(answer -> answers.put(node, answer)))
-            .toList();
-    return Futures.all(calls).handle((_, _) -> answers);
+        .thenCompose(_ -> Futures.gather(nodes, node -> call(node, method, request, timeout)));
   }
 
   private CompletableFuture<Void> dial(List<String> nodes) {

@@ -123,13 +123,28 @@ final class Demand {
   }
 
   static CompletableFuture<?> write(Edge edge, Database database) {
+    return run(edge, database, WRITE);
+  }
+
+  /** How many of those writes the database has. */
+  static CompletableFuture<Long> count(Edge edge, Database database) {
+    Stmt count = Stmt.newBuilder().setSql("SELECT count(*) FROM t").setWantRows(true).build();
+    return run(edge, database, List.of(Sql.chain(List.of(count)), Sql.CLOSE))
+        .thenApply(result -> Typed.answer(result.answer()).getResults(0).getOk().getBatch())
+        .thenApply(batch ->
+            batch.getResult().getStepResultsOrThrow(0).getRows(0).getValues(0).getInteger());
+  }
+
+  private static CompletableFuture<Queries.Result> run(
+      Edge edge, Database database, List<StreamRequest> requests) {
     Access access =
         new Access(
             new DatabaseName(database.getAccount(), database.getName()),
             Grant.newBuilder().setAccount(database.getAccount()).build(),
             database.getRoute(),
             0);
-    return edge.queries().run(access, "", Typed.encode(WRITE), new Queries.Caller("", () -> true));
+    return edge.queries()
+        .run(access, "", Typed.encode(requests), new Queries.Caller("", () -> true));
   }
 
   private <T> CompletableFuture<T> at(Machine machine, Function<Edge, CompletableFuture<T>> call) {

@@ -36,6 +36,12 @@ enum Fault {
   DAMAGED_PAGES,
   /** One node lags, a second comes back old or empty, and meanwhile the third goes down. */
   OLD_DISK_ALONE,
+  /**
+   * Shards lose their leaders, an operator overrides some, and another fault waits for one of the
+   * steps. Many are called off. None may lose a write, since the operator knows which disks are
+   * whole.
+   */
+  OVERRIDE,
 
   CENTRE_CUT_OFF,
   /** With a standby, this makes two sequencers at once. */

@@ -10,6 +10,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,23 @@ class LoneHostTest {
     fleet.store().setDown(false);
     fleet.awaitHealth();
     world.await(Demand.write(fleet.edge(host), database));
+  }
+
+  @Test
+  void withNoCentreAnOverrideIsRefusedAndChangesNothing() {
+    List<Machine> centre = List.of(world.machine("control-1"), world.machine("control-2"));
+    centre.forEach(Machine::crash);
+    rebootHost();
+    var api = fleet.edge(host).management().fleet();
+
+    var answer = api.override(database.getRoute().getShard(), new Deadline(host.context().loop()));
+
+    assertThat(world.awaitFailure(answer))
+        .hasMessageContaining("the central region is out of reach, so nothing was changed");
+    centre.forEach(Machine::restart);
+    fleet.awaitHealth();
+    assertThat(fleet.reports().get(host.name()).getReplicasList())
+        .allMatch(replica -> replica.getTerm() >>> 32 == 0);
   }
 
   private void rebootHost() {

@@ -5,12 +5,16 @@ import static java.time.Duration.ofMillis;
 
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
+import dev.flotilla.transport.Method;
 import dev.flotilla.wire.order.Order;
+import dev.flotilla.wire.raft.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,8 +35,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
+  private static final List<Method<?, ?>> OVERRIDE_STEPS =
+      List.of(
+          ReplicaCalls.DESCRIBE_COPY, ReplicaCalls.FENCE, ReplicaCalls.APPOINT, BackupCalls.FEED);
 
   private final Fleet fleet;
+  private final Operator operator;
   private final World world;
   private final SimNetwork network;
   private final MemoryCatalogStore store;
@@ -50,7 +58,11 @@ final class Nemesis {
   private boolean victimLostData;
   private boolean anotherRebooted;
 
-  Nemesis(Fleet fleet, Set<Fault> faults) {
+  /** An override may do without a member, which gives up that disk, so no other may be lost. */
+  private boolean sparesVictim;
+
+  Nemesis(Fleet fleet, Operator operator, Set<Fault> faults) {
+    this.operator = operator;
     this.fleet = fleet;
     this.world = fleet.world();
     this.network = world.network();
@@ -69,6 +81,7 @@ final class Nemesis {
     victim = any(machine -> !isCentral(machine));
     victimLostData = false;
     anotherRebooted = false;
+    sparesVictim = false;
     meanGapMillis = random.nextLong(300, 1_800);
     strikeLater();
   }
@@ -180,10 +193,13 @@ final class Nemesis {
       case EMPTY_DISK -> swapDisk(isCentral(target) ? target : victim, null);
       case OLD_DISK -> rollBack(isCentral(target) ? target : victim);
       case DAMAGED_PAGES -> {
-        victimLostData = true;
-        fleet.damagePages(victim);
+        if (!sparesVictim) {
+          victimLostData = true;
+          fleet.damagePages(victim);
+        }
       }
       case OLD_DISK_ALONE -> leaveOldDiskAlone();
+      case OVERRIDE -> override(target);
       case CENTRE_CUT_OFF -> isolate(Nemesis::isCentral);
       case SEQUENCER_PAUSE -> pause(control);
       case SEQUENCER_CRASH -> stop(control, random.nextBoolean());
@@ -206,6 +222,21 @@ final class Nemesis {
   private void stop(Machine machine, boolean power) {
     anotherRebooted |= power && machine != victim && !isCentral(machine);
     timetable.during(power ? machine::powerLoss : machine::crash, () -> revive(machine));
+  }
+
+  private void override(Machine target) {
+    if (random.nextBoolean()) {
+      timetable.undoAfter(late(), cutOff(machine -> machine == target));
+    }
+    network.dropIf(message -> message.body() instanceof Envelope);
+    timetable.undoAfter(ofMillis(random.nextInt(1_600, 3_000)), () -> network.dropIf(_ -> false));
+    timetable.step(
+        ofMillis(random.nextInt(1_500, 2_500)),
+        () -> {
+          sparesVictim |= !victimLostData && random.nextBoolean();
+          ambushedMethod = OVERRIDE_STEPS.get(random.nextInt(OVERRIDE_STEPS.size())).number();
+          operator.overrideSome(/* needsAll= */ !sparesVictim);
+        });
   }
 
   private void restartInOrder(Machine machine) {
@@ -317,6 +348,9 @@ final class Nemesis {
 
   /** A null {@code copy} is an empty disk. */
   private void swapDisk(Machine machine, Image copy) {
+    if (sparesVictim && machine == victim) {
+      return;
+    }
     LOG.debug("Fault: {} gets an {} disk", machine.name(), copy == null ? "empty" : "old");
     victimLostData |= machine == victim;
     stop(machine, random.nextBoolean());

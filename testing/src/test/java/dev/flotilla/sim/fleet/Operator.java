@@ -1,20 +1,24 @@
 package dev.flotilla.sim.fleet;
 
-import dev.flotilla.fleet.Role;
-import dev.flotilla.protocol.OrderSender;
-import dev.flotilla.protocol.ReplicaCalls;
-import dev.flotilla.sim.World;
-import dev.flotilla.wire.raft.OverrideSafety;
+import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Overrides the safety of a shard that has no way to prove it.
+ * Overrides shards: at random as one of the faults, and after a storm if one cannot prove its
+ * safety.
  *
  * <p>A member that has rebooted counts as a disk that may be old until it has caught up. If another
  * member's disk is lost meanwhile, the shard cannot tell that from two lost disks, and rightly
@@ -26,9 +30,39 @@ final class Operator {
 
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
-  private Operator() {}
+  private final Fleet fleet;
 
-  static void overrideStuckShards(Fleet fleet) {
+  /** By shard, the nodes in the latest placement that a routing replica has given out. */
+  private final Map<Integer, List<String>> holders = new TreeMap<>();
+
+  private long version;
+
+  Operator(Fleet fleet) {
+    this.fleet = fleet;
+    fleet
+        .world()
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof Placements placements
+              && placements.getVersion() >= version) {
+            version = placements.getVersion();
+            placements
+                .getShardsList()
+                .forEach(it -> holders.put(it.getShard(), Shards.holders(it)));
+          }
+        });
+  }
+
+  /** Overrides about half of the shards, whether or not they need it. */
+  void overrideSome(boolean needsAll) {
+    for (int shard : holders.keySet()) {
+      if (fleet.world().random().nextBoolean()) {
+        override(shard, needsAll);
+      }
+    }
+  }
+
+  void overrideStuckShards() {
     Set<Integer> stuck = new TreeSet<>();
     for (NodeStatus report : fleet.reports().values()) {
       for (ReplicaStatus replica : report.getReplicasList()) {
@@ -38,16 +72,25 @@ final class Operator {
         }
       }
     }
-    World world = fleet.world();
-    for (int shard : stuck) {
-      LOG.debug("The operator overrides shard {}", shard);
-      OverrideSafety request = OverrideSafety.newBuilder().setShard(shard).build();
-      var edge = fleet.anyEdge().context();
-      OrderSender orders = new OrderSender(edge.loop(), edge.network());
-      for (var host : world.topology().with(Role.HOST)) {
-        orders.call(
-            host.name(), ReplicaCalls.OVERRIDE, request, edge.loop().nanoTime() + DELAY.toNanos());
-      }
+    stuck.forEach(shard -> override(shard, /* needsAll= */ true));
+  }
+
+  /** With {@code needsAll}, the override is called off unless every member takes part. */
+  private void override(int shard, boolean needsAll) {
+    Machine machine = fleet.anyEdge();
+    if (!machine.isUp()) {
+      return;
     }
+    Loop loop = machine.context().loop();
+    var api = fleet.edge(machine).management().fleet();
+    List<String> expected = needsAll ? holders.getOrDefault(shard, List.of()) : List.of();
+    LOG.debug("The operator overrides shard {}, and expects {}", shard, expected);
+    loop.execute(() ->
+        api.override(shard, expected, new Deadline(loop))
+            .whenComplete((members, thrown) ->
+                LOG.debug(
+                    "The override of shard {} gave {}",
+                    shard,
+                    thrown == null ? members : thrown.getMessage())));
   }
 }

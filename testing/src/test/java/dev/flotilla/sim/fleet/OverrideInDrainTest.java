@@ -63,7 +63,7 @@ class OverrideInDrainTest {
     members.forEach(member -> world.machine(member).restart());
     world.runFor(ofSeconds(15));
 
-    assertThat(world.awaitFailure(home().fleet().restore(shard, now())))
+    assertThat(world.awaitFailure(home().fleet().restore(shard, false, now())))
         .hasMessageContainingAll(joiner + " has a copy", "use the override");
     assertThat(world.await(home().fleet().override(shard, now()))).contains(joiner);
 

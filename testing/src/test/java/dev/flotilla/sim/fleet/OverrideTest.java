@@ -49,11 +49,11 @@ class OverrideTest {
     world.await(NewDatabases.delete(edge(HOME), account, "deleted", ""));
     var block = ChangeDatabase.newBuilder().setBlockReads(true);
     world.await(home().databases().change(account, "blocked", block, now()));
-    CENTRE.forEach(node -> world.machine(node).crash());
     // The feed is the other way for a shard to hear of them, and is too late for the first query.
     world.network().dropIf(it -> it.method().name().equals("routing.heartbeat"));
 
-    loseDisksAndOverride(AHEAD);
+    loseDisks(AHEAD);
+    overrideAndLoseCentre(Stream.of(deleted, blocked, kept));
 
     // The shard is asked first. Once it has refused, routing may be able to tell of the delete.
     assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
@@ -252,6 +252,21 @@ class OverrideTest {
     loseDisks(lost);
     shards.forEach(shard -> world.await(home().fleet().override(shard, now())));
     world.runFor(ofSeconds(3));
+  }
+
+  /** The centre is lost once the members have their orders, and before they can elect a leader. */
+  private void overrideAndLoseCentre(Stream<Database> databases) {
+    AHEAD.forEach(node -> world.network().cut(BEHIND, node));
+    databases
+        .map(it -> it.getRoute().getShard())
+        .distinct()
+        .forEach(shard -> home().fleet().override(shard, now()));
+    world.runFor(ofSeconds(2));
+    CENTRE.forEach(node -> world.machine(node).crash());
+    world.network().heal();
+    world.runFor(ofSeconds(5));
+    assertThat(fleet.reports().get(BEHIND).getStuckList())
+        .anyMatch(line -> line.contains("until a sequencer has told it what it missed"));
   }
 
   private void loseDisks(List<String> lost) {

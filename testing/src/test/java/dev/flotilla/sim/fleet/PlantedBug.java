@@ -29,8 +29,11 @@ enum PlantedBug {
       "term >= term() && !Positions.isBefore(request.getLast(), reach())",
       "term >= term()"),
   VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
-  RECOVERY_FORGETS_FLOOR(
-      "consensus/Recovering", "trustDisk(term, floor);", "trustDisk(term, Positions.NONE);"),
+  RECOVERY_FORGETS_FLOOR("consensus/Recovering", "floor = bestReach();", "floor = Positions.NONE;"),
+  OVERRIDE_TAKES_THE_WORST_COPY("control/placement/Copies", ".max( comparing(", ".min(comparing("),
+  ANY_COPY_BEGINS_AN_ERA(
+      "consensus/HardState", "return Positions.startOfEra(era(term));", "return Positions.NONE;"),
+  OPEN_OVERRIDE_IS_FORGOTTEN("control/placement/Overrides", "resumeIfDue(placement);", ""),
   READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
   READ_TAKES_AN_EARLIER_ROUND(
       "consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),

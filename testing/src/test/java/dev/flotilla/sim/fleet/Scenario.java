@@ -38,12 +38,22 @@ record Scenario(
   static final Limits LIMITS = shortened(Limits.DEFAULT);
 
   static Scenario draw(RandomGenerator random) {
+    Scenario scenario = drawWithNoOverride(random);
+    // Overrides have many steps for other faults to hit, so they get a share of their own.
+    if (!scenario.sparesSites() && random.nextInt(4) == 0) {
+      scenario.faults.add(Fault.OVERRIDE);
+    }
+    return scenario;
+  }
+
+  private static Scenario drawWithNoOverride(RandomGenerator random) {
     Topology topology = drawTopology(random);
     Set<Fault> allowed =
         random.nextInt(8) == 0 ? EnumSet.copyOf(Fault.CENTRAL) : EnumSet.allOf(Fault.class);
     if (topology.sitesWith(ROUTING).size() < 3) {
       allowed.removeAll(Fault.NEED_THREE_SITES);
     }
+    allowed.remove(Fault.OVERRIDE);
     List<Fault> choices = List.copyOf(allowed);
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     for (int i = random.nextInt(2, 14); i > 0; i--) {

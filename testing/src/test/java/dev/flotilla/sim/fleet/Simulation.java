@@ -24,6 +24,7 @@ final class Simulation implements AutoCloseable {
   private final RandomGenerator random;
   private final Client client;
   private final Workload workload;
+  private final Operator operator;
   private final Nemesis nemesis;
   private final Reshaper reshaper;
   private final Audit audit;
@@ -39,7 +40,8 @@ final class Simulation implements AutoCloseable {
     Management management = new Management(fleet, client);
     Transactions transactions = new Transactions(fleet, client);
     this.workload = new Workload(fleet, client, management, transactions, scenario);
-    this.nemesis = new Nemesis(fleet, scenario.faults());
+    this.operator = new Operator(fleet);
+    this.nemesis = new Nemesis(fleet, operator, scenario.faults());
     this.reshaper = new Reshaper(fleet, client, reshaping);
     this.audit = new Audit(fleet, management, transactions);
     this.moves = new MoveInvariants(fleet);
@@ -116,7 +118,7 @@ final class Simulation implements AutoCloseable {
     workload.stop();
     if (nemesis.mayNeedOperator()) {
       world.runFor(Operator.DELAY);
-      Operator.overrideStuckShards(fleet);
+      operator.overrideStuckShards();
     }
   }
 

@@ -1,0 +1,126 @@
+package dev.flotilla.control.placement;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.flotilla.consensus.Positions;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.PendingOverride;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Copy;
+import dev.flotilla.wire.raft.Position;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the nodes that have answered hold of a shard, and what an override may make of that. */
+public record Copies(Placement placement, Map<String, Copy> byNode) {
+  /** A leader of an era that has ended does not count. It is about to step down. */
+  public boolean haveLeader() {
+    return byNode.values().stream()
+        .anyMatch(copy -> copy.getKnowsLeader() && copy.getEra() >= placement.getEra());
+  }
+
+  /** An era above all that the catalog, these nodes and a backup that they have loaded know of. */
+  public int nextEra(long wallMillis) {
+    int last =
+        byNode.values().stream()
+            .mapToInt(copy -> Math.max(copy.getEra(), copy.getRestoredEra() - 1))
+            .reduce(placement.getEra(), Math::max);
+    return Shards.nextEra(last, wallMillis);
+  }
+
+  /** What an operator accepts who overrides the shard now: the loss of all that these lack. */
+  public PendingOverride consent() {
+    Position least = best().map(node -> of(node).getLast()).orElse(Position.getDefaultInstance());
+    PendingOverride earlier = placement.getPending();
+    return PendingOverride.newBuilder()
+        .setLeast(least)
+        .setFoundsEmpty(earlier.getFoundsEmpty() && !Positions.isBefore(least, earlier.getLeast()))
+        .build();
+  }
+
+  /**
+   * The node whose copy the shard is to go on from.
+   *
+   * @throws Failure {@code CONFLICT}, with what the operator can do, if too few nodes can take part
+   *     or more would be lost than has been accepted
+   */
+  public String heir(PendingOverride accepted) {
+    Copies able = withoutHungDisks();
+    // The voters are the members, the wanted members, or a step between the two.
+    if (!able.haveMajorityOf(placement.getMembersList())
+        || !able.haveMajorityOf(Spread.target(placement))) {
+      throw refusal("too few of its members can take part");
+    }
+    return able.best()
+        .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
+        .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));
+  }
+
+  Copy of(String node) {
+    return requireNonNull(byNode.get(node));
+  }
+
+  List<String> missing(Collection<String> nodes) {
+    return nodes.stream().filter(node -> !byNode.containsKey(node)).toList();
+  }
+
+  boolean areAllEmpty() {
+    return byNode.values().stream().allMatch(Copy::getEmpty);
+  }
+
+  Copies withoutHungDisks() {
+    return new Copies(placement, Maps.filterValues(byNode, copy -> !copy.getDiskHung()));
+  }
+
+  Failure refusal(String reason) {
+    List<String> absent = missing(Shards.holders(placement));
+    List<String> hung = withoutHungDisks().missing(byNode.keySet());
+    StringBuilder advice = new StringBuilder();
+    if (!hung.isEmpty()) {
+      advice.append("stop %s, whose disk hangs, and ".formatted(String.join(" and ", hung)));
+    }
+    if (!absent.isEmpty()) {
+      advice.append(
+          "start %s, with an empty folder if need be, and "
+              .formatted(String.join(" and ", absent)));
+    }
+    return Code.CONFLICT.because(
+        "shard %s still has no leader, since %s; %srepeat the override"
+            .formatted(placement.getShard(), reason, advice));
+  }
+
+  private boolean haveMajorityOf(List<String> nodes) {
+    return 2 * missing(nodes).size() < nodes.size();
+  }
+
+  /** Between equal logs a sound state decides, and then the order of the placement. */
+  private Optional<String> best() {
+    return Shards.holders(placement).stream()
+        .filter(node -> byNode.containsKey(node) && isOfUse(of(node)))
+        .max(
+            comparing(
+                this::of,
+                comparing(Copy::getLast, Positions.ORDER).thenComparing(Copies::isSound)));
+  }
+
+  /** A log with no state is of use only if it continues the log of a sound copy. */
+  private boolean isOfUse(Copy copy) {
+    return copy.getCondition() != Condition.ABSENT
+        || byNode.values().stream()
+            .anyMatch(other ->
+                isSound(other)
+                    && Positions.eraOf(other.getLast()) == Positions.eraOf(copy.getLast())
+                    && !Positions.isBefore(other.getCommit(), copy.getBase()));
+  }
+
+  private static boolean isSound(Copy copy) {
+    return copy.getCondition() == Condition.SOUND;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.flotilla.control.placement;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.Empty;
+import dev.flotilla.consensus.Positions;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.transport.Caller;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.Appointment;
+import dev.flotilla.wire.raft.Copy;
+import dev.flotilla.wire.raft.CopyQuery;
+import dev.flotilla.wire.raft.Fence;
+import dev.flotilla.wire.raft.Membership;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls that {@link Overrides} makes to a shard's nodes. */
+public record OverrideSteps(Caller network) {
+  private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(800);
+
+  /** A node answers an order only after a sync, and the best copy may be on a slow disk. */
+  private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Asks each member and each joiner what it has. It changes nothing, and does not fail. */
+  public CompletableFuture<Copies> survey(Placement placement) {
+    CopyQuery query = CopyQuery.newBuilder().setShard(placement.getShard()).build();
+    return Futures.gather(
+            Shards.holders(placement),
+            node -> network.call(node, ReplicaCalls.DESCRIBE_COPY, query, SURVEY_TIMEOUT))
+        .thenApply(answers -> new Copies(placement, answers));
+  }
+
+  /**
+   * Fences the surveyed nodes, and appoints the best of their copies. The heir is chosen only now,
+   * since the old era may have committed more until the fence.
+   *
+   * <p>Call it at most once for an era. Two heirs in one era would have different entries that pass
+   * for the same.
+   */
+  public CompletableFuture<?> carryOut(Entry published, Copies surveyed) {
+    Placement decided = published.getPlacement();
+    Fence fence = Fence.newBuilder().setShard(decided.getShard()).setEra(decided.getEra()).build();
+    return Futures.gather(
+            surveyed.withoutHungDisks().byNode().keySet(),
+            node -> network.call(node, ReplicaCalls.FENCE, fence, ORDER_TIMEOUT))
+        .thenCompose(answers -> appoint(new Copies(decided, answers), published.getSequence()));
+  }
+
+  /** The heir goes first, so that no other member waits for an entry that no disk has. */
+  private CompletableFuture<?> appoint(Copies fenced, long version) {
+    String heir = fenced.heir(fenced.placement().getPending());
+    Appointment order =
+        Appointment.newBuilder()
+            .setShard(fenced.placement().getShard())
+            .setHeir(heir)
+            .setMembership(firstMembership(fenced, heir).setTargetVersion(version))
+            .build();
+    Set<String> others = Sets.difference(fenced.byNode().keySet(), Set.of(heir));
+    return send(order, heir, fenced)
+        .thenCompose(_ -> Futures.gather(others, node -> send(order, node, fenced)));
+  }
+
+  private CompletableFuture<Empty> send(Appointment order, String node, Copies fenced) {
+    Appointment own = order.toBuilder().setIncarnation(fenced.of(node).getIncarnation()).build();
+    return network.call(node, ReplicaCalls.APPOINT, own, ORDER_TIMEOUT);
+  }
+
+  /** The catalog names the voters, since those in the heir's log may have left long ago. */
+  private static Membership.Builder firstMembership(Copies fenced, String heir) {
+    Placement placement = fenced.placement();
+    Set<String> voters = new LinkedHashSet<>(placement.getMembersList());
+    voters.add(heir);
+    Map<String, Long> lives = new TreeMap<>();
+    for (Copy copy : fenced.byNode().values()) {
+      copy.getLivesMap().forEach((node, life) -> lives.merge(node, life, Math::max));
+    }
+    List<String> target = Spread.target(placement);
+    return Membership.newBuilder()
+        .setPosition(
+            Positions.startOfEra(placement.getEra()).toBuilder()
+                .setIndex(fenced.of(heir).getLast().getIndex() + 1))
+        .addAllVoters(voters)
+        .addAllTarget(target)
+        .setPreferredLeader(target.getFirst())
+        .setChanging(true)
+        .putAllLives(lives);
+  }
+}

@@ -1,0 +1,277 @@
+package dev.flotilla.control.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.consensus.Positions;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.protocol.OrderReceiver.Validity;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.PendingOverride;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.control.Overridden;
+import dev.flotilla.wire.control.OverrideShard;
+import dev.flotilla.wire.shard.Found;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a shard that can elect no leader a new era, in which it goes on from the best copy in
+ * reach.
+ *
+ * <ol>
+ *   <li><b>Survey</b> the copies. This changes nothing, and only here can an order be called off.
+ *   <li><b>Publish</b> the era in the shard's placement, along with the loss that is accepted.
+ *   <li><b>Fence</b> a majority, so that the old era commits nothing more.
+ *   <li><b>Appoint</b> the best fenced copy. It alone has an entry of the era, so it alone can win.
+ *   <li><b>Close</b> the override in the placement. A data shard serves nothing before that.
+ * </ol>
+ *
+ * <p>If no member has a copy, a {@link Refounding} takes the place of steps 3 and 4. An override
+ * that stays open, because a member or the sequencer has failed, starts over in a later era.
+ */
+public final class Overrides {
+  private static final Logger LOG = LoggerFactory.getLogger(Overrides.class);
+
+  /** An attempt gets this long to elect a leader. It doubles with each one, for slow disks. */
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration MAX_PATIENCE = Duration.ofSeconds(48);
+  private static final Duration PUBLISHING_PAUSE = Duration.ofMillis(50);
+
+  /** This sequencer's attempts at one shard's open override. */
+  private static final class Attempts {
+    int running;
+    long dueNanos;
+    Duration patience = FIRST_PATIENCE;
+
+    /** Why the last one came to nothing, or empty. */
+    String obstacle = "";
+  }
+
+  private final Epoch epoch;
+  private final Sequencer sequencer;
+  private final HostReports hostReports;
+  private final Relocations relocations;
+  private final IntConsumer onFoundedEmpty;
+  private final OverrideSteps steps;
+  private final Refounding refounding;
+  private final Map<Integer, Attempts> open = new TreeMap<>();
+
+  Overrides(
+      Epoch epoch,
+      Sequencer sequencer,
+      HostReports hostReports,
+      Relocations relocations,
+      IntConsumer onFoundedEmpty) {
+    this.epoch = epoch;
+    this.sequencer = sequencer;
+    this.hostReports = hostReports;
+    this.relocations = relocations;
+    this.onFoundedEmpty = onFoundedEmpty;
+    this.steps = new OverrideSteps(epoch.context.network());
+    this.refounding = new Refounding(epoch, sequencer);
+  }
+
+  /** Takes an operator's order. */
+  public CompletableFuture<Overridden> order(OverrideShard order, Validity validity) {
+    validity.check();
+    return inOffice(steps.survey(placement(order.getShard())))
+        .thenCompose(copies -> {
+          if (!isUnchanged(copies.placement())) {
+            return inOffice(Futures.delay(epoch.context.loop(), PUBLISHING_PAUSE))
+                .thenCompose(_ -> order(order, validity));
+          }
+          validity.check();
+          Overridden.Builder answer =
+              Overridden.newBuilder().addAllMembers(copies.byNode().keySet());
+          return decide(order, copies).thenApply(it -> answer.setEra(it.getEra()).build());
+        });
+  }
+
+  /**
+   * What a shard that may have lost entries needs to know of the catalog. A new era's leader asks
+   * before it serves, so the catalog knows of every era in which a write has been acknowledged.
+   */
+  public CompletableFuture<ShardFeed> feed(FeedQuery query) {
+    int shard = query.getShard();
+    return close(shard, query.getEra())
+        .thenCompose(_ -> {
+          Placement now = placement(shard);
+          if (query.getEra() != 0 && (now.getEra() != query.getEra() || now.hasPending())) {
+            throw Code.UNAVAILABLE.because("shard " + shard + " may not serve in that era now");
+          }
+          return refounding.feed(query, ledEra(now));
+        });
+  }
+
+  /** Call it after a host poll. */
+  void review() {
+    hostReports.ledEras().forEach(led -> close(led.getShard(), led.getEra()));
+    open.keySet().removeIf(shard -> !placement(shard).hasPending());
+    for (Placement placement : epoch.log.map().placements()) {
+      if (placement.hasPending()) {
+        resumeIfDue(placement);
+      }
+    }
+  }
+
+  void describe(NodeStatus.Builder status) {
+    open.forEach((shard, attempts) -> {
+      if (placement(shard).hasPending() && !attempts.obstacle.isEmpty()) {
+        status.addStuck("an override is not finished: " + attempts.obstacle);
+      }
+    });
+  }
+
+  private CompletableFuture<Placement> decide(OverrideShard order, Copies copies) {
+    if (order.getFromBackup() || copies.areAllEmpty()) {
+      return foundAnew(copies, order.getFromBackup());
+    }
+    if (copies.haveLeader()) {
+      return completedFuture(copies.placement());
+    }
+    List<String> missing = copies.missing(order.getExpectedList());
+    if (!missing.isEmpty()) {
+      throw Code.UNAVAILABLE.because(
+          "the sequencer has no answer from %s, so nothing was changed"
+              .formatted(String.join(" or ", missing)));
+    }
+    return goOnFromBest(copies, copies.consent());
+  }
+
+  /** Completes once the override is published. */
+  private CompletableFuture<Placement> goOnFromBest(Copies copies, PendingOverride accepted) {
+    String likelyHeir = copies.heir(accepted);
+    return publish(copies, accepted)
+        .thenApply(published -> {
+          int shard = copies.placement().getShard();
+          LOG.warn("Overriding shard {}, whose best copy is on {}", shard, likelyHeir);
+          watch(shard, steps.carryOut(published, copies));
+          return published.getPlacement();
+        });
+  }
+
+  /** If it is cut short, only a founder's copy will do to go on from. */
+  private CompletableFuture<Placement> foundAnew(Copies copies, boolean fromBackup) {
+    Found founding = refounding.plan(copies, fromBackup);
+    PendingOverride accepted =
+        PendingOverride.newBuilder()
+            .setLeast(Positions.startOfEra(ledEra(copies.placement()) + 1L))
+            .setFoundsEmpty(!fromBackup)
+            .build();
+    return publish(copies, accepted)
+        .thenApply(Entry::getPlacement)
+        .thenCompose(decided -> {
+          CompletableFuture<Void> founded = refounding.found(founding, decided.getEra());
+          watch(decided.getShard(), founded);
+          return founded.thenApply(_ -> decided);
+        });
+  }
+
+  private CompletableFuture<Entry> publish(Copies copies, PendingOverride accepted) {
+    sequencer.checkAvailable();
+    Placement.Builder decided =
+        copies.placement().toBuilder()
+            .setEra(copies.nextEra(epoch.context.loop().wallMillis()))
+            .setPending(accepted.toBuilder().setLedEra(ledEra(copies.placement())));
+    return inOffice(relocations.publish(decided));
+  }
+
+  /**
+   * Notes that the shard has had a leader in {@code era}. That is above the placement's only if the
+   * catalog has been restored, or an earlier release began the era.
+   */
+  private CompletableFuture<?> close(int shard, int era) {
+    Entry placed = epoch.log.map().placementEntries().get(shard);
+    if (placed == null
+        || !relocations.mayBegin(shard)
+        || era < placed.getPlacement().getEra()
+        || era == ledEra(placed.getPlacement())) {
+      return completedFuture(null);
+    }
+    if (placed.getPlacement().getPending().getFoundsEmpty()) {
+      onFoundedEmpty.accept(shard);
+    }
+    return relocations.publish(placed.getPlacement().toBuilder().setEra(era).clearPending());
+  }
+
+  private void resumeIfDue(Placement placement) {
+    Attempts attempts = attempts(placement.getShard());
+    if (attempts.running > 0 || epoch.nanoTime() - attempts.dueNanos < 0) {
+      return;
+    }
+    track(
+        attempts,
+        inOffice(steps.survey(placement))
+            .thenCompose(copies ->
+                copies.haveLeader() || !isUnchanged(placement)
+                    ? completedFuture(placement)
+                    : goOnFromBest(copies, placement.getPending())));
+  }
+
+  /** Puts the next attempt off until this one has ended, and has had the time for an election. */
+  private void watch(int shard, CompletableFuture<?> attempt) {
+    Attempts attempts = attempts(shard);
+    track(
+        attempts,
+        attempt.thenRun(() -> {
+          attempts.dueNanos = epoch.nanoTime() + attempts.patience.toNanos();
+          attempts.patience = Comparators.min(attempts.patience.multipliedBy(2), MAX_PATIENCE);
+        }));
+  }
+
+  private void track(Attempts attempts, CompletableFuture<?> work) {
+    attempts.running++;
+    epoch.after(
+        work.whenComplete((_, _) -> attempts.running--),
+        _ -> attempts.obstacle = "",
+        failure -> attempts.obstacle = failure.getMessage());
+  }
+
+  private Attempts attempts(int shard) {
+    return open.computeIfAbsent(
+        shard,
+        _ -> {
+          Attempts first = new Attempts();
+          first.dueNanos = epoch.nanoTime();
+          return first;
+        });
+  }
+
+  private boolean isUnchanged(Placement surveyed) {
+    return relocations.mayBegin(surveyed.getShard())
+        && surveyed.equals(placement(surveyed.getShard()));
+  }
+
+  private Placement placement(int shard) {
+    Entry placed = epoch.log.map().placementEntries().get(shard);
+    if (placed == null) {
+      throw Code.NOT_FOUND.because("there is no shard " + shard);
+    }
+    return placed.getPlacement();
+  }
+
+  private static int ledEra(Placement placement) {
+    return placement.hasPending() ? placement.getPending().getLedEra() : placement.getEra();
+  }
+
+  /** The outcome of {@code step}, which never comes if the epoch ends first. */
+  private <T> CompletableFuture<T> inOffice(CompletableFuture<T> step) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    epoch.after(step, outcome::complete, outcome::completeExceptionally);
+    return outcome;
+  }
+}

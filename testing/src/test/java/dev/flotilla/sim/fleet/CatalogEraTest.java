@@ -1,0 +1,98 @@
+package dev.flotilla.sim.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard's era is the one that the catalog has published, whatever its members' disks say. */
+class CatalogEraTest {
+  private final OneShard shard = new OneShard();
+  private final Machine a = shard.a;
+  private final Machine b = shard.b;
+  private final Machine c = shard.c;
+
+  @AfterEach
+  void close() {
+    shard.close();
+  }
+
+  @Test
+  void hostsElectNoLeaderOfAnEarlierEra() {
+    overrideAndKeepOnlyDisksFromBefore();
+    a.restart();
+    c.restart();
+    shard.runSeconds(10);
+
+    assertThat(rolesOfAAndC()).doesNotContain("leader");
+    assertThat(shard.world.awaitFailure(shard.countAt(a)).code()).isEqualTo(Code.UNAVAILABLE);
+
+    b.restart();
+    shard.awaitThreeCopies();
+    assertThat(shard.count()).isEqualTo(8);
+  }
+
+  @Test
+  void anEdgeDeposesOneWhoseHostsHaveNotHeardFromTheCatalog() {
+    overrideAndKeepOnlyDisksFromBefore();
+    shard
+        .world
+        .network()
+        .deliverLate(it ->
+            it.method().equals(RoutingCalls.PLACEMENTS) && !it.from().equals(shard.client.name())
+                ? Duration.ofHours(1)
+                : Duration.ZERO);
+    a.restart();
+    c.restart();
+    shard.runSeconds(10);
+    assertThat(rolesOfAAndC()).contains("leader");
+
+    assertThat(shard.world.awaitFailure(shard.countAt(shard.client)).code())
+        .isEqualTo(Code.UNAVAILABLE);
+    assertThat(rolesOfAAndC()).doesNotContain("leader");
+  }
+
+  @Test
+  void anOverrideIsCalledOffIfOnlyTheSequencerCannotReachAMember() {
+    shard.write(3);
+    var old = c.disk().copy();
+    shard.runSeconds(5);
+    shard.write(5);
+    c.crash();
+    c.disk().restoreUnderMark(old);
+    OneShard.restartEmpty(b);
+    c.restart();
+    shard.world.network().cut(shard.sequencer().name(), a.name());
+    shard.runSeconds(5);
+
+    assertThat(shard.world.awaitFailure(shard.override()))
+        .hasMessageContainingAll(a.name(), "nothing was changed");
+    assertThat(Stream.of(a, b, c).map(shard::eraAt)).containsOnly(0L);
+  }
+
+  /** The machine that a has left still has its mark, so a trusts that disk. */
+  private void overrideAndKeepOnlyDisksFromBefore() {
+    shard.write(3);
+    c.crash();
+    a.crash();
+    Runnable moveBack = a.disk().moveElsewhere();
+    a.restart();
+    shard.runSeconds(8);
+    shard.world.await(shard.override());
+    shard.write(5);
+    shard.runSeconds(3);
+    a.crash();
+    b.crash();
+    moveBack.run();
+  }
+
+  private List<String> rolesOfAAndC() {
+    return Stream.of(a, c).map(it -> shard.replica(it).orElseThrow().getRole()).toList();
+  }
+}
