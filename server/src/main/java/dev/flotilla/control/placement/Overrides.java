@@ -129,11 +129,14 @@ public final class Overrides {
   }
 
   void describe(NodeStatus.Builder status) {
-    open.forEach((shard, attempts) -> {
-      if (placement(shard).hasPending() && !attempts.obstacle.isEmpty()) {
-        status.addStuck("an override is not finished: " + attempts.obstacle);
+    for (Placement placement : epoch.log.map().placements()) {
+      if (placement.hasPending()) {
+        String obstacle = attempts(placement.getShard()).obstacle;
+        status.addStuck(
+            "the override or restore of shard %s is not finished%s"
+                .formatted(placement.getShard(), obstacle.isEmpty() ? "" : ": " + obstacle));
       }
-    });
+    }
   }
 
   private CompletableFuture<Placement> decide(OverrideShard order, Copies copies) {

@@ -2,10 +2,8 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,17 +39,13 @@ class CatalogEraTest {
   @Test
   void anEdgeDeposesOneWhoseHostsHaveNotHeardFromTheCatalog() {
     overrideAndKeepOnlyDisksFromBefore();
-    shard
-        .world
-        .network()
-        .deliverLate(it ->
-            it.method().equals(RoutingCalls.PLACEMENTS) && !it.from().equals(shard.client.name())
-                ? Duration.ofHours(1)
-                : Duration.ZERO);
+    shard.world.network().isolate(a.name(), c.name());
     a.restart();
     c.restart();
     shard.runSeconds(10);
     assertThat(rolesOfAAndC()).contains("leader");
+
+    shard.world.network().heal();
 
     assertThat(shard.world.awaitFailure(shard.countAt(shard.client)).code())
         .isEqualTo(Code.UNAVAILABLE);

@@ -28,6 +28,9 @@ final class Operator {
   /** Long enough for a shard that can recover by itself to have done so. */
   static final Duration DELAY = Duration.ofSeconds(10);
 
+  /** By then an order has been decided, or has expired. */
+  private static final Duration ORDER_LIFE = Duration.ofSeconds(3);
+
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
   private final Fleet fleet;
@@ -36,6 +39,7 @@ final class Operator {
   private final Map<Integer, List<String>> holders = new TreeMap<>();
 
   private long version;
+  private boolean hasOrdered;
 
   Operator(Fleet fleet) {
     this.fleet = fleet;
@@ -75,12 +79,22 @@ final class Operator {
     stuck.forEach(shard -> override(shard, /* needsAll= */ true));
   }
 
+  /** An override needs the centre until it is finished, so a storm lasts until then. */
+  void awaitOverrides() {
+    if (hasOrdered) {
+      hasOrdered = false;
+      fleet.world().runFor(ORDER_LIFE);
+      fleet.awaitHealth();
+    }
+  }
+
   /** With {@code needsAll}, the override is called off unless every member takes part. */
   private void override(int shard, boolean needsAll) {
     Machine machine = fleet.anyEdge();
     if (!machine.isUp()) {
       return;
     }
+    hasOrdered = true;
     Loop loop = machine.context().loop();
     var api = fleet.edge(machine).management().fleet();
     List<String> expected = needsAll ? holders.getOrDefault(shard, List.of()) : List.of();
