@@ -18,8 +18,8 @@ first.options.push("--backup", place);
 await first.up();
 const app = await first.newDatabase("CREATE TABLE t (a); INSERT INTO t VALUES (1)");
 
-const restoreShards = (of: Cluster) =>
-  run(["shard", "restore", "--accept-data-loss", "--dir", of.dir]);
+const restoreShards = (of: Cluster, ...options: string[]) =>
+  run(["shard", "restore", "--accept-data-loss", ...options, "--dir", of.dir]);
 
 async function lose(cluster: Cluster): Promise<void> {
   await Promise.all(cluster.nodes.map((node) => node.kill()));
@@ -83,6 +83,13 @@ it("an earlier fleet's backup does not stand in for one that has just changed it
     assert.equal((await restoreShards(second)).status, 0);
   });
   assert.deepEqual(await again.column("SELECT a FROM t ORDER BY a"), [1, 2]);
+
+  await lose(second);
+  await restartWith(second.dir);
+  await eventually(async () => {
+    assert.equal((await restoreShards(second, "--accept-older")).status, 0);
+  });
+  assert.deepEqual(await again.column("SELECT a FROM t ORDER BY a"), [1]);
   await second.down();
 });
 

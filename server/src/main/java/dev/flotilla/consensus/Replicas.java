@@ -345,7 +345,9 @@ public final class Replicas {
       return false;
     }
     member.stageState();
-    try (View.Scan state = context.store().scanPrefix(Space.STATE, Keys.state(shard))) {
+    // The ids of its terms come last, and do not count: every shard that has had a leader has them.
+    try (View.Scan state =
+        context.store().scan(Space.STATE, Keys.state(shard), Keys.terms(shard))) {
       return !state.next();
     }
   }

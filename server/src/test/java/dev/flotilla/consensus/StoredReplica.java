@@ -2,6 +2,7 @@ package dev.flotilla.consensus;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.flotilla.sim.Image;
 import dev.flotilla.storage.Batch;
@@ -32,6 +33,13 @@ public record StoredReplica(View disk, int shard) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether a change stores anything for the shard's state machine. The id of a term is Raft's. */
+  public static boolean storesState(int shard, Batch.Change change) {
+    return change instanceof Batch.Put put
+        && put.space() == Space.STATE
+        && Bytes.indexOf(put.key(), Keys.terms(shard)) != 0;
   }
 
   public ReplicaRecord record() {

@@ -16,7 +16,6 @@ import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
-import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
@@ -200,7 +199,7 @@ final class RaftInvariants {
     StoredReplica.appliedBy(batch)
         .ifPresent(entry -> {
           if (batch.changes().stream()
-              .anyMatch(change -> change instanceof Batch.Put put && put.space() == Space.STATE)) {
+              .anyMatch(change -> StoredReplica.storesState(entry.shard(), change))) {
             note(used, entry.shard());
           }
           if (!effects.containsKey(entry) && !abandoned.contains(entry.shard())) {
