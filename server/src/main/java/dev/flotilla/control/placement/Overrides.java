@@ -49,6 +49,7 @@ public final class Overrides {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
 
   private static final Duration MAX_PATIENCE = Duration.ofSeconds(48);
+  private static final Duration CLOSING_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PUBLISHING_PAUSE = Duration.ofMillis(50);
 
   /** This sequencer's attempts at one shard's open override. */
@@ -107,7 +108,14 @@ public final class Overrides {
    */
   public CompletableFuture<ShardFeed> feed(FeedQuery query) {
     int shard = query.getShard();
-    return close(shard, query.getEra())
+    CompletableFuture<Void> closed =
+        close(shard, query.getEra()).thenCompose(_ -> sequencer.confirmLeadership());
+    // Neither step ends if the epoch does, and the caller must then ask the next sequencer.
+    return Futures.within(
+            epoch.context.loop(),
+            CLOSING_TIMEOUT,
+            closed,
+            () -> Code.UNAVAILABLE.because("the sequencer was not confirmed in time"))
         .thenCompose(_ -> {
           Placement now = placement(shard);
           if (query.getEra() != 0 && (now.getEra() != query.getEra() || now.hasPending())) {

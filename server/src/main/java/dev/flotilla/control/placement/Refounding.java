@@ -47,27 +47,22 @@ final class Refounding {
 
   /** What a shard that may have lost entries needs to know of the catalog. */
   CompletableFuture<ShardFeed> feed(FeedQuery query, int ledEra) {
-    return sequencer
-        .confirmLeadership()
-        .thenCompose(_ -> {
-          long last = epoch.log.tallies().of(query.getShard()).getLast();
-          long committed = sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
-          CatalogSnapshot snapshot = epoch.log.snapshot();
-          return epoch.context.offload(() -> {
-            try (snapshot) {
-              List<Entry> entries = snapshot.entriesOf(query.getShard());
-              return ShardFeed.newBuilder()
-                  .addAllLive(Changes.liveRoutes(entries))
-                  .addAllEntries(
-                      Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
-                  .setLast(last)
-                  .setCommitted(committed)
-                  .setLedEra(ledEra)
-                  .addAllLeaving(snapshot.leaving(entries))
-                  .build();
-            }
-          });
-        });
+    long last = epoch.log.tallies().of(query.getShard()).getLast();
+    long committed = sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
+    CatalogSnapshot snapshot = epoch.log.snapshot();
+    return epoch.context.offload(() -> {
+      try (snapshot) {
+        List<Entry> entries = snapshot.entriesOf(query.getShard());
+        return ShardFeed.newBuilder()
+            .addAllLive(Changes.liveRoutes(entries))
+            .addAllEntries(Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
+            .setLast(last)
+            .setCommitted(committed)
+            .setLedEra(ledEra)
+            .addAllLeaving(snapshot.leaving(entries))
+            .build();
+      }
+    });
   }
 
   /** Names the founders. It refuses unless every member and joiner has said that it has no copy. */

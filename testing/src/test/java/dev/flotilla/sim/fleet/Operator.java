@@ -4,10 +4,16 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +40,10 @@ final class Operator {
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
   private final Fleet fleet;
+  private final Workload workload;
+
+  /** By shard, the last entry of the catalog that creates a database. */
+  private final Map<Integer, Long> lastCreates = new TreeMap<>();
 
   /** By shard, the nodes in the latest placement that a routing replica has given out. */
   private final Map<Integer, List<String>> holders = new TreeMap<>();
@@ -41,29 +51,33 @@ final class Operator {
   private long version;
   private boolean hasOrdered;
 
-  Operator(Fleet fleet) {
+  Operator(Fleet fleet, Workload workload) {
     this.fleet = fleet;
-    fleet
-        .world()
-        .network()
-        .observe(message -> {
-          if (message.body() instanceof Placements placements
-              && placements.getVersion() >= version) {
-            version = placements.getVersion();
-            placements
-                .getShardsList()
-                .forEach(it -> holders.put(it.getShard(), Shards.holders(it)));
-          }
-        });
+    this.workload = workload;
+    fleet.world().network().observe(this::onMessage);
   }
 
-  /** Overrides about half of the shards, whether or not they need it. */
+  /**
+   * Stops creates for the rest of the storm. A new sequencer cannot tell whether a create that an
+   * overridden shard lacks had been acknowledged, and rightly marks that database as lost.
+   */
+  void prepare() {
+    workload.holdCreates(true);
+  }
+
+  /** Overrides about half of the shards that lack no create, whether or not they need it. */
   void overrideSome(boolean needsAll) {
-    for (int shard : holders.keySet()) {
-      if (fleet.world().random().nextBoolean()) {
-        override(shard, needsAll);
-      }
+    Collection<NodeStatus> reports = fleet.reports().values();
+    if (reports.stream().noneMatch(NodeStatus::hasSequencerEpoch)) {
+      return; // The next one may still publish a create.
     }
+    reports.stream()
+        .flatMap(report -> report.getReplicasList().stream())
+        .filter(it -> it.getFeedCursor() >= lastCreates.getOrDefault(it.getShard(), 0L))
+        .map(ReplicaStatus::getShard)
+        .distinct()
+        .filter(shard -> holders.containsKey(shard) && fleet.world().random().nextBoolean())
+        .forEach(shard -> override(shard, needsAll));
   }
 
   void overrideStuckShards() {
@@ -85,6 +99,18 @@ final class Operator {
       hasOrdered = false;
       fleet.world().runFor(ORDER_LIFE);
       fleet.awaitHealth();
+    }
+    workload.holdCreates(false);
+  }
+
+  private void onMessage(Message message) {
+    if (message.body() instanceof Placements placements && placements.getVersion() >= version) {
+      version = placements.getVersion();
+      placements.getShardsList().forEach(it -> holders.put(it.getShard(), Shards.holders(it)));
+    } else if (message.body() instanceof Append append) {
+      Records.parse(Stretch.parser(), append.getStretch()).getEntriesList().stream()
+          .filter(Entry::hasDatabaseCreated)
+          .forEach(entry -> lastCreates.merge(entry.getShard(), entry.getSequence(), Math::max));
     }
   }
 
