@@ -104,10 +104,10 @@ final class ShardLoad {
 
   private static Failure ofEarlierEra(Chain chain) {
     return Code.CONFLICT.because(
-        "its backup ends at %s, before its last override or restore; an earlier place of the backup"
+        "its backup ends at %s, before its last override or restore; an earlier place"
                 .formatted(chain.end().time())
-            + " may have the rest, and otherwise `flotilla shard restore --accept-older` takes"
-            + " this");
+            + " may have the rest of the backup, and otherwise `flotilla shard restore"
+            + " --accept-older` takes this");
   }
 
   private void restore(Archive archive, Origin origin) {

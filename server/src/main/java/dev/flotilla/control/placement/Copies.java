@@ -52,15 +52,20 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
    *     or more would be lost than has been accepted
    */
   public String heir(PendingOverride accepted) {
+    requireMajority();
+    return withoutHungDisks()
+        .best()
+        .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
+        .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));
+  }
+
+  /** The voters are the members, the wanted members, or a step between the two. */
+  public void requireMajority() {
     Copies able = withoutHungDisks();
-    // The voters are the members, the wanted members, or a step between the two.
     if (!able.haveMajorityOf(placement.getMembersList())
         || !able.haveMajorityOf(Spread.target(placement))) {
       throw refusal("too few of its members can take part");
     }
-    return able.best()
-        .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
-        .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));
   }
 
   Copy of(String node) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
+import dev.flotilla.control.placement.Copies;
 import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
@@ -127,10 +128,17 @@ public final class Fleet {
           Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastSend().dividedBy(2));
           CopyQuery query = CopyQuery.newBuilder().setShard(shard).build();
           return Futures.gather(
-              Shards.holders(placement),
-              node -> context.network().call(node, ReplicaCalls.DESCRIBE_COPY, query, timeout));
+                  Shards.holders(placement),
+                  node -> context.network().call(node, ReplicaCalls.DESCRIBE_COPY, query, timeout))
+              .thenApply(answers -> new Copies(placement, answers));
         })
-        .thenCompose(inReach -> override(shard, inReach.keySet(), deadline));
+        .thenCompose(inReach -> {
+          // With so few nodes up, a small fleet has no sequencer to say whom to start.
+          if (!inReach.haveLeader()) {
+            inReach.requireMajority();
+          }
+          return override(shard, inReach.byNode().keySet(), deadline);
+        });
   }
 
   /** The same, but it is called off unless each of the {@code expected} nodes takes part. */
