@@ -288,7 +288,8 @@ public final class FakePeers {
 
   private Snapshot snapshot(Route route) {
     snapshots++;
-    Snapshot.Builder snapshot = Snapshot.newBuilder().setRoute(held(route).getRoute());
+    Snapshot.Builder snapshot =
+        Snapshot.newBuilder().setRoute(held(route).getRoute()).setGroup(held(route).getGroup());
     snapshot
         .getRevisionBuilder()
         .setVersion(sourceVersion)
