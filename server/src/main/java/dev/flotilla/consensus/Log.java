@@ -83,9 +83,7 @@ final class Log {
     }
     byte[] stored = store.get(Space.LOG, appliedKey);
     this.applied = stored == null ? 0 : Longs.fromByteArray(stored);
-    // A leader appends a membership only once the one before it is committed.
-    Long proven = memberships.lowerKey(memberships.lastKey());
-    this.commit = proven == null ? applied : Math.max(applied, proven);
+    this.commit = Math.max(applied, provenCommit());
     checkState(base.getIndex() <= applied && applied <= last, "shard %s lost entries", shard);
   }
 
@@ -275,6 +273,18 @@ final class Log {
     }
     entries.deleteSpilled(base.getIndex(), batch);
     return entries.oldestPosition();
+  }
+
+  /**
+   * A leader appends a membership only once the one before it is committed. An heir does not wait
+   * for that, so the membership that begins an era proves nothing.
+   */
+  private long provenCommit() {
+    return memberships.descendingKeySet().stream()
+        .dropWhile(index -> termAt(index) == HardState.firstTermOf(HardState.era(termAt(index))))
+        .skip(1)
+        .findFirst()
+        .orElse(0L);
   }
 
   private void putStart(Batch batch) {

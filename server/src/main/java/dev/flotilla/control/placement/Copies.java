@@ -52,19 +52,25 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
    *     or more would be lost than has been accepted
    */
   public String heir(PendingOverride accepted) {
-    requireMajority();
+    requireEnough();
     return withoutHungDisks()
         .best()
         .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
         .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));
   }
 
-  /** The voters are the members, the wanted members, or a step between the two. */
-  public void requireMajority() {
+  /**
+   * An override needs a majority of both the members and the wanted members, since either may be
+   * the voters. Only all of them together can tell that no copy is left.
+   */
+  public void requireEnough() {
     Copies able = withoutHungDisks();
     if (!able.haveMajorityOf(placement.getMembersList())
         || !able.haveMajorityOf(Spread.target(placement))) {
       throw refusal("too few of its members can take part");
+    }
+    if (areAllEmpty() && !missing(Shards.holders(placement)).isEmpty()) {
+      throw refusal("no member that is up has a copy");
     }
   }
 
@@ -84,7 +90,7 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return new Copies(placement, Maps.filterValues(byNode, copy -> !copy.getDiskHung()));
   }
 
-  Failure refusal(String reason) {
+  private Failure refusal(String reason) {
     List<String> absent = missing(Shards.holders(placement));
     List<String> hung = withoutHungDisks().missing(byNode.keySet());
     StringBuilder advice = new StringBuilder();

@@ -78,9 +78,7 @@ final class Refounding {
         });
     List<String> absent = copies.missing(Shards.holders(copies.placement()));
     if (!absent.isEmpty()) {
-      throw fromBackup
-          ? Code.UNAVAILABLE.because(absent.getFirst() + " does not answer the sequencer")
-          : copies.refusal("no member that is up has a copy");
+      throw Code.UNAVAILABLE.because(absent.getFirst() + " does not answer the sequencer");
     }
     List<String> members = copies.placement().getMembersList();
     String restoredBy =

@@ -135,7 +135,7 @@ public final class Fleet {
         .thenCompose(inReach -> {
           // With so few nodes up, a small fleet has no sequencer to say whom to start.
           if (!inReach.haveLeader()) {
-            inReach.requireMajority();
+            inReach.requireEnough();
           }
           return override(shard, inReach.byNode().keySet(), deadline);
         });
