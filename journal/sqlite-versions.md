@@ -29,4 +29,6 @@ The step from 3.40 is not free. `(0.1 + 0.2) || ''` was `0.3` and is now `0.3000
 | `REINDEX` at the first query | Rewrites sound indexes, which can pass the limit on a transaction, and fills the history. |
 | Check such tables at the first query, and rebuild what fails | Chosen. The commit moves the version in page 1, so it happens once. |
 
+What happens to stored columns, and to an index that cannot be rebuilt, is in [a file of its own](stored-columns.md).
+
 Not covered: a full-text index over a column of reals keeps the tokens of the old spelling until the tenant rebuilds it.

@@ -1,8 +1,8 @@
 # A partial index from an older SQLite kept rows that it should not have
 
 - **Promise:** O19, D4
-- **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexBacklogTest`, `IndexUpgradeTest.aStreamThatWaitedDoesNotDoItAgain`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail
+- **State:** fixed
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `noStatementUsesAnIndexUntilItHasBeenRebuilt`, `IndexBacklogTest`, `StaleIndexesTest`; for the refusal, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail
 - **Cost:** one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then
 
 **Found by** an independent test of upgrades.
@@ -34,3 +34,5 @@ The test of what was left failed before, and passes unchanged. On real nodes, th
 | Failing requests until the list is empty | Most such databases are sound, and have worked until now. |
 
 **Left.** Until its turn, an index on the list gives what 0.2.0 left in it. One that alone passes a limit stays so, and its host logs that: SQLite builds an index in one statement.
+
+**In 0.4.0.** What was left no longer gives a wrong answer. An index stays listed until it is rebuilt or dropped, and [a statement whose plan opens it is refused](../stored-columns.md#stale-indexes).

@@ -1,8 +1,8 @@
 # After a newer SQLite, a database whose indexes cannot be rebuilt failed every request
 
 - **Promise:** O19, D8
-- **State:** partly fixed
-- **Test:** `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue`; for what is left, `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, expected to fail
+- **State:** fixed
+- **Test:** `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `StaleIndexesTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, `indexesThatDoNotFitInOneTransactionAreRebuiltOneByOne`
 - **Cost:** such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it
 
 Known bug 4.8. If a unique index no longer held, or the rebuild passed a limit, each request failed, and no SQL could mend the database.
@@ -18,3 +18,5 @@ or by none, so reads and deletes are right. For a rebuild that passes a limit, `
 
 **Left.** The index of a virtual column's `UNIQUE` constraint cannot be dropped. To take it out means editing the table's text and renumbering its other constraints' indexes, on the only copy; that was not built.
 Such a database, and one whose rebuild passes a limit, still fails requests with the cause.
+
+**In 0.4.0.** Both kinds of database that were left now open. Only [the statements that would use the index](../stored-columns.md#stale-indexes) fail, so `DROP INDEX` needs no rule of its own.

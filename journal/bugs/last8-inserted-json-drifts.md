@@ -1,8 +1,8 @@
 # A stored column that embeds inserted JSON changes at the next UPDATE
 
 - **Promise:** D4
-- **State:** open
-- **Test:** `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `soDoesAnExpressionThatEmbedsIt`, expected to fail
+- **State:** fixed where a stored column is at stake; the rest is a stated limit
+- **Test:** `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`; for the limit, `SqliteLimitsTest`
 - **Cost:** none
 
 **Found by** the work on [stored JSON](last8-json-column-blocks-alter.md). With `s AS (json_array(j)) STORED`, inserting `json('[1]')` as `j` stores `[[1]]`. An `UPDATE` of another column makes that `["[1]"]`, and tells no index.
@@ -27,3 +27,5 @@ Only the last could serve an index on an expression, and then after each `INSERT
 **Set aside, by reasoning.** Taking the subtype off inserted values: the `INSERT` would store `["[1]"]` where SQLite and 0.2.0 store `[[1]]`.
 
 A fix that changes no result belongs in SQLite's `UPDATE`, which picks the indexes to change by the columns that are set. Flotilla runs SQLite unchanged.
+
+**In 0.4.0.** The `UPDATE` is refused by [the check at the write](../stored-columns.md) if anything relies on the value. The index on an expression still lacks its row. The plain libraries of 3.40.1, 3.51.2 and 3.54.1 all do that, and the hook cannot see a subtype in an inserted row, so the SQL page states it as a limit.

@@ -1,8 +1,8 @@
 # An upload took quadratic time in its tables with stored columns
 
 - **Promise:** P24, O19
-- **State:** partly fixed
-- **Test:** `ConversionTest.theWorkOfAnUploadGrowsNoFasterThanItsTablesWithStoredColumns`, `StoredColumnsTest.anUpgradeWithLittleTimeProtectsAStaleTableAmongMany`; for what is left, `ConversionTest.norThanItsIndexedTablesWithOlderStoredValues`, expected to fail
+- **State:** fixed
+- **Test:** `ConversionTest.theWorkOfAnUploadGrowsNoFasterThanItsTablesWithStoredColumns`, `norThanItsIndexedTablesWithOlderStoredValues`
 - **Cost:** none
 
 **Found by** an independent test of [the fixes for older stored values](sql8-unindexed-stored-column-drifts.md). An upload of 3,500 such tables was refused, and an upgrade that ran out of time protected no table.
@@ -26,3 +26,5 @@ One upload each, to real nodes on a busy machine, with one row in each table:
 The last refusal reads `no such savepoint: attempt`, and not that time ran out. An `UPDATE` that keeps the schema loaded was not tried, as all unchecked writes share that path.
 
 The tests fail without the fix.
+
+**In 0.4.0.** No trigger is added any more, the indexes are listed once for all tables, and the `UPDATE` keeps the schema loaded. The test of what was open passes unchanged.

@@ -1,8 +1,8 @@
 # Some statements are refused beside an older SQLite's stored values
 
 - **Promise:** P17, D4
-- **State:** open
-- **Test:** `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson`, expected to fail
+- **State:** partly fixed
+- **Test:** `StoredColumnsTest.anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`; expected to fail: `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson`
 - **Cost:** none
 
 **Found by** a review of changed tests, and an independent test. Two tests that demanded a successful `UPDATE` after `CREATE INDEX` had been changed to expect our refusal. Their old forms are the first two above.
@@ -15,3 +15,5 @@
 **Set aside, by reasoning.** A trigger that first sets the row's inputs to themselves: the app's triggers would run twice, the second time with the old value.
 
 **Not tried.** Dropping our trigger at `DROP INDEX`.
+
+**In 0.4.0.** With [the check at the write](../stored-columns.md), nothing is refused once the index is gone, an `UPDATE` that sets an input to its own value runs, and the remedy is one statement. An `UPDATE` that would do harm is still refused.

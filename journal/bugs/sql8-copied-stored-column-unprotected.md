@@ -1,9 +1,9 @@
 # A migration's copy of an older stored column was not protected, or took the old table's trigger
 
 - **Promise:** D4, O19
-- **State:** partly fixed
-- **Test:** `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`, `StoredColumnsTest.aCopyIsProtectedThoughItsIndexIsOlderThanItsSources`, `aCopyWithOnlyACheckIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; for what is left, `session.KnownBugsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, expected to fail
-- **Cost:** a table with the layout of a protected one gets the trigger if anything rests on its stored columns, even if it never gets an old value
+- **State:** fixed
+- **Test:** `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `StoredColumnsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, `StoredColumnCheckTest.aTemporaryTableIsChecked`
+- **Cost:** none
 
 **Found by** an independent test of [that fix](sql6-stored-column-indexed-later.md). After `INSERT INTO items2 SELECT * FROM items`, an `UPDATE` left a row missing from its index. So did one of a renamed table.
 
@@ -20,3 +20,5 @@ SQLite copies only if the source has the target's indexes and `CHECK`s, so a sta
 **Set aside.** Switching SQLite's copying off. Where it does not apply, the statement fails with "table has 2 columns but 3 values were supplied", as a try with a `UNIQUE` column showed. So such migrations would fail in every new database too.
 
 The tester saw the script fail. The first test fails without the fix.
+
+**In 0.4.0.** What was open is closed by [the check at the write](../stored-columns.md), to which it does not matter how a value got into its table.

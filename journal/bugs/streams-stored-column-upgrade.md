@@ -20,3 +20,5 @@ changes and its inputs do not, and says how to mend the table. A trigger cannot 
 `UPDATE OF` the other columns would let that pass, but would miss a column that is added later.
 
 The script failed on 923f892 and holds now.
+
+**In 0.4.0.** The trigger has given way to [the check at the write](../stored-columns.md), which lets `SET net = net` through. Only the refusal is left.

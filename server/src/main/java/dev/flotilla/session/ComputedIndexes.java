@@ -9,8 +9,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.flotilla.sqlite.Quote;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -82,7 +84,16 @@ public final class ComputedIndexes {
         storeAnewAroundConflicts(table);
       }
     }
+    strikeOff(Set.copyOf(all.values()));
     return isWhole;
+  }
+
+  /** A dump brings its database's {@link IndexLists} along, though its indexes are all new. */
+  private void strikeOff(Set<String> sound) {
+    IndexLists lists = IndexLists.read(sql);
+    if (!Collections.disjoint(sound, lists.all())) {
+      lists.without(sound).write(sql);
+    }
   }
 
   /** As {@link #rebuildStale()}, but every stored column keeps its values. */

@@ -58,7 +58,7 @@ final class IndexBacklog {
       if (hopeless != null && sql.tryRun("BEGIN IMMEDIATE")) {
         // A full-text index with old words still answers for the words that it was given.
         boolean isFullText = fullTextNames().contains(hopeless);
-        commit(isFullText ? lists().without(hopeless) : lists().leavingToOwner(hopeless));
+        commit(isFullText ? lists().without(Set.of(hopeless)) : lists().leavingToOwner(hopeless));
       }
       // If the client has left, the next may be as impatient.
       terms.checkBeforeStatement();
@@ -97,7 +97,7 @@ final class IndexBacklog {
       fullText.tables().stream()
           .filter(table -> table.name().equals(next))
           .forEach(fullText::bringUpToDate);
-      commit(lists().without(next));
+      commit(lists().without(Set.of(next)));
       return true;
     } catch (SqlFailure failure) {
       runner.rollBack();

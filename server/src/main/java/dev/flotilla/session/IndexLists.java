@@ -6,6 +6,7 @@ import dev.flotilla.sqlite.Quote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -80,12 +81,12 @@ record IndexLists(List<String> waiting, List<String> byHand) {
         byHand.stream().map(replacement).flatMap(Optional::stream).toList());
   }
 
-  IndexLists without(String index) {
-    return replacing(name -> Optional.of(name).filter(it -> !it.equals(index)));
+  IndexLists without(Set<String> indexes) {
+    return replacing(name -> Optional.of(name).filter(it -> !indexes.contains(it)));
   }
 
   IndexLists leavingToOwner(String index) {
-    IndexLists others = without(index);
+    IndexLists others = without(Set.of(index));
     List<String> left = new ArrayList<>(others.byHand);
     left.add(index);
     return new IndexLists(others.waiting, left);

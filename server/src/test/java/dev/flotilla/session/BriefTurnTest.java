@@ -52,6 +52,22 @@ class BriefTurnTest extends SessionFixture {
   }
 
   @Test
+  void onlyTheFirstUpdateOfATableWithAStoredColumnNeedsAWorker() {
+    client.run("CREATE TABLE g (x, s AS (-x) STORED UNIQUE)", "INSERT INTO g VALUES (1)");
+    client.session.reset();
+    client.run("SELECT 1");
+    client.session.reset();
+    String update = "UPDATE g SET x = x + 1";
+
+    assertThat(briefly(execute("UPDATE t SET a = 1"))).isEqualTo(FINISHED);
+    assertThat(briefly(execute(update))).isEqualTo(NEEDS_WORKER);
+    client.run(update);
+    client.session.reset();
+    assertThat(briefly(execute(update))).isEqualTo(FINISHED);
+    assertThat(client.query("SELECT s FROM g")).isEqualTo("-3");
+  }
+
+  @Test
   void whatCouldHoldTheLoopGoesToAWorkerAndRunsThere() {
     client.run("CREATE VIRTUAL TABLE f USING fts5 (a)");
     client.session.reset();

@@ -727,6 +727,20 @@ class ConversionTest {
   }
 
   @Test
+  void aDumpsIndexesAreNoLongerListedAsStale() throws Exception {
+    byte[] file =
+        load(
+            """
+            CREATE TABLE t (x);
+            CREATE INDEX i ON t (abs(x));
+            CREATE VIEW "flotilla: indexes to rebuild by hand" ("flotilla: index") AS VALUES ('i');
+            """);
+
+    assertThat(read(file, List.of("SELECT name FROM sqlite_schema")))
+        .containsExactly("String t", "String i");
+  }
+
+  @Test
   void storedJsonOfStoredJsonIsDumpedAsPlainSql() throws Exception {
     byte[] file =
         load(
