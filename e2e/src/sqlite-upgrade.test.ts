@@ -30,7 +30,7 @@ it("a node refuses an older one, and says where a newer is", { skip }, async () 
   const env = { FLOTILLA_SQLITE_LIBRARY: await olderSqlite("3.44.2") };
   const { status, stderr } = await run([...cluster.upArguments, "--detach"], { env });
   assert.equal(status, 1);
-  assert.match(stderr, /3\.44\.2 is too old.* 3\.45 or later, and brings one at .*libsqlite3\.so/);
+  assert.match(stderr, /3\.44\.2 is too old.* 3\.49 or later, and brings one at .*libsqlite3\.so/);
 });
 
 it("a database never runs on an older SQLite than has written it", { skip }, async () => {
