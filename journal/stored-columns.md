@@ -46,6 +46,7 @@ The same principle serves an index that could not be rebuilt: refuse the use, an
 
 - Writes are refused as well as reads. An `UPDATE` or a `DELETE` may search an index that it opens for writing, and an `INSERT` searches a unique one.
 - An index that no request can rebuild moves to a second list. Otherwise each waking of the database would spend half a request on it again.
+- After a failure, or a client that left, the rebuilding used to stop until the database next woke. With refusals, a busy database would then never recover, as a test with a slow clock showed. It now pauses for one request's time.
 - If even the list cannot be committed, the stream keeps the names, and its commits leave the old mark in the header. Before, the next write marked such a database as up to date.
 
 Not covered: the queries that a full-text table makes of its `content=` view are not part of the statement's program, and could use a listed index.

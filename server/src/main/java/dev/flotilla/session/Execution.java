@@ -9,11 +9,13 @@ import dev.flotilla.session.Tally.Change;
 import dev.flotilla.session.Tally.Effect;
 import dev.flotilla.session.Traits.Kind;
 import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.RowCounts;
 import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
 import dev.flotilla.wire.hrana.StmtResult;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class Execution {
   private final RowCounts seen;
   private final StoredColumnCheck storedColumns;
   private @Nullable Prepared prepared;
+  private @Nullable Consumer<Footprint> planCheck;
   private boolean wantRows;
   private long changesBefore;
   private long lastChanges;
@@ -54,6 +57,7 @@ final class Execution {
 
   void begin(Prepared statement, boolean rowsWanted) {
     prepared = statement;
+    planCheck = null;
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
     seen.clear();
@@ -65,6 +69,11 @@ final class Execution {
     watched = false;
     adopted = false;
     releasesWrites = statement.kind() == Kind.RELEASE && connection.isWriting();
+  }
+
+  /** Shows the statement's final plan to {@code check}, which refuses it by throwing. */
+  void checkPlanWith(Consumer<Footprint> check) {
+    planCheck = check;
   }
 
   boolean isUnderWay() {
@@ -158,10 +167,7 @@ final class Execution {
     // Charged first, because once a write has finished it is too late to refuse it.
     answer.charge(current.columnsCharge());
     var _ = file.takeRefusedLock();
-    Step step =
-        checkPatterns(current) && adoptChanges(current) && watch(current)
-            ? firstStep(current)
-            : Step.BUSY;
+    Step step = firstStep(current);
     if (step == Step.BUSY) {
       checkWaitsForLock();
       return false;
@@ -197,6 +203,13 @@ final class Execution {
   }
 
   private Step firstStep(Prepared current) {
+    if (!checkPatterns(current)) {
+      return Step.BUSY;
+    }
+    checkPlan(current);
+    if (!adoptChanges(current) || !watch(current)) {
+      return Step.BUSY;
+    }
     // An EXPLAIN shows the plan for an index that has no blobs.
     return current.isExplain()
         ? connection.withIndexedPatterns(current.statement()::step)
@@ -225,6 +238,13 @@ final class Execution {
     }
     ranges.check();
     return true;
+  }
+
+  private void checkPlan(Prepared current) {
+    // A statement that has waited is already running, unless checkPatterns has rewound it.
+    if (planCheck != null && (!waiting || current.patternRanges() != null)) {
+      planCheck.accept(Footprint.of(current.statement()));
+    }
   }
 
   /** SQLite also says that it is busy when it cannot open a savepoint within a statement. */

@@ -48,7 +48,9 @@ final class IndexBacklog {
   /** Not on a stream with a transaction, or with settings that may change what SQL computes. */
   void work() {
     StreamState.Builder counters = StreamState.newBuilder();
-    if (terms.isUpgradeDeferred() || !runner.pack(counters)) {
+    if (terms.isUpgradeDeferred()
+        || runner.schema().isBacklogPaused(terms.nowNanos())
+        || !runner.pack(counters)) {
       return;
     }
     terms.beforeLongWork();
@@ -64,7 +66,7 @@ final class IndexBacklog {
       terms.checkBeforeStatement();
     } catch (SqlFailure _) {
       runner.rollBack();
-      runner.schema().setBacklogAside();
+      runner.schema().pauseBacklogUntil(terms.nowNanos() + terms.requestNanos());
     } finally {
       terms.setUpkeep(false);
       runner.unpack(counters.build());
@@ -84,7 +86,7 @@ final class IndexBacklog {
     String index = null;
     try {
       if (findNext().isEmpty()) {
-        runner.schema().setBacklogAside();
+        runner.schema().onBacklogDone();
         return false;
       }
       if (!sql.tryRun("BEGIN IMMEDIATE")) {

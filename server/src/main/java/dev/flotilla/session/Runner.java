@@ -15,6 +15,7 @@ import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -170,8 +171,8 @@ final class Runner {
     return execution.prepared();
   }
 
-  Footprint footprintOfStarted() {
-    return whileCompiling(() -> Footprint.of(started().statement()));
+  void checkPlanOfStarted(Consumer<Footprint> check) {
+    execution.checkPlanWith(check);
   }
 
   boolean mayHaveIndexLists() {

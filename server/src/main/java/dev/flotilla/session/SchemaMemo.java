@@ -12,6 +12,7 @@ public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
   private volatile IndexUpgrade.Need upgradeNeed = IndexUpgrade.Need.NONE;
   private volatile boolean hasBacklog;
+  private volatile @Nullable Long backlogResumesNanos;
 
   /** Whether any stream has used the schema yet. */
   public boolean isKnown() {
@@ -49,8 +50,17 @@ public final class SchemaMemo {
     return hasBacklog;
   }
 
-  /** Until the database next wakes, or its schema changes. */
-  void setBacklogAside() {
+  void pauseBacklogUntil(long nanos) {
+    backlogResumesNanos = nanos;
+  }
+
+  boolean isBacklogPaused(long nowNanos) {
+    Long resumesNanos = backlogResumesNanos;
+    return resumesNanos != null && nowNanos - resumesNanos < 0;
+  }
+
+  /** All indexes that are still listed are left to the database's owner. */
+  void onBacklogDone() {
     hasBacklog = false;
   }
 

@@ -17,10 +17,18 @@ import org.jspecify.annotations.Nullable;
  * is, since it may search the index for its rows or for a duplicate.
  */
 final class StaleIndexes {
-  private StaleIndexes() {}
+  private final IndexLists lists;
+  private final List<Definition> indexes;
+
+  private StaleIndexes(List<Definition> definitions, List<String> unlisted) {
+    lists = IndexLists.in(Lists.transform(definitions, Definition::sql));
+    Set<String> names = new HashSet<>(lists.all());
+    names.addAll(unlisted);
+    indexes = definitions.stream().filter(it -> it.isIndex() && names.contains(it.name())).toList();
+  }
 
   /**
-   * Judges the statement that the runner has just started. If that may rebuild or rename a listed
+   * Guards the statement that the runner has just started. If that may rebuild or rename a listed
    * index, the result takes its place, and uses {@code start} to start it again.
    */
   static @Nullable CompoundStatement admitStarted(Runner runner, Terms terms, Runnable start) {
@@ -28,22 +36,24 @@ final class StaleIndexes {
         || isHarmless(runner.started())) {
       return null;
     }
-    boolean mayChangeLists;
+    terms.beforeLongWork();
+    List<Definition> definitions;
     try {
-      terms.beforeLongWork();
-      List<Definition> definitions = runner.definitions();
-      IndexLists lists = IndexLists.in(Lists.transform(definitions, Definition::sql));
-      refuseIfUsed(runner, definitions, lists, terms.unlistedIndexes());
-      mayChangeLists = runner.started().kind() == Kind.DEFINE && !lists.all().isEmpty();
-    } catch (SqlFailure refusal) {
+      definitions = runner.definitions();
+    } catch (SqlFailure failure) {
       runner.dropUnstarted();
-      throw refusal;
+      throw failure;
     }
-    if (!mayChangeLists) {
+    StaleIndexes stale = new StaleIndexes(definitions, terms.unlistedIndexes());
+    if (runner.started().kind() != Kind.DEFINE || stale.lists.all().isEmpty()) {
+      stale.guardStarted(runner);
       return null;
     }
     runner.dropUnstarted();
-    return new IndexListUpdate(start);
+    return new IndexListUpdate(() -> {
+      start.run();
+      stale.guardStarted(runner);
+    });
   }
 
   /** Whether no row that it gives or changes can depend on an index, an integrity check's aside. */
@@ -55,19 +65,17 @@ final class StaleIndexes {
         || SqlTokens.ofStatement(statement.statement().sql()).isAt("PRAGMA");
   }
 
-  private static void refuseIfUsed(
-      Runner runner, List<Definition> definitions, IndexLists lists, List<String> unlisted) {
-    Set<String> names = new HashSet<>(lists.all());
-    names.addAll(unlisted);
-    names.removeAll(runner.started().traits().builtIndexes());
-    List<Definition> stale =
-        definitions.stream().filter(it -> it.isIndex() && names.contains(it.name())).toList();
-    if (stale.isEmpty()) {
-      return;
+  private void guardStarted(Runner runner) {
+    Set<String> built = runner.started().traits().builtIndexes();
+    if (!indexes.isEmpty()) {
+      runner.checkPlanOfStarted(footprint -> refuseIfUsed(footprint, built));
     }
-    Footprint footprint = runner.footprintOfStarted();
-    for (Definition index : stale) {
-      if (footprint.reads(index.rootPage()) || footprint.writes(index.rootPage())) {
+  }
+
+  private void refuseIfUsed(Footprint footprint, Set<String> built) {
+    for (Definition index : indexes) {
+      if (!built.contains(index.name())
+          && (footprint.reads(index.rootPage()) || footprint.writes(index.rootPage()))) {
         throw refusal(index, lists.byHand().contains(index.name()));
       }
     }

@@ -113,6 +113,22 @@ class IndexBacklogTest extends SessionFixture {
   }
 
   @Test
+  void afterAFailureItPausesAndThenGoesOn() throws IOException {
+    failTheSecondLook();
+    database.beforeTakingCommit =
+        () -> {
+          throw SqlFailure.Code.SQLITE_FULL.because("no room");
+        };
+    assertThat(connect().error(DEAR)).contains("Try again");
+    database.beforeTakingCommit = () -> {};
+    assertThat(connect().error(DEAR)).contains("Try again");
+
+    nowNanos += REQUEST_NANOS;
+
+    assertThat(connect().query(DEAR)).isEqualTo("pad");
+  }
+
+  @Test
   void theNextRequestGoesOnIfTheFirstOnesClientLeaves() throws IOException {
     load("sqlite-3.40-more.db");
     Client client = connect();

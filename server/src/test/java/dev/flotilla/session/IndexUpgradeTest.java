@@ -583,6 +583,7 @@ class IndexUpgradeTest extends SessionFixture {
         assertThat(database.isIdle()).isTrue();
       }
       nanosPerClockReading = 0;
+      nowNanos += REQUEST_NANOS;
       // At some speeds of the clock, the index outlasts a request and is left to its owner.
       if (client.send(Requests.execute(DEAR)).getError().getMessage().contains("Run REINDEX")) {
         client.run("REINDEX dear");

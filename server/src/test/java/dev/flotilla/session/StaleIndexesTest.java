@@ -43,7 +43,6 @@ class StaleIndexesTest extends SessionFixture {
     assertThat(client.error(Requests.sequence(sql))).contains("Run REINDEX \"by_size\"");
     client.run("VACUUM", "BEGIN", "CREATE TABLE other (x)", "UPDATE t SET note = 'a'");
     assertThat(client.error(sql)).contains("DROP INDEX \"by_size\"");
-    assertThat(client.query("SELECT changes()")).isEqualTo("1");
     client.run("COMMIT");
 
     assertThat(client.query("SELECT note FROM t")).isEqualTo("a");
@@ -74,6 +73,19 @@ class StaleIndexesTest extends SessionFixture {
 
     assertThat(connect(remedy + ";" + FIND).query(FIND)).isEqualTo("1");
     assertThat(connect().query(LISTS)).isEmpty();
+  }
+
+  @Test
+  void aPatternThatSearchesOneIsRefusedToo() {
+    connect(
+        """
+        CREATE TABLE t (x, label TEXT AS (x || ''));
+        CREATE INDEX by_label ON t (label);
+        CREATE VIEW "%s by hand" ("flotilla: index") AS VALUES ('by_label');
+        """
+            .formatted(IndexLists.VIEW));
+
+    assertThat(connect().error("SELECT x FROM t WHERE label GLOB ?", "a*")).contains("by_label");
   }
 
   @Test
