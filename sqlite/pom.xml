@@ -20,6 +20,14 @@
     <sqlite.folder>${project.build.directory}</sqlite.folder>
   </properties>
 
+  <dependencies>
+    <dependency>
+      <groupId>ch.randelshofer</groupId>
+      <artifactId>fastdoubleparser</artifactId>
+      <version>2.0.1</version>
+    </dependency>
+  </dependencies>
+
   <build>
     <plugins>
       <plugin>

@@ -141,12 +141,27 @@ final class Compiler {
       prepared.release();
       throw Guard.refuseOtherFiles();
     }
-    String substitute = prepared.traits().substitute();
+    String substitute = substituteFor(prepared);
     if (substitute == null) {
       return prepared;
     }
     prepared.release();
     return own(substitute);
+  }
+
+  /** The SQL to run in place of a statement, if any. A statement that is refused is released. */
+  private @Nullable String substituteFor(Prepared prepared) {
+    if (prepared.kind() != Traits.Kind.DEFINE || !prepared.traits().callsVectorMarker()) {
+      return prepared.traits().substitute();
+    }
+    try {
+      return VectorIndex.of(connection, prepared.statement().sql())
+          .map(VectorIndex::checkedDefinition)
+          .orElse(null);
+    } catch (RuntimeException e) {
+      prepared.release();
+      throw e;
+    }
   }
 
   private @Nullable Prepared compile(Script script, boolean applySettings, boolean keep) {

@@ -327,6 +327,17 @@ final class Execution {
     return counts && seen.inserted() + seen.updated() + seen.deleted() > 0;
   }
 
+  /**
+   * Whether it failed after {@code REPLACE} had deleted a row, and before it stored its first one.
+   * An index's expression can fail there, and SQLite keeps no journal to undo a write of one row.
+   */
+  boolean wasReplacing() {
+    Kind kind = prepared().kind();
+    return (kind == Kind.INSERT || kind == Kind.UPDATE)
+        && seen.deleted() > 0
+        && seen.inserted() + seen.updated() == 0;
+  }
+
   /** For a statement that failed. False only if it is certain that none of its work is left. */
   boolean mayHaveLeftRows() {
     return prepared().writes()

@@ -491,8 +491,9 @@ final class Runner {
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
     boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
     execution.prepared().statement().reset();
+    boolean mayLackUndo = mayStopHalfway || (code == ResultCode.ERROR && execution.wasReplacing());
     boolean mayBeHalfDone =
-        (mayStopHalfway && execution.mayHaveLeftRows()) || connection.rowUpdate().wasRefused();
+        (mayLackUndo && execution.mayHaveLeftRows()) || connection.rowUpdate().wasRefused();
     if (execution.keptChanges()) {
       keepEffect(execution.hasSeenRows());
     } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {

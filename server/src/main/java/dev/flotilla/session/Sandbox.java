@@ -4,6 +4,8 @@ import static dev.flotilla.session.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_READONLY;
 
+import com.google.common.collect.ImmutableList;
+import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.RowUpdate;
@@ -88,6 +90,11 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   Guard guard() {
     return guard;
+  }
+
+  @Override
+  public ImmutableList<SqlFunction> functions() {
+    return AddedFunctions.ALL;
   }
 
   @Override

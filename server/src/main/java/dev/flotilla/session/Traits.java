@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import dev.flotilla.sqlite.vector.VectorFunctions;
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Action;
 import java.util.HashSet;
@@ -59,6 +60,7 @@ final class Traits {
   private boolean callsChanges;
   private boolean callsLike;
   private boolean callsGlob;
+  private boolean callsVectorMarker;
   private boolean makesLikeExact;
   private boolean writesMain;
   private boolean writesTemporary;
@@ -100,6 +102,10 @@ final class Traits {
 
   boolean mayUseVirtualTable() {
     return usesVirtualTable || schemaIsUnknown;
+  }
+
+  boolean callsVectorMarker() {
+    return callsVectorMarker;
   }
 
   boolean callsCount() {
@@ -212,6 +218,7 @@ final class Traits {
         callsChanges |= detail.equals("changes");
         callsLike |= detail.equals("like");
         callsGlob |= detail.equals("glob");
+        callsVectorMarker |= detail.equals(VectorFunctions.INDEX_MARKER);
       }
       case ATTACH, OTHER -> {}
     }

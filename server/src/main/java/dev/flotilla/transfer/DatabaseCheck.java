@@ -29,6 +29,7 @@ final class DatabaseCheck {
     WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
     Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
     try {
+      VectorImport.adoptIndexes(scratch, file);
       integrity.checkOrdinaryTables();
       integrity.tryExtras();
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {

@@ -3,6 +3,9 @@ package dev.flotilla.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.session.AddedFunctions;
+import com.google.common.collect.ImmutableList;
+import dev.flotilla.sqlite.SqlFunction;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableSet;
@@ -169,9 +172,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   }
 
   Statement prepare(String sql) {
-    try (Script script = Script.of(sql)) {
-      return requireNonNull(connection.prepareNext(script));
-    }
+    return connection.prepare(sql);
   }
 
   /** The rows of a query with few of them, as text. */
@@ -213,6 +214,11 @@ final class LocalDatabase implements Supervisor, Closeable {
     connection.execute("PRAGMA page_size = " + pageBytes);
     connection.execute("VACUUM INTO 'copy'");
     return target;
+  }
+
+  @Override
+  public ImmutableList<SqlFunction> functions() {
+    return AddedFunctions.ALL;
   }
 
   @Override

@@ -102,6 +102,7 @@ public final class Connection implements AutoCloseable {
   private final CostlyFunctions costlyFunctions;
   private final RollbackDetector rollbackDetector;
   private final RowUpdate rowUpdate;
+  private final FunctionWork functionWork;
   private @Nullable PatternFunctions patterns;
   private boolean isAuthorizing = true;
   private long handle;
@@ -123,6 +124,7 @@ public final class Connection implements AutoCloseable {
     this.costlyFunctions = new CostlyFunctions(this, api);
     this.rollbackDetector = new RollbackDetector(this);
     this.rowUpdate = new RowUpdate(this, api);
+    this.functionWork = new FunctionWork(supervisor);
   }
 
   static Connection open(Api api, long patternMatcher, Supervisor supervisor) {
@@ -153,6 +155,7 @@ public final class Connection implements AutoCloseable {
     execute("PRAGMA secure_delete = OFF");
     check(api.dropModules.call(handle, MODULES));
     costlyFunctions.define();
+    supervisor.functions().forEach(function -> function.defineOn(this));
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
@@ -319,6 +322,13 @@ public final class Connection implements AutoCloseable {
       throw failure;
     }
     return statement == NULL ? null : new Statement(this, statement);
+  }
+
+  /** Compiles one statement of our own. */
+  public Statement prepare(String sql) {
+    try (Script script = Script.of(sql)) {
+      return requireNonNull(prepareNext(script));
+    }
   }
 
   /** Runs one statement of our own, which takes no lock that could be busy. */
@@ -605,7 +615,22 @@ public final class Connection implements AutoCloseable {
     } catch (RuntimeException realReason) {
       callbackFailed(realReason);
     }
-    return new SqliteException(code, message, callbackFailure != null ? callbackFailure : denial);
+    Throwable cause = callbackFailure != null ? callbackFailure : denial;
+    return new SqliteException(code, message, cause, functionWork.takeTableFunctionFailed());
+  }
+
+  /** Lets a callback run statements, without forgetting why the outer statement is to fail. */
+  void runNested(Runnable work) {
+    Throwable earlier = callbackFailure;
+    try {
+      work.run();
+    } finally {
+      callbackFailure = earlier != null ? earlier : callbackFailure;
+    }
+  }
+
+  public FunctionWork functionWork() {
+    return functionWork;
   }
 
   boolean hasFailedCallback() {

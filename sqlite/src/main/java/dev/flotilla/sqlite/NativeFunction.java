@@ -20,7 +20,7 @@ import java.util.Collections;
 record NativeFunction(MemorySegment address) {
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MethodHandle WORDS = LINKER.downcallHandle(words(6));
-  private static final MethodHandle EIGHT_WORDS = LINKER.downcallHandle(words(8));
+  private static final MethodHandle NINE_WORDS = LINKER.downcallHandle(words(9));
   private static final MethodHandle LEAF =
       LINKER.downcallHandle(words(3), Linker.Option.critical(false));
   private static final MethodHandle VARIADIC =
@@ -68,8 +68,12 @@ record NativeFunction(MemorySegment address) {
   }
 
   long call(long a, long b, long c, long d, long e, long f, long g, long h) {
+    return call(a, b, c, d, e, f, g, h, 0);
+  }
+
+  long call(long a, long b, long c, long d, long e, long f, long g, long h, long i) {
     try {
-      return (long) EIGHT_WORDS.invokeExact(address, a, b, c, d, e, f, g, h);
+      return (long) NINE_WORDS.invokeExact(address, a, b, c, d, e, f, g, h, i);
     } catch (Throwable thrown) {
       throw failed(thrown);
     }

@@ -11,11 +11,17 @@ public final class SqliteException extends RuntimeException {
 
   private final int code;
   private final String reason;
+  private final boolean inTableFunction;
 
   SqliteException(int code, String reason, @Nullable Throwable cause) {
+    this(code, reason, cause, /* inTableFunction= */ false);
+  }
+
+  SqliteException(int code, String reason, @Nullable Throwable cause, boolean inTableFunction) {
     super(reason, cause, false, false);
     this.code = code & 0xff;
     this.reason = reason;
+    this.inTableFunction = inTableFunction;
   }
 
   /** The primary {@link ResultCode}. */
@@ -24,12 +30,13 @@ public final class SqliteException extends RuntimeException {
   }
 
   /**
-   * Whether it is one of the limits at which SQLite may leave a statement of an open transaction
+   * Whether it is one of the failures at which SQLite may leave a statement of an open transaction
    * half done. It can undo a statement alone only if it foresaw, while compiling, that a constraint
-   * or a function might fail.
+   * or a scalar function might fail.
    */
   public boolean mayStopHalfway() {
-    return code == ResultCode.TOOBIG
+    return inTableFunction
+        || code == ResultCode.TOOBIG
         || (code == ResultCode.ERROR && TRIGGERS_TOO_DEEP.contains(reason));
   }
 

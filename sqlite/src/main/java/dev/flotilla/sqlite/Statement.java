@@ -248,7 +248,8 @@ public final class Statement implements AutoCloseable {
     long scanned = takeCount(STATUS_FULLSCAN_STEP);
     long steps = scanned + takeCount(STATUS_OTHER_STEP);
     long sorts = takeCount(STATUS_SORT);
-    return steps == 0 ? 0 : 1 + Math.max(scanned, steps / (1 + sorts));
+    long own = steps == 0 ? 0 : 1 + Math.max(scanned, steps / (1 + sorts));
+    return own + connection.functionWork().takeRowsVisited();
   }
 
   private long takeCount(int counter) {
@@ -284,6 +285,10 @@ public final class Statement implements AutoCloseable {
       holdsBytes = false;
       api.clearBindings.call(handle);
     }
+  }
+
+  long handle() {
+    return handle;
   }
 
   @Override

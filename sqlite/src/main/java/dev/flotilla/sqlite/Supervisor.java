@@ -1,5 +1,6 @@
 package dev.flotilla.sqlite;
 
+import java.util.List;
 import java.io.IOException;
 
 /**
@@ -9,6 +10,11 @@ import java.io.IOException;
  */
 public interface Supervisor {
   VfsFile database();
+
+  /** The functions that the connection has besides SQLite's own. */
+  default List<SqlFunction> functions() {
+    return List.of();
+  }
 
   /** If not, a new connection keeps its database's journals in SQLite's own memory. */
   default boolean providesJournals() {

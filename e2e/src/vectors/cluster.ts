@@ -1,0 +1,3 @@
+import { Cluster } from "../support/cluster.js";
+
+export const cluster = await Cluster.start("vectors");

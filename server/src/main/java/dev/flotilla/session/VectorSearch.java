@@ -1,0 +1,137 @@
+package dev.flotilla.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.FunctionArguments;
+import dev.flotilla.sqlite.FunctionResult;
+import dev.flotilla.sqlite.SqlFunction;
+import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.Statement.Step;
+import dev.flotilla.sqlite.Statement.Type;
+import dev.flotilla.sqlite.TableFunction;
+import dev.flotilla.sqlite.vector.Shape;
+import dev.flotilla.sqlite.vector.VectorFunctions;
+import java.util.List;
+
+/**
+ * One call of {@code vector_top_k(index, vector, k)}. It is a query of the index's table, on the
+ * caller's connection. So it is exact, sees the caller's transaction, and has the caller's limits
+ * on time and memory.
+ */
+final class VectorSearch implements TableFunction.Rows {
+  /** In rows. It is so high that SQLite searches once, and then joins the other tables. */
+  private static final double COST = 100_000;
+
+  static final TableFunction FUNCTION =
+      new TableFunction(
+          "vector_top_k", List.of("id"), List.of("idx", "vector", "k"), COST, VectorSearch::start);
+
+  private static final int INDEX = 0;
+  private static final int VECTOR = 1;
+  private static final int COUNT = 2;
+
+  private final Connection connection;
+  private final Statement nearest;
+  private long position = -1;
+
+  private VectorSearch(Connection connection, Statement nearest) {
+    this.connection = connection;
+    this.nearest = nearest;
+  }
+
+  private static VectorSearch start(Connection connection, FunctionArguments arguments) {
+    if (arguments.count() <= COUNT) {
+      throw error("got " + arguments.count() + " parameters, expected 3");
+    }
+    Shape shape = VectorFunctions.shapeOf(arguments, VECTOR);
+    long count = count(arguments);
+    VectorIndex index = find(connection, arguments);
+    index.shape().require(shape, "search");
+    Statement nearest =
+        connection.prepare(
+            "SELECT %s %s ORDER BY %s(%s, ?) NULLS LAST, 1 LIMIT %s"
+                .formatted(
+                    index.key(), index.rows(), index.metric().function(), index.vector(), count));
+    try {
+      arguments.bind(VECTOR, nearest, 1);
+    } catch (RuntimeException e) {
+      nearest.close();
+      throw e;
+    }
+    return new VectorSearch(connection, nearest);
+  }
+
+  /** JavaScript's clients send every number as a float. */
+  private static long count(FunctionArguments arguments) {
+    Type type = arguments.type(COUNT);
+    if (type != Type.INTEGER && type != Type.FLOAT) {
+      throw badCount("an integer, but unexpected type of value");
+    }
+    if (arguments.getDouble(COUNT) % 1 != 0) {
+      throw badCount("an integer, but float value");
+    }
+    if (arguments.getLong(COUNT) < 0) {
+      throw badCount("a non-negative integer, but negative value");
+    }
+    return arguments.getLong(COUNT);
+  }
+
+  private static VectorIndex find(Connection connection, FunctionArguments arguments) {
+    if (arguments.type(INDEX) != Type.TEXT) {
+      throw error("first parameter (index) must be a string");
+    }
+    String name = arguments.getText(INDEX);
+    int dot = name.indexOf('.');
+    String schema = dot < 0 ? "main" : name.substring(0, dot);
+    if (!List.of("main", "temp").contains(Ascii.toLowerCase(schema))) {
+      throw error("unknown schema '" + schema + "'");
+    }
+    try (Statement definition =
+        connection.prepare(
+            "SELECT sql FROM %s.sqlite_schema WHERE type = 'index' AND name = ? COLLATE NOCASE"
+                .formatted(schema))) {
+      definition.bindText(1, UTF_8.encode(name.substring(dot + 1)));
+      String sql = definition.step() == Step.ROW ? new String(definition.getText(0), UTF_8) : "";
+      return VectorIndex.stored(connection, schema, sql)
+          .orElseThrow(() -> error("failed to parse vector index parameters"));
+    }
+  }
+
+  private static SqliteException badCount(String wanted) {
+    return error("third parameter (k) must be " + wanted + " were provided");
+  }
+
+  private static SqliteException error(String problem) {
+    return SqlFunction.error("vector index(search): " + problem);
+  }
+
+  @Override
+  public boolean next() {
+    boolean found = nearest.step() == Step.ROW;
+    if (++position == 0) {
+      // The first step has read the whole table. The others only take rows from the sorter.
+      connection.functionWork().addRowsVisited(nearest.takeRowsVisited());
+    }
+    return found;
+  }
+
+  @Override
+  public void column(int column, FunctionResult result) {
+    if (column == 0) {
+      result.setFrom(nearest, 0);
+    }
+  }
+
+  @Override
+  public long rowid() {
+    return nearest.type(0) == Type.INTEGER ? nearest.getLong(0) : position;
+  }
+
+  @Override
+  public void close() {
+    nearest.close();
+  }
+}

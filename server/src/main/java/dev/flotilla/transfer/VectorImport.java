@@ -1,0 +1,62 @@
+package dev.flotilla.transfer;
+
+import dev.flotilla.session.VectorIndex;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.vector.VectorFunctions;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Turns an upload's vector indexes from libSQL's into ours. libSQL keeps a graph in a table beside
+ * each index, and leaves the index's own b-tree as it finds it, which an integrity check would take
+ * for damage. The indexed table has every vector, so the graph is dropped and the index made anew.
+ */
+final class VectorImport {
+  /** libSQL's list of the indexes that have a graph. */
+  private static final String GRAPHS = "libsql_vector_meta_shadow";
+
+  private VectorImport() {}
+
+  static void adoptIndexes(Scratch scratch, DiskFile file) throws IOException {
+    try (LocalDatabase database = scratch.openWatched(file, file.size())) {
+      Connection connection = database.connection();
+      Integrity.prepare(database);
+      boolean hasGraphs =
+          !database
+              .column("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = ?", GRAPHS)
+              .isEmpty();
+      List<String> graphs = hasGraphs ? database.column("SELECT name FROM " + GRAPHS) : List.of();
+      for (String sql :
+          database.column(
+              "SELECT sql FROM sqlite_schema WHERE type = 'index' AND sql LIKE ?",
+              "%" + VectorFunctions.INDEX_MARKER + "%")) {
+        VectorIndex.stored(connection, "main", sql)
+            .ifPresent(index -> adopt(index, graphs.contains(index.text().name())));
+      }
+      if (hasGraphs) {
+        connection.execute("DROP TABLE " + GRAPHS);
+      }
+    }
+  }
+
+  private static void adopt(VectorIndex index, boolean hasGraph) {
+    if (!hasGraph && index.text().shape().isPresent()) {
+      return;
+    }
+    Connection connection = index.connection();
+    String name = index.text().name();
+    try {
+      String definition = index.checkedDefinition();
+      if (hasGraph) {
+        connection.execute("DROP TABLE IF EXISTS " + Quote.name(name + "_shadow"));
+      }
+      connection.execute("DROP INDEX " + Quote.name(name));
+      connection.execute(definition);
+    } catch (SqliteException e) {
+      throw LocalDatabase.explain("the vector index " + name + " cannot be rebuilt", e);
+    }
+  }
+}

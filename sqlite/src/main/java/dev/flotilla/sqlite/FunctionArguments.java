@@ -1,0 +1,74 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.Memory.WORD_BYTES;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.flotilla.sqlite.Statement.Type;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+
+/** The arguments of one call of a {@link SqlFunction}, from 0. They end with that call. */
+public final class FunctionArguments {
+  private static final Type[] TYPES = Type.values();
+
+  private final Connection connection;
+  private final Api api;
+  private final int count;
+  private final long values;
+
+  FunctionArguments(Connection connection, int count, long values) {
+    this.connection = connection;
+    this.api = connection.api();
+    this.count = count;
+    this.values = values;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public Type type(int position) {
+    return TYPES[(int) api.valueType.callLeaf(value(position), 0) - 1];
+  }
+
+  public long getLong(int position) {
+    return api.valueInt64.call(value(position));
+  }
+
+  public double getDouble(int position) {
+    return api.valueDouble.callForDouble(value(position), 0);
+  }
+
+  public String getText(int position) {
+    return new String(view(position).toArray(JAVA_BYTE), UTF_8);
+  }
+
+  /** SQLite's own bytes of a blob, or of any other value as UTF-8. Nothing is copied. */
+  public MemorySegment view(int position) {
+    long value = value(position);
+    long address = (type(position) == Type.BLOB ? api.valueBlob : api.valueText).call(value);
+    if (address == NULL && (int) api.errcode.call(connection.handle()) == ResultCode.NOMEM) {
+      throw connection.error(ResultCode.NOMEM);
+    }
+    return Memory.slice(address, address == NULL ? 0 : (int) api.valueBytes.callLeaf(value, 0));
+  }
+
+  /** Gives an argument to a parameter of another statement. */
+  public void bind(int position, Statement statement, int parameter) {
+    connection.check(api.bindValue.call(statement.handle(), parameter, value(position)));
+  }
+
+  /**
+   * Nothing interrupts a function, so it must say this before it works through a value. It throws
+   * if the request is out of time, or may not do that much on this thread.
+   */
+  public void beforeWork(long bytes) {
+    connection.functionWork().before(bytes);
+  }
+
+  private long value(int position) {
+    return Memory.getLong(values + (long) Objects.checkIndex(position, count) * WORD_BYTES);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.flotilla.sqlite;
+
+/** What the {@link SqlFunction}s of one connection have done, which SQLite itself does not see. */
+public final class FunctionWork {
+  /** The most work between two checks of progress. A larger value is long work. */
+  private static final int BRIEF_BYTES = 32 << 10;
+
+  private final Supervisor supervisor;
+  private long uncheckedBytes;
+  private long rowsVisited;
+  private boolean tableFunctionFailed;
+
+  FunctionWork(Supervisor supervisor) {
+    this.supervisor = supervisor;
+  }
+
+  void before(long bytes) {
+    if (bytes > BRIEF_BYTES) {
+      supervisor.beforeLongWork();
+    }
+    uncheckedBytes += bytes;
+    if (uncheckedBytes > BRIEF_BYTES) {
+      uncheckedBytes = 0;
+      supervisor.checkProgress();
+    }
+  }
+
+  /** Counts the rows that a function's own query visited for the statement that called it. */
+  public void addRowsVisited(long rows) {
+    rowsVisited += rows;
+  }
+
+  long takeRowsVisited() {
+    long rows = rowsVisited;
+    rowsVisited = 0;
+    return rows;
+  }
+
+  void onTableFunctionFailed() {
+    tableFunctionFailed = true;
+  }
+
+  boolean takeTableFunctionFailed() {
+    boolean failed = tableFunctionFailed;
+    tableFunctionFailed = false;
+    return failed;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.flotilla.sqlite;
+
+import java.lang.invoke.MethodHandles;
+
+/** A function whose one value depends only on its arguments, so that an index may rest on it. */
+public final class ScalarFunction extends SqlFunction {
+  public static final int ANY_ARGUMENTS = -1;
+
+  private static final int DETERMINISTIC = 0x800;
+  private static final long CALL = new Upcalls(MethodHandles.lookup()).pointer("call");
+
+  /** The function's work. */
+  public interface Body {
+    /** The value is NULL unless this sets another. */
+    void evaluate(FunctionArguments arguments, FunctionResult result);
+  }
+
+  private final int argumentCount;
+  private final Body body;
+
+  public ScalarFunction(String name, int argumentCount, Body body) {
+    super(name);
+    this.argumentCount = argumentCount;
+    this.body = body;
+  }
+
+  @Override
+  void defineOn(Connection connection) {
+    connection.defineFunction(name, argumentCount, DETERMINISTIC, number, CALL);
+  }
+
+  static void call(long context, int count, long values) {
+    Connection connection = CallingThread.caller();
+    FunctionResult result = new FunctionResult(connection.api(), context);
+    try {
+      var function = (ScalarFunction) withNumber(connection.api().userData.callLeaf(context, 0));
+      function.body.evaluate(new FunctionArguments(connection, count, values), result);
+    } catch (RuntimeException | Error e) {
+      result.setError(report(connection, e));
+    }
+  }
+}
