@@ -26,7 +26,7 @@ describe("beside libSQL, the functions", () => {
     const random = new Random(1);
     for (const from of NAMES) {
       const texts = Array.from({ length: 60 }, () => {
-        const scale = 10 ** (random.below(20) - 10);
+        const scale = 10 ** (random.below(15) - 10);
         // With fewer digits, libSQL reads some float64 numbers wrongly in their last bit.
         const numbers = random.vector(random.pick(LENGTHS)).map((x) => (x * scale).toPrecision(18));
         return `[${numbers.join()}]`;

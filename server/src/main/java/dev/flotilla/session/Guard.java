@@ -16,7 +16,8 @@ final class Guard {
   private static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
 
   /** The virtual tables that need no definition, but for those of JSON, whose work is linear. */
-  private static final ImmutableSet<String> BUILT_IN = ImmutableSet.of("dbstat", "fts3tokenize", "vector_top_k");
+  private static final ImmutableSet<String> BUILT_IN =
+      ImmutableSet.of("dbstat", "fts3tokenize", "vector_top_k");
 
   /** What virtual tables ask for themselves, and the one setting that can be put back. */
   private static final ImmutableSet<String> HARMLESS_PRAGMAS =

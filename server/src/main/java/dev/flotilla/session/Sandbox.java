@@ -5,10 +5,10 @@ import static dev.flotilla.session.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.session.SqlFailure.Code.SQLITE_READONLY;
 
 import com.google.common.collect.ImmutableList;
-import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.RowUpdate;
+import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;

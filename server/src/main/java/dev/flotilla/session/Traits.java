@@ -1,8 +1,8 @@
 package dev.flotilla.session;
 
-import dev.flotilla.sqlite.vector.VectorFunctions;
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.vector.VectorFunctions;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiPredicate;

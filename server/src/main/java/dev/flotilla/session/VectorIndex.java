@@ -10,17 +10,20 @@ import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.vector.IndexOptions;
 import dev.flotilla.sqlite.vector.Metric;
 import dev.flotilla.sqlite.vector.Shape;
+import dev.flotilla.sqlite.vector.SketchFilter;
+import dev.flotilla.sqlite.vector.VectorFunctions;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * An index on {@code libsql_vector_idx(column)}, in the schema that a connection has loaded.
  *
- * <p>To SQLite it is an index on an expression, whose value is always NULL. A search reads the
- * table. The index's one task is to refuse vectors of the wrong shape, and since a function cannot
- * tell which column it is called for, the stored definition passes it the shape as an option.
+ * <p>To SQLite it is an index on an expression, which refuses a vector of the wrong shape and gives
+ * a small sketch of any other. A function cannot tell which column it is called for, so the stored
+ * definition passes it the shape as an option.
  */
 public record VectorIndex(Connection connection, VectorIndexText text) {
   /** Empty unless the statement, which SQLite has accepted, creates such an index. */
@@ -58,6 +61,15 @@ public record VectorIndex(Connection connection, VectorIndexText text) {
   /** The {@code FROM} and {@code WHERE} clauses that give the rows that are in the index. */
   public String rows() {
     return "FROM %s WHERE %s NOTNULL AND (%s)".formatted(table(), vector(), text.condition());
+  }
+
+  /** The same for the rows that pass a {@link SketchFilter}, which sees each entry once. */
+  String rowsThatMayBeNear() {
+    String options = text.options().stream().map(Quote::text).collect(Collectors.joining(", "));
+    String entry = "%s(%s, %s)".formatted(VectorFunctions.INDEX_MARKER, vector(), options);
+    return "FROM %s INDEXED BY %s WHERE %s(%s) AND %s NOTNULL AND (%s)"
+        .formatted(
+            table(), Quote.name(text.name()), SketchFilter.NAME, entry, vector(), text.condition());
   }
 
   /** What a search gives for a row, as SQL: its rowid, or else its primary key. */

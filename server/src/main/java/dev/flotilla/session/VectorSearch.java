@@ -12,9 +12,12 @@ import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
 import dev.flotilla.sqlite.Statement.Type;
 import dev.flotilla.sqlite.TableFunction;
-import dev.flotilla.sqlite.vector.Shape;
+import dev.flotilla.sqlite.vector.SketchFilter;
+import dev.flotilla.sqlite.vector.VectorBlob;
 import dev.flotilla.sqlite.vector.VectorFunctions;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code vector_top_k(index, vector, k)}. It is a query of the index's table, on the
@@ -35,33 +38,51 @@ final class VectorSearch implements TableFunction.Rows {
 
   private final Connection connection;
   private final Statement nearest;
+  private final @Nullable SketchFilter filter;
   private long position = -1;
 
-  private VectorSearch(Connection connection, Statement nearest) {
-    this.connection = connection;
-    this.nearest = nearest;
+  private VectorSearch(VectorIndex index, long count, @Nullable SketchFilter filter) {
+    String rows = filter == null ? index.rows() : index.rowsThatMayBeNear();
+    this.connection = index.connection();
+    this.filter = filter;
+    this.nearest =
+        connection.prepare(
+            "SELECT %s %s ORDER BY %s(%s, ?) NULLS LAST, 1 LIMIT %s"
+                .formatted(index.key(), rows, index.metric().function(), index.vector(), count));
   }
 
   private static VectorSearch start(Connection connection, FunctionArguments arguments) {
     if (arguments.count() <= COUNT) {
       throw error("got " + arguments.count() + " parameters, expected 3");
     }
-    Shape shape = VectorFunctions.shapeOf(arguments, VECTOR);
+    VectorBlob vector = VectorFunctions.argument(arguments, VECTOR);
     long count = count(arguments);
     VectorIndex index = find(connection, arguments);
-    index.shape().require(shape, "search");
-    Statement nearest =
-        connection.prepare(
-            "SELECT %s %s ORDER BY %s(%s, ?) NULLS LAST, 1 LIMIT %s"
-                .formatted(
-                    index.key(), index.rows(), index.metric().function(), index.vector(), count));
+    index.shape().require(vector.shape(), "search");
+    VectorSearch search =
+        SketchFilter.of(vector, index.metric(), count)
+            .flatMap(filter -> withFilter(index, count, filter))
+            .orElseGet(() -> new VectorSearch(index, count, null));
     try {
-      arguments.bind(VECTOR, nearest, 1);
+      arguments.bind(VECTOR, search.nearest, 1);
     } catch (RuntimeException e) {
-      nearest.close();
+      search.close();
       throw e;
     }
-    return new VectorSearch(connection, nearest);
+    return search;
+  }
+
+  /** Empty if SQLite cannot tell that a partial index serves its own condition. */
+  private static Optional<VectorSearch> withFilter(
+      VectorIndex index, long count, SketchFilter filter) {
+    try {
+      return Optional.of(new VectorSearch(index, count, filter));
+    } catch (SqliteException e) {
+      if (!e.getMessage().equals("no query solution")) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** JavaScript's clients send every number as a float. */
@@ -110,12 +131,16 @@ final class VectorSearch implements TableFunction.Rows {
 
   @Override
   public boolean next() {
-    boolean found = nearest.step() == Step.ROW;
+    boolean found = filter == null ? step() : filter.during(this::step);
     if (++position == 0) {
-      // The first step has read the whole table. The others only take rows from the sorter.
+      // The first step has visited every row. The others only take rows from the sorter.
       connection.functionWork().addRowsVisited(nearest.takeRowsVisited());
     }
     return found;
+  }
+
+  private boolean step() {
+    return nearest.step() == Step.ROW;
   }
 
   @Override

@@ -1,24 +1,22 @@
 package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import dev.flotilla.session.AddedFunctions;
-import com.google.common.collect.ImmutableList;
-import dev.flotilla.sqlite.SqlFunction;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.session.AddedFunctions;
 import dev.flotilla.session.UpkeepSql;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.ResultCode;
-import dev.flotilla.sqlite.Script;
+import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Supervisor;

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.session.Session.Progress;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The end-to-end tests compare the functions and their errors with libSQL's own. */
@@ -171,6 +175,30 @@ class VectorSearchTest extends SessionFixture {
   }
 
   @Test
+  void searchReadsAFractionOfThePagesOfAScanAndFindsTheSameRows() {
+    Client client =
+        connect(
+            """
+            CREATE TABLE t (id INTEGER PRIMARY KEY, e F32_BLOB(768));
+            CREATE INDEX i ON t (libsql_vector_idx(e)) WHERE id > 5 OR id = 2;
+            CREATE INDEX always ON t (libsql_vector_idx(e)) WHERE 2 > 1;
+            """);
+    Random random = new Random(1);
+    Supplier<String> vector = () -> Arrays.toString(random.doubles(768, -1, 1).toArray());
+    for (int row = 0; row < 1000; row++) {
+      client.execute("INSERT INTO t (e) VALUES (vector(?))", vector.get());
+    }
+    String query = vector.get();
+    String scan = "SELECT id FROM t ORDER BY vector_distance_cos(e, ?) LIMIT 3";
+    AtomicInteger pagesRead = new AtomicInteger();
+    database.beforeRead = pagesRead::incrementAndGet;
+    String found = connect().query("SELECT id FROM vector_top_k('i', ?, 3)", query);
+    assertThat(pagesRead.get()).isBetween(1, 400);
+    assertThat(found).isEqualTo(client.query(scan, query));
+    assertThat(client.query("SELECT id FROM vector_top_k('always', ?, 3)", query)).isEqualTo(found);
+  }
+
+  @Test
   void searchStopsAtTheDeadline() {
     Client client = connect(SCHEMA + fill(20_000));
     String search = "SELECT id FROM vector_top_k('i', '[0,1]', 1)";
@@ -186,17 +214,32 @@ class VectorSearchTest extends SessionFixture {
     int mib = 1 << 20;
     limits =
         new Limits(
-            mib, mib, mib, mib, 999, 99, 30_000, 10_000, 300_000, 64 * mib, 64 * mib,
-            /* queryMemoryBytes= */ 5 * mib, Limits.DEFAULT.historyBytes());
+            mib,
+            mib,
+            mib,
+            mib,
+            999,
+            99,
+            30_000,
+            10_000,
+            300_000,
+            64 * mib,
+            64 * mib,
+            /* queryMemoryBytes= */ 5 * mib,
+            Limits.DEFAULT.historyBytes());
     Client client = connect(SCHEMA + fill(100_000));
-    assertThat(client.error("SELECT count(*) FROM vector_top_k('i', '[0,1]', 1e9) a, vector_top_k('i', '[0,1]', 1e9) b, vector_top_k('i', '[0,1]', 1e9) c"))
+    assertThat(
+            client.error(
+                "SELECT count(*) FROM vector_top_k('i', '[0,1]', 1e9) a, vector_top_k('i', '[0,1]',"
+                    + " 1e9) b, vector_top_k('i', '[0,1]', 1e9) c"))
         .startsWith("SQLITE_NOMEM");
     assertThat(client.query("SELECT id FROM vector_top_k('i', '[0,1]', 1)")).isEqualTo("3");
   }
 
   @Test
   void searchesAndLargeVectorsLeaveTheLoop() {
-    Client client = connect(SCHEMA + "CREATE VIEW v AS SELECT * FROM vector_top_k('i', '[0,1]', 1)");
+    Client client =
+        connect(SCHEMA + "CREATE VIEW v AS SELECT * FROM vector_top_k('i', '[0,1]', 1)");
     assertThat(briefly(client, "SELECT vector_distance_cos(e, e) FROM t WHERE id = 1"))
         .isEqualTo(Progress.FINISHED);
     for (String sql :

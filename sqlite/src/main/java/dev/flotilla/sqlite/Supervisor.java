@@ -1,7 +1,7 @@
 package dev.flotilla.sqlite;
 
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Everything that a connection asks of the world. Each method runs inside a call to SQLite, on the

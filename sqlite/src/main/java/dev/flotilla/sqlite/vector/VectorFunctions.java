@@ -10,7 +10,7 @@ import dev.flotilla.sqlite.ScalarFunction;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Statement.Type;
 
-/** The scalar functions of SQL that make, print, compare and check vectors. */
+/** The scalar functions of SQL that make, print, compare and index vectors. */
 public final class VectorFunctions {
   /** The function that marks an index as one of vectors. */
   public static final String INDEX_MARKER = "libsql_vector_idx";
@@ -35,13 +35,14 @@ public final class VectorFunctions {
     all.add(new ScalarFunction("vector_extract", 1, VectorFunctions::extract));
     all.add(
         new ScalarFunction(
-            INDEX_MARKER, ScalarFunction.ANY_ARGUMENTS, (arguments, _) -> checkIndexed(arguments)));
+            INDEX_MARKER, ScalarFunction.ANY_ARGUMENTS, VectorFunctions::indexEntry));
+    all.add(SketchFilter.FUNCTION);
     return all.build();
   }
 
   /** Throws if the argument is no vector. */
-  public static Shape shapeOf(FunctionArguments arguments, int position) {
-    return VECTORS.get().read(arguments, position, FLOAT32).shape();
+  public static VectorBlob argument(FunctionArguments arguments, int position) {
+    return VECTORS.get().read(arguments, position, FLOAT32);
   }
 
   private static SqlFunction constructor(String name, VectorType type) {
@@ -66,14 +67,18 @@ public final class VectorFunctions {
   }
 
   private static void extract(FunctionArguments arguments, FunctionResult result) {
-    result.setText(VectorText.print(VECTORS.get().read(arguments, 0, FLOAT32).toDoubles()));
+    result.setText(VectorText.print(argument(arguments, 0).toDoubles()));
   }
 
-  /** The marker's value stays NULL, so that the index's b-tree holds no copy of the vector. */
-  private static void checkIndexed(FunctionArguments arguments) {
+  /** The marker's value. It is NULL for no vector, and where the first option is no shape. */
+  private static void indexEntry(FunctionArguments arguments, FunctionResult result) {
     if (arguments.count() > 1 && arguments.type(0) != Type.NULL) {
       Shape.ofOption(arguments.getText(1))
-          .ifPresent(shape -> shape.require(shapeOf(arguments, 0), "insert"));
+          .ifPresent(shape -> {
+            VectorBlob vector = argument(arguments, 0);
+            shape.require(vector.shape(), "insert");
+            result.setBlob(Sketch.toStore(vector));
+          });
     }
   }
 }

@@ -1,0 +1,148 @@
+package dev.flotilla.sqlite.vector;
+
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import dev.flotilla.sqlite.FunctionArguments;
+import dev.flotilla.sqlite.FunctionResult;
+import dev.flotilla.sqlite.ScalarFunction;
+import dev.flotilla.sqlite.SqlFunction;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Rules out the rows that cannot be among the nearest, in one search. A row's {@link Sketch} gives
+ * a least and a greatest distance, which are certain. Once enough rows are sure to be nearer than a
+ * row's least distance, that row need not be read. So the search stays exact, however coarse the
+ * sketches are. Each row must be shown to it only once.
+ */
+public final class SketchFilter {
+  /** The function of SQL that asks the running search's filter about a stored sketch. */
+  public static final String NAME = "flotilla_vector_may_be_near";
+
+  static final SqlFunction FUNCTION = new ScalarFunction(NAME, 1, SketchFilter::evaluate);
+
+  /** This bounds the filter's memory. A search for more reads much of the table anyway. */
+  private static final int MAX_WANTED = 4096;
+
+  /** Over ten times the relative error of the float32 sums behind an exact distance. */
+  private static final double ROUNDING = 1e-4;
+
+  /** With more, a sum of products of codes could overflow. */
+  private static final int QUERY_BITS = 14;
+
+  private static final ScopedValue<SketchFilter> RUNNING = ScopedValue.newInstance();
+
+  private final Sketch query;
+  private final Metric metric;
+  private final long wanted;
+  private final int bits;
+  private final int[] words;
+
+  /** The query's codes, by their place in a stored word and then by the word. */
+  private final int[][] queryCodes;
+
+  /** The greatest distances of the rows that are surely within the cut-off, largest first. */
+  private final PriorityQueue<Double> nearest = new PriorityQueue<>(Comparator.reverseOrder());
+
+  /** As many rows as are wanted are surely no farther than this. */
+  private double cutOff = Double.POSITIVE_INFINITY;
+
+  private SketchFilter(Sketch query, Shape shape, Metric metric, long wanted) {
+    this.query = query;
+    this.metric = metric;
+    this.wanted = wanted;
+    this.bits = Sketch.bitsFor(shape);
+    int count = Sketch.wordsFor(shape);
+    this.words = new int[count];
+    this.queryCodes = new int[Integer.SIZE / bits][];
+    int[] codes = Arrays.copyOf(query.codes(), queryCodes.length * count);
+    Arrays.setAll(queryCodes, at -> Arrays.copyOfRange(codes, at * count, (at + 1) * count));
+  }
+
+  /** Empty where sketches cannot help. */
+  public static Optional<SketchFilter> of(VectorBlob query, Metric metric, long wanted) {
+    if (Sketch.bitsFor(query.shape()) == 0 || wanted < 1 || wanted > MAX_WANTED) {
+      return Optional.empty();
+    }
+    return Sketch.of(query, QUERY_BITS)
+        .map(sketch -> new SketchFilter(sketch, query.shape(), metric, wanted));
+  }
+
+  /** Takes a step of a query that calls {@link #NAME}. */
+  public boolean during(BooleanSupplier step) {
+    return ScopedValue.where(RUNNING, this).call(step::getAsBoolean);
+  }
+
+  private static void evaluate(FunctionArguments arguments, FunctionResult result) {
+    SketchFilter filter =
+        RUNNING.orElseThrow(() -> SqlFunction.error(NAME + "() is only for vector_top_k"));
+    MemorySegment stored = arguments.view(0);
+    arguments.beforeWork(stored.byteSize());
+    if (filter.mayBeNear(stored)) {
+      result.setLong(1);
+    }
+  }
+
+  boolean mayBeNear(MemorySegment stored) {
+    if (stored.byteSize() != (words.length + 3L) * Integer.BYTES) {
+      return true;
+    }
+    double step = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length);
+    double length = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length + 1L);
+    double error = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length + 2L);
+    double product = step * query.step() * productOfCodes(stored);
+    // By the Cauchy-Schwarz inequality, the true dot product differs by no more than this.
+    double doubt = query.length() * error + query.error() * (length + error);
+    double rounding = ROUNDING * distance(-length * query.length(), length);
+    if (distance(product + doubt, length) - rounding > cutOff) {
+      return false;
+    }
+    onRowWithin(distance(product - doubt, length) + rounding);
+    return true;
+  }
+
+  /** From a dot product with the query. A Euclidean distance stays squared. */
+  private double distance(double product, double length) {
+    return switch (metric) {
+      case COSINE -> 1 - product / (length * query.length());
+      case L2 -> length * length + query.length() * query.length() - 2 * product;
+    };
+  }
+
+  private void onRowWithin(double distance) {
+    if (distance < cutOff) {
+      nearest.add(distance);
+      if (nearest.size() == wanted) {
+        cutOff = nearest.remove();
+      }
+    }
+  }
+
+  /** The JIT compiles the inner loop to vector instructions. Integers add up alike in any order. */
+  private int productOfCodes(MemorySegment stored) {
+    MemorySegment.copy(stored, JAVA_INT_UNALIGNED, 0, words, 0, words.length);
+    int rest = Integer.SIZE - bits;
+    int sum = 0;
+    for (int place = 0; place < queryCodes.length; place += 4) {
+      int[] first = queryCodes[place];
+      int[] second = queryCodes[place + 1];
+      int[] third = queryCodes[place + 2];
+      int[] fourth = queryCodes[place + 3];
+      int used = place * bits;
+      for (int index = 0; index < words.length; index++) {
+        int word = words[index] << used;
+        sum +=
+            (word >> rest) * first[index]
+                + ((word << bits) >> rest) * second[index]
+                + ((word << (2 * bits)) >> rest) * third[index]
+                + ((word << (3 * bits)) >> rest) * fourth[index];
+      }
+    }
+    return sum;
+  }
+}
