@@ -23,7 +23,8 @@ const TABLES = Object.entries(CONSTRUCTORS).map(([type, make], index) => ({
   make,
   metric: index % 2 === 0 ? "cos" : "l2",
   hasRowid: index % 3 !== 1,
-  rows: index === 0 ? 500 : 50,
+  // libSQL's search is exact only while it can keep all nodes in view, which are 200.
+  rows: index === 0 ? 200 : 50,
 }));
 
 const scratch = (suffix: string) => join(cluster.dir, randomUUID() + suffix);
@@ -105,10 +106,30 @@ describe("vector indexes", () => {
     await assertIndexesWork(await importAs("own-dump", dump));
   });
 
-  it("come back from a file of ours", async () => {
+  it("go back to libSQL in a file, and return after it has written there", async () => {
     const file = scratch(".db");
     await cli("export", "from-file", file);
+    const theirs = openInLibsql(file);
+    await assertIndexesWork(theirs);
+    await theirs.execute("UPDATE t0 SET e = vector(?) WHERE n = 2", [JSON.stringify(embed())]);
+    await assertIndexesWork(await importAs("returned", file));
+  });
+
+  it("in a file without graphs come back here, and fail in libSQL until they are made anew", async () => {
+    const file = scratch(".db");
+    await cli("export", "from-file", file, "--no-vector-graphs");
     await assertIndexesWork(await importAs("own-file", file));
+
+    const theirs = openInLibsql(file);
+    const search = "SELECT id FROM vector_top_k('t0_idx', (SELECT e FROM t0), 1)";
+    await assert.rejects(theirs.execute(search), /failed to parse vector index parameters/);
+    const { rows } = await theirs.execute(
+      "SELECT name, sql FROM sqlite_schema WHERE type = 'index'",
+    );
+    for (const { name, sql } of rows) {
+      await theirs.executeMultiple(`DROP INDEX ${name as string}; ${sql as string}`);
+    }
+    await assertIndexesWork(theirs);
   });
 
   it("refuse an import that has a vector of the wrong length, and name the index", async () => {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.transfer.VectorExport;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -41,6 +42,11 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--overwrite", description = "Replace FILE if it exists.")
   private boolean overwrite;
 
+  @Option(
+      names = "--no-vector-graphs",
+      description = "Leave out the graphs that libSQL needs to use a file's vector indexes.")
+  private boolean noVectorGraphs;
+
   @Mixin private Target target;
 
   @Override
@@ -55,11 +61,16 @@ final class ExportCommand implements Callable<Integer> {
     // Under another name until it is whole, so that a failure leaves no file that looks finished.
     Path partial = Files.createTempFile(path.getParent(), ".flotilla-export", null);
     partial.toFile().deleteOnExit();
-    long bytes;
     try (FileOutputStream output = new FileOutputStream(partial.toFile())) {
-      bytes = exportTo(output);
+      exportTo(output);
+      if (!isDump() && !noVectorGraphs) {
+        try (var _ = new Progress("Finishing the file")) {
+          VectorExport.addGraphs(partial);
+        }
+      }
       output.getFD().sync();
     }
+    long bytes = Files.size(partial);
     Files.move(partial, path, ATOMIC_MOVE);
     target.print(
         Api.object().put("database", name).put("file", path.toString()).put("bytes", bytes),
@@ -81,11 +92,14 @@ final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private long exportTo(OutputStream output) throws IOException {
-    boolean dump = sql || Ascii.toLowerCase(file).endsWith(".sql");
+  private boolean isDump() {
+    return sql || Ascii.toLowerCase(file).endsWith(".sql");
+  }
+
+  private void exportTo(OutputStream output) throws IOException {
     try (DatabaseStreams streams = new DatabaseStreams(target, name);
         Progress progress = new Progress("Taking a snapshot")) {
-      HttpResponse<InputStream> response = streams.download(dump ? "dump" : "export");
+      HttpResponse<InputStream> response = streams.download(isDump() ? "dump" : "export");
       long total = response.headers().firstValueAsLong("Flotilla-File-Bytes").orElse(0);
       try {
         progress.watch(response.body(), total, "Downloading", "Saving").transferTo(output);
@@ -95,7 +109,6 @@ final class ExportCommand implements Callable<Integer> {
                 .formatted(Sizes.format(progress.bytes()), e.getMessage()),
             e);
       }
-      return progress.bytes();
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.flotilla.session;
 
 import static dev.flotilla.sqlite.SqlFunction.error;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sqlite.Connection;
@@ -12,6 +13,7 @@ import dev.flotilla.sqlite.vector.Metric;
 import dev.flotilla.sqlite.vector.Shape;
 import dev.flotilla.sqlite.vector.SketchFilter;
 import dev.flotilla.sqlite.vector.VectorFunctions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -27,13 +29,27 @@ import java.util.stream.Stream;
  */
 public record VectorIndex(Connection connection, VectorIndexText text) {
   /** Empty unless the statement, which SQLite has accepted, creates such an index. */
-  public static Optional<VectorIndex> of(Connection connection, String sql) {
+  static Optional<VectorIndex> of(Connection connection, String sql) {
     return VectorIndexText.parse(sql, "").map(text -> new VectorIndex(connection, text));
   }
 
   /** The same for a definition from the table of a schema, {@code main} or {@code temp}. */
-  public static Optional<VectorIndex> stored(Connection connection, String schema, String sql) {
+  static Optional<VectorIndex> stored(Connection connection, String schema, String sql) {
     return VectorIndexText.parse(sql, schema).map(text -> new VectorIndex(connection, text));
+  }
+
+  /** Those of the main database. */
+  public static List<VectorIndex> allOf(Connection connection) {
+    List<VectorIndex> all = new ArrayList<>();
+    try (Statement rows =
+        connection.prepare(
+            "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND sql LIKE '%%%s%%'"
+                .formatted(VectorFunctions.INDEX_MARKER))) {
+      while (rows.step() == Statement.Step.ROW) {
+        stored(connection, "main", new String(rows.getText(0), UTF_8)).ifPresent(all::add);
+      }
+    }
+    return all;
   }
 
   /** The definition to store, with the shape of the column. Throws where libSQL would refuse it. */

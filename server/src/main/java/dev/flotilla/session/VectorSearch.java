@@ -10,7 +10,6 @@ import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
-import dev.flotilla.sqlite.Statement.Type;
 import dev.flotilla.sqlite.TableFunction;
 import dev.flotilla.sqlite.vector.SketchFilter;
 import dev.flotilla.sqlite.vector.VectorBlob;
@@ -87,8 +86,8 @@ final class VectorSearch implements TableFunction.Rows {
 
   /** JavaScript's clients send every number as a float. */
   private static long count(FunctionArguments arguments) {
-    Type type = arguments.type(COUNT);
-    if (type != Type.INTEGER && type != Type.FLOAT) {
+    Statement.Type type = arguments.type(COUNT);
+    if (type != Statement.Type.INTEGER && type != Statement.Type.FLOAT) {
       throw badCount("an integer, but unexpected type of value");
     }
     if (arguments.getDouble(COUNT) % 1 != 0) {
@@ -101,7 +100,7 @@ final class VectorSearch implements TableFunction.Rows {
   }
 
   private static VectorIndex find(Connection connection, FunctionArguments arguments) {
-    if (arguments.type(INDEX) != Type.TEXT) {
+    if (arguments.type(INDEX) != Statement.Type.TEXT) {
       throw error("first parameter (index) must be a string");
     }
     String name = arguments.getText(INDEX);
@@ -152,7 +151,7 @@ final class VectorSearch implements TableFunction.Rows {
 
   @Override
   public long rowid() {
-    return nearest.type(0) == Type.INTEGER ? nearest.getLong(0) : position;
+    return nearest.type(0) == Statement.Type.INTEGER ? nearest.getLong(0) : position;
   }
 
   @Override

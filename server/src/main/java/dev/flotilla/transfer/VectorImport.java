@@ -5,7 +5,6 @@ import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
-import dev.flotilla.sqlite.vector.VectorFunctions;
 import java.io.IOException;
 import java.util.List;
 
@@ -16,7 +15,7 @@ import java.util.List;
  */
 final class VectorImport {
   /** libSQL's list of the indexes that have a graph. */
-  private static final String GRAPHS = "libsql_vector_meta_shadow";
+  static final String GRAPHS = "libsql_vector_meta_shadow";
 
   private VectorImport() {}
 
@@ -29,17 +28,18 @@ final class VectorImport {
               .column("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = ?", GRAPHS)
               .isEmpty();
       List<String> graphs = hasGraphs ? database.column("SELECT name FROM " + GRAPHS) : List.of();
-      for (String sql :
-          database.column(
-              "SELECT sql FROM sqlite_schema WHERE type = 'index' AND sql LIKE ?",
-              "%" + VectorFunctions.INDEX_MARKER + "%")) {
-        VectorIndex.stored(connection, "main", sql)
-            .ifPresent(index -> adopt(index, graphs.contains(index.text().name())));
+      for (VectorIndex index : VectorIndex.allOf(connection)) {
+        adopt(index, graphs.contains(index.text().name()));
       }
       if (hasGraphs) {
         connection.execute("DROP TABLE " + GRAPHS);
       }
     }
+  }
+
+  /** The table in which libSQL keeps an index's graph, as SQL. */
+  static String graphTable(String index) {
+    return Quote.name(index + "_shadow");
   }
 
   private static void adopt(VectorIndex index, boolean hasGraph) {
@@ -51,7 +51,7 @@ final class VectorImport {
     try {
       String definition = index.checkedDefinition();
       if (hasGraph) {
-        connection.execute("DROP TABLE IF EXISTS " + Quote.name(name + "_shadow"));
+        connection.execute("DROP TABLE IF EXISTS " + graphTable(name));
       }
       connection.execute("DROP INDEX " + Quote.name(name));
       connection.execute(definition);

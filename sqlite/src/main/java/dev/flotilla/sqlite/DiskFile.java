@@ -40,6 +40,16 @@ public final class DiskFile implements VfsFile {
     this.charge = charge;
   }
 
+  private DiskFile(FileChannel channel) {
+    this.channel = channel;
+    this.charge = _ -> {};
+  }
+
+  /** Opens a user's own file, which is charged to nobody and stays when it is closed. */
+  public static DiskFile open(Path path) throws IOException {
+    return new DiskFile(FileChannel.open(path, READ, WRITE));
+  }
+
   /** Adds an owner. The file lasts until each has closed it. */
   @Override
   public DiskFile share() {

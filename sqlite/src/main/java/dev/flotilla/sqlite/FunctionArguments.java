@@ -5,13 +5,12 @@ import static dev.flotilla.sqlite.Memory.WORD_BYTES;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.flotilla.sqlite.Statement.Type;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
 /** The arguments of one call of a {@link SqlFunction}, from 0. They end with that call. */
 public final class FunctionArguments {
-  private static final Type[] TYPES = Type.values();
+  private static final Statement.Type[] TYPES = Statement.Type.values();
 
   private final Connection connection;
   private final Api api;
@@ -29,7 +28,7 @@ public final class FunctionArguments {
     return count;
   }
 
-  public Type type(int position) {
+  public Statement.Type type(int position) {
     return TYPES[(int) api.valueType.callLeaf(value(position), 0) - 1];
   }
 
@@ -48,7 +47,8 @@ public final class FunctionArguments {
   /** SQLite's own bytes of a blob, or of any other value as UTF-8. Nothing is copied. */
   public MemorySegment view(int position) {
     long value = value(position);
-    long address = (type(position) == Type.BLOB ? api.valueBlob : api.valueText).call(value);
+    long address =
+        (type(position) == Statement.Type.BLOB ? api.valueBlob : api.valueText).call(value);
     if (address == NULL && (int) api.errcode.call(connection.handle()) == ResultCode.NOMEM) {
       throw connection.error(ResultCode.NOMEM);
     }

@@ -64,6 +64,17 @@ public record Shape(VectorType type, int dimensions) {
     return OPTION + type.columnType + "(" + dimensions + ")";
   }
 
+  /** The bytes of such a vector's blob, without those at its end that tell its type and length. */
+  public int dataBytes() {
+    return switch (type) {
+      case FLOAT32 -> dimensions * Float.BYTES;
+      case FLOAT64 -> dimensions * Double.BYTES;
+      case FLOAT1BIT -> Math.ceilDiv(dimensions, Byte.SIZE);
+      case FLOAT8 -> (Math.ceilDiv(dimensions, Float.BYTES) + 2) * Float.BYTES;
+      case FLOAT16, FLOATB16 -> dimensions * Short.BYTES;
+    };
+  }
+
   /** Fails an index's {@code operation}, an insert or a search, for a vector of another shape. */
   public void require(Shape given, String operation) {
     if (given.dimensions != dimensions) {

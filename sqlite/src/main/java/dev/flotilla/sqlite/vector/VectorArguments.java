@@ -4,7 +4,7 @@ import static dev.flotilla.sqlite.SqlFunction.error;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.flotilla.sqlite.FunctionArguments;
-import dev.flotilla.sqlite.Statement.Type;
+import dev.flotilla.sqlite.Statement;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +25,16 @@ final class VectorArguments {
 
   /** A blob has a type of its own, and a text is read as {@code typeOfText}. */
   VectorBlob read(FunctionArguments arguments, int position, VectorType typeOfText) {
-    Type type = arguments.type(position);
-    if (type != Type.BLOB && type != Type.TEXT) {
+    Statement.Type type = arguments.type(position);
+    if (type != Statement.Type.BLOB && type != Statement.Type.TEXT) {
       throw error("vector: unexpected value type: got " + type + ", expected TEXT or BLOB");
     }
     MemorySegment bytes = arguments.view(position);
-    if (type == Type.TEXT) {
+    if (type == Statement.Type.TEXT) {
       arguments.beforeWork(bytes.byteSize());
     }
-    VectorBlob vector = type == Type.BLOB ? VectorBlob.of(bytes) : parse(bytes, typeOfText);
+    VectorBlob vector =
+        type == Statement.Type.BLOB ? VectorBlob.of(bytes) : parse(bytes, typeOfText);
     arguments.beforeWork((long) vector.shape().dimensions() * COMPONENT_BYTES);
     return vector;
   }

@@ -44,13 +44,12 @@ final class VectorEncoder {
   }
 
   private static int blobBytes(VectorType type, int dimensions) {
+    int data = new Shape(type, dimensions).dataBytes();
     return switch (type) {
-      case FLOAT32 -> dimensions * Float.BYTES;
-      case FLOAT64 -> dimensions * Double.BYTES + 1;
-      case FLOAT1BIT -> (Math.ceilDiv(dimensions, Byte.SIZE) | 1) + 2;
-      case FLOAT8 ->
-          Math.ceilDiv(dimensions, Float.BYTES) * Float.BYTES + VectorBlob.FLOAT8_TRAILER_BYTES;
-      case FLOAT16, FLOATB16 -> dimensions * Short.BYTES + 1;
+      case FLOAT32 -> data;
+      case FLOAT1BIT -> (data | 1) + 2;
+      case FLOAT8 -> data + 3;
+      case FLOAT64, FLOAT16, FLOATB16 -> data + 1;
     };
   }
 

@@ -8,7 +8,7 @@ import dev.flotilla.sqlite.FunctionArguments;
 import dev.flotilla.sqlite.FunctionResult;
 import dev.flotilla.sqlite.ScalarFunction;
 import dev.flotilla.sqlite.SqlFunction;
-import dev.flotilla.sqlite.Statement.Type;
+import dev.flotilla.sqlite.Statement;
 
 /** The scalar functions of SQL that make, print, compare and index vectors. */
 public final class VectorFunctions {
@@ -72,7 +72,7 @@ public final class VectorFunctions {
 
   /** The marker's value. It is NULL for no vector, and where the first option is no shape. */
   private static void indexEntry(FunctionArguments arguments, FunctionResult result) {
-    if (arguments.count() > 1 && arguments.type(0) != Type.NULL) {
+    if (arguments.count() > 1 && arguments.type(0) != Statement.Type.NULL) {
       Shape.ofOption(arguments.getText(1))
           .ifPresent(shape -> {
             VectorBlob vector = argument(arguments, 0);
