@@ -152,19 +152,20 @@ public final class Connection implements AutoCloseable {
     configure(DBCONFIG_ENABLE_FKEY, true);
     configure(DBCONFIG_DQS_DML, true);
     configure(DBCONFIG_DQS_DDL, true);
-    execute("PRAGMA secure_delete = OFF");
     check(api.dropModules.call(handle, MODULES));
     costlyFunctions.define();
     supervisor.functions().forEach(function -> function.defineOn(this));
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
-    execute("PRAGMA journal_mode = " + (supervisor().providesJournals() ? "DELETE" : "MEMORY"));
-    patterns = new PatternFunctions(api, handle, patternMatcher);
+    PatternFunctions.define(api, handle);
     // Only now, because each function that is defined would keep two of these blocks for good.
     check(
         api.dbConfig.callVariadic(
             handle, DBCONFIG_LOOKASIDE, NULL, Sqlite.LOOKASIDE_SLOT_BYTES, Sqlite.LOOKASIDE_SLOTS));
+    execute("PRAGMA secure_delete = OFF");
+    execute("PRAGMA journal_mode = " + (supervisor().providesJournals() ? "DELETE" : "MEMORY"));
+    patterns = new PatternFunctions(api, handle, patternMatcher);
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
   }

@@ -44,12 +44,9 @@ final class PatternFunctions {
 
   private boolean mayBeReplaced;
 
-  /** Defines the functions on a connection. {@code matcher} is from {@link #linkMatcher}. */
+  /** Completes what {@link #define} began. {@code matcher} is from {@link #linkMatcher}. */
   PatternFunctions(Api api, long connection, long matcher) {
     this.matcher = matcher;
-    define(api, connection, LIKE, 2, LIKE_SYNTAX);
-    define(api, connection, LIKE, 3, LIKE_SYNTAX);
-    define(api, connection, GLOB, 2, GLOB_SYNTAX);
     check(api.exec.call(connection, CALL_EACH));
     long located = CallingThread.current().scratch.address();
     for (int index = 0; index < definitions.length; index++) {
@@ -58,6 +55,12 @@ final class PatternFunctions {
     }
     setFlag(definitions[2], CASE_SENSITIVE, true);
     install();
+  }
+
+  static void define(Api api, long connection) {
+    define(api, connection, LIKE, 2, LIKE_SYNTAX);
+    define(api, connection, LIKE, 3, LIKE_SYNTAX);
+    define(api, connection, GLOB, 2, GLOB_SYNTAX);
   }
 
   private static void define(Api api, long connection, long name, int arguments, long syntax) {
@@ -115,6 +118,7 @@ final class PatternFunctions {
     check(api.open.call(Memory.constant(":memory:"), result, Connection.OPEN_FLAGS, NULL));
     long connection = Memory.getLong(result);
     try {
+      define(api, connection);
       long like = new PatternFunctions(api, connection, LOCATE).definitions[0];
       int both = MAY_USE_INDEX | CASE_SENSITIVE;
       check(api.exec.call(connection, Memory.constant("PRAGMA case_sensitive_like = ON")));

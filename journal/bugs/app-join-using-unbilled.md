@@ -1,0 +1,13 @@
+# A join with USING was billed no reads
+
+- **Promise:** U5
+- **State:** fixed
+- **Test:** UnreportedReadsTest
+- **Cost:** About 25 µs when such a statement is compiled.
+
+A review of the code found it.
+
+**Cause.** We trusted SQLite's authorizer to report every table that a statement reads. It omits joins by name, whole-table copies and a foreign key's search of its child table.
+Such a statement could also run a virtual table on the loop.
+
+**Fix.** `UnreportedReads` takes the missing reads from the compiled program. [The design](../what-a-statement-opens.md) has the options and figures.
