@@ -1,16 +1,17 @@
 # Learning what a statement really opens
 
 **Problem.** All that we know of a statement came from SQLite's authorizer. A review found that `a JOIN b USING (k)` over 5,000 rows
-was billed no reads, and its `ON` form 9,999. The authorizer reports a read when it resolves a column's name, so it misses three kinds:
+was billed no reads, and its `ON` form 9,999. The authorizer reports a read when it resolves a column's name, so it misses two kinds:
 
 - a table whose only columns in use are joined by `USING` or `NATURAL`, also inside a view or a trigger;
-- a table that `INSERT INTO a SELECT * FROM b` copies whole;
-- the child table that a foreign key searches.
+- a table that `INSERT INTO a SELECT * FROM b` copies whole, in Arm's 3.51.2 but not in 3.54.1.
+
+We also guessed that it misses the child table that a foreign key searches, and it does not.
 
 | What could have trusted the report | Finding |
 |---|---|
-| `rows_read` | It was 0, or only the rows changed. |
-| Keeping virtual tables and inspecting pragmas off the loop | A natural join ran an R-tree, `dbstat` or `pragma_quick_check` there. |
+| `rows_read` | It was 0. |
+| Keeping virtual tables and inspecting pragmas off the loop | A natural join ran them there. |
 | Tying a stream that has read `data_version`; reconnecting full-text tables before an integrity check | Both were skipped. |
 | `block_reads`, and confirming a read | Neither looks at the statement. |
 | Guards on internal tables | They rest on SQLite's defensive mode and on dropped modules, and not on reported reads. |
@@ -25,7 +26,7 @@ was billed no reads, and its `ON` form 9,999. The authorizer reports a read when
 
 **Cost.** Listing is dear: our build writes a comment for each instruction, and SQLite compiles a small statement again for it.
 A request with an uncached `USING` join took 12.3 to 16.8 µs, and now takes 37.4 to 41.0. A cached statement pays once.
-So `UnreportedReads` lists a program only if its text or the schema joins by name, or if it may read a table and no read was reported.
+So `UnreportedReads` lists a program only if its text or the schema joins by name, or if it may copy a table and no read was reported.
 Every other statement pays for a search of its text. An uncached point read took 10.4 to 10.7 µs before, and 9.7 to 10.8 after, with 214 more
 bytes allocated. The method is that of [patterns on blobs](patterns-on-blobs.md), whose changes these figures include.
 

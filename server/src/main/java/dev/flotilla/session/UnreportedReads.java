@@ -10,9 +10,9 @@ import java.util.regex.Pattern;
 
 /**
  * Adds to a connection's {@link Traits} the reads that SQLite's authorizer does not report: those
- * of a table whose only columns in use are joined by {@code USING} or {@code NATURAL}, of a table
- * that {@code INSERT … SELECT *} copies whole, and of a foreign key's child table. It takes them
- * from the statement's {@link Footprint}, and spares that cost where no read can be missing.
+ * of a table whose only columns in use are joined by {@code USING} or {@code NATURAL}, and in some
+ * versions of a table that {@code INSERT … SELECT *} copies whole. It takes them from the
+ * statement's {@link Footprint}, and spares that cost where no read can be missing.
  */
 final class UnreportedReads {
   /** It lets most prose in strings pass, but a comment may come between any two tokens. */
@@ -61,13 +61,10 @@ final class UnreportedReads {
     return definedJoinByName || freshness.schema().mayJoinByName() || freshness.hasStrayed();
   }
 
-  /** Copies and foreign keys read only ordinary tables, and one reported read says as much. */
+  /** A copy reads only an ordinary table, and one reported read says as much. */
   private static boolean mayReadWithNoReport(Traits traits, String sql) {
     return !traits.readsTable()
-        && (traits.kind() == Kind.UPDATE
-            || traits.kind() == Kind.DELETE
-            || traits.writesThroughTriggers()
-            || (sql.contains("SELECT") && sql.contains("FROM")));
+        && (traits.writesThroughTriggers() || (sql.contains("SELECT") && sql.contains("FROM")));
   }
 
   private static void add(Traits traits, Footprint footprint) {

@@ -76,6 +76,18 @@ class RequirementsTest {
   }
 
   @Test
+  void theFunctionsThatWeAddCountAsKnown() throws IOException {
+    String script =
+        """
+        CREATE TABLE t (v F32_BLOB(2) DEFAULT (vector32('[1,2]')));
+        CREATE INDEX i ON t (libsql_vector_idx(v));
+        CREATE VIEW near AS SELECT id FROM vector_top_k('i', '[1,2]', 3);
+        """;
+
+    assertThat(convert.load(script.getBytes(UTF_8))).isNotEmpty();
+  }
+
+  @Test
   void whatWasAlreadyBrokenIsImported() throws IOException {
     String script =
         """

@@ -33,7 +33,8 @@ public final class Footprint {
   /**
    * Reads the program of a statement that is not running and is no PRAGMA. If arguments are bound,
    * it is the plan for those. SQLite may compile the statement again, and the whole costs as much
-   * as several compilations, so ask only where the answer matters (journal/what-a-statement-opens.md).
+   * as several compilations, so ask only where the answer matters
+   * (journal/what-a-statement-opens.md).
    */
   public static Footprint of(Statement statement) {
     Footprint footprint = new Footprint(statement.connection());
