@@ -69,7 +69,13 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    hold(0, () -> context.fireExceptionCaught(cause));
+    hold(
+        0,
+        () -> {
+          if (channel.isOpen()) {
+            context.fireExceptionCaught(cause);
+          }
+        });
   }
 
   /** This end has closed the channel. Its handlers get what is left, so that they release it. */

@@ -75,7 +75,15 @@ final class Dial implements Connection.Owner {
     if (addedRoundTrip == null) {
       connecting.addListener(_ -> loop.runOrHalt(proceed));
     } else {
-      connecting.addListener(_ -> loop.schedule(addedRoundTrip, proceed));
+      connecting.addListener(_ -> imitateDistance(connecting, addedRoundTrip, proceed));
+    }
+  }
+
+  private void imitateDistance(ChannelFuture connecting, Duration roundTrip, Runnable proceed) {
+    endpoint.loop().schedule(roundTrip, proceed);
+    if (connecting.isSuccess()) {
+      // The peer adds its half only once the handshake has told it who is calling.
+      delay = DelayLine.install(endpoint.loop(), connecting.channel(), roundTrip);
     }
   }
 
@@ -89,14 +97,8 @@ final class Dial implements Connection.Owner {
       }
     } else if (abandoned) {
       connecting.channel().close();
-    } else if (!connecting.channel().isOpen()) {
-      onClosed("the connection was closed");
     } else {
       Channel channel = connecting.channel();
-      if (addedRoundTrip != null) {
-        // The peer adds its half only once the handshake has told it who is calling.
-        delay = DelayLine.install(endpoint.loop(), channel, addedRoundTrip);
-      }
       if (endpoint.tls() != null) {
         channel.pipeline().addLast(endpoint.tls().dialling().newHandler(channel.alloc()));
       }
