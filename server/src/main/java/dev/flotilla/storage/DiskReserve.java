@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskReserve {
   private static final Logger LOG = LoggerFactory.getLogger(DiskReserve.class);
-  private static final long MAX_BYTES = 128 << 20;
+
+  /** A test that runs hundreds of nodes on one disk sets the property to less. */
+  private static final long MAX_BYTES = Long.getLong("flotilla.reserve.mib", 128) << 20;
+
   private static final Duration FRESH = Duration.ofMillis(50);
 
   private static final MethodHandle OPEN =

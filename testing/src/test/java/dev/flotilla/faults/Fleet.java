@@ -72,13 +72,17 @@ final class Fleet implements AutoCloseable {
       FleetFile view = file.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
       machines.add(new Machine(node, view, run));
     }
+    cluster = clusterOf(file);
+    PrivateFiles.write(run.resolve(ClusterFile.NAME), cluster.toJson());
+  }
+
+  static ClusterFile clusterOf(FleetFile file) {
     List<ClusterFile.Edge> edges =
-        nodes.stream()
+        file.nodes().stream()
             .filter(node -> node.has(Role.EDGE))
             .map(node -> new ClusterFile.Edge(node.site(), node.region(), file.edgeUrl(node)))
             .toList();
-    cluster = new ClusterFile(file.secrets().adminToken(), edges, List.of());
-    PrivateFiles.write(run.resolve(ClusterFile.NAME), cluster.toJson());
+    return new ClusterFile(file.secrets().adminToken(), edges, List.of());
   }
 
   /** The nodes, each but {@code self} behind a proxy that only {@code self} uses. */

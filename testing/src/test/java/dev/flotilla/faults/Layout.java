@@ -50,7 +50,7 @@ enum Layout {
     return nodes;
   }
 
-  private static void addSite(
+  static void addSite(
       List<NodeEntry> nodes, String site, String region, List<List<Role>> members, int firstPort) {
     char letter = 'a';
     for (List<Role> roles : members) {

@@ -5,6 +5,7 @@ import dev.flotilla.check.history.Fault.Scope;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.node.NodeEntry;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -101,23 +102,30 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
   private void window(
       String description, Scope scope, List<Machine> at, List<Machine> stopped, Action action)
       throws IOException, InterruptedException {
-    List<String> edges = stopped.stream().map(Stage::edge).filter(it -> !it.isEmpty()).toList();
-    List<Fault.Node> nodes =
-        at.stream().map(it -> new Fault.Node(it.name(), it.entry().site(), edge(it))).toList();
     long start = Micros.now();
     announce("begin " + description);
     try {
       action.run();
     } finally {
-      long end = Micros.now();
+      windows.add(endingNow(description, scope, start, entries(at), entries(stopped)));
       announce("end   " + description);
-      windows.add(new Fault(description, scope, start, end, edges, nodes));
     }
   }
 
-  private static String edge(Machine machine) {
-    return machine.entry().has(Role.EDGE)
-        ? machine.entry().host() + ":" + machine.entry().httpPort()
-        : "";
+  /** The record of a fault {@code at} some nodes, of which some were {@code stopped}. */
+  static Fault endingNow(
+      String description, Scope scope, long start, List<NodeEntry> at, List<NodeEntry> stopped) {
+    List<String> edges = stopped.stream().map(Stage::edge).filter(it -> !it.isEmpty()).toList();
+    List<Fault.Node> nodes =
+        at.stream().map(it -> new Fault.Node(it.name(), it.site(), edge(it))).toList();
+    return new Fault(description, scope, start, Micros.now(), edges, nodes);
+  }
+
+  private static List<NodeEntry> entries(List<Machine> machines) {
+    return machines.stream().map(Machine::entry).toList();
+  }
+
+  private static String edge(NodeEntry node) {
+    return node.has(Role.EDGE) ? node.host() + ":" + node.httpPort() : "";
   }
 }

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -55,7 +57,7 @@ public final class Workload implements AutoCloseable {
 
   private final Http http = new Http(MAX_IN_FLIGHT);
   private final List<Database> databases = new ArrayList<>();
-  private final List<Configuring> settings = new ArrayList<>();
+  private final List<Tenant> tenants = new ArrayList<>();
   private final Load load;
   private final String adminToken;
   private final JsonLines<Operation> history;
@@ -64,19 +66,16 @@ public final class Workload implements AutoCloseable {
   private final Tenant lasting;
   private final Tenant reusing;
   private final Tenant limited;
-  private final Tenant rotating;
-  private final Tenant configured;
-  private final Tenant sized;
-  private final Tenant restored;
-  private final Lingering lingering;
   private final LimitCycle limitCycle;
-  private final Rotation rotation;
-  private final GroupRotation groupRotation;
-  private final Database template;
-  private final Moving moving;
+  private final Optional<OtherFeatures> otherFeatures;
 
   /** Makes the accounts and the lasting databases, for which the cluster must be well. */
   public Workload(ClusterFile cluster, Load load, Path historyFile) throws IOException {
+    this(cluster, load, historyFile, /* isLight= */ false);
+  }
+
+  private Workload(ClusterFile cluster, Load load, Path historyFile, boolean isLight)
+      throws IOException {
     this.load = load;
     adminToken = cluster.adminToken();
     history = new JsonLines<>(historyFile);
@@ -85,28 +84,22 @@ public final class Workload implements AutoCloseable {
     lasting = new Tenant(edges, cluster.adminToken(), "lasting", null);
     reusing = new Tenant(edges, cluster.adminToken(), "reusing", null);
     limited = new Tenant(edges, cluster.adminToken(), "limited", LimitCycle.LIMIT_BYTES);
-    rotating = new Tenant(edges, cluster.adminToken(), "rotating", null);
-    configured = new Tenant(edges, cluster.adminToken(), "configured", null);
-    sized = new Tenant(edges, cluster.adminToken(), "sized", null);
-    restored = new Tenant(edges, cluster.adminToken(), "restored", null);
-    moving = new Moving(edges, cluster.adminToken());
     Deadline setUp = Deadline.after(PATIENCE);
     limitCycle = new LimitCycle(edges, limited, setUp);
-    rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
-    groupRotation = new GroupRotation(edges, rotating, rotating.mustCreate("db", setUp));
-    for (Setting setting : Setting.values()) {
-      // The two limits refuse the same writes, so they are kept apart.
-      Tenant tenant = setting == Setting.SIZE_LIMIT ? sized : configured;
-      settings.add(new Configuring(edges, tenant, setting, setUp));
-    }
-    lingering = new Lingering(edges, restored, setUp);
-    template = withLog("template", setUp);
+    Collections.addAll(tenants, lasting, reusing, limited);
+    otherFeatures = isLight ? Optional.empty() : Optional.of(new OtherFeatures(setUp));
     for (int i = 0; i < load.databases(); i++) {
       databases.add(
           load.megabytes() > 0 && i % LARGE_EVERY == 1
               ? withLog("db-" + i, setUp, LogSchema.ballast(load.megabytes()))
               : withLog("db-" + i, setUp));
     }
+  }
+
+  /** One with only transactions, creates, deletes, lists, usage and a storage limit. */
+  public static Workload light(ClusterFile cluster, Load load, Path historyFile)
+      throws IOException {
+    return new Workload(cluster, load, historyFile, /* isLight= */ true);
   }
 
   private Database withLog(String name, Deadline setUp, Sql... moreTables) {
@@ -125,36 +118,13 @@ public final class Workload implements AutoCloseable {
   /** Returns when {@code over} says so and every request has ended. */
   public void run(BooleanSupplier over) {
     Deadline end = new Deadline(over);
-    Branching branching = new Branching(edges, lasting, transactions);
     try (Clients onlookers = new Clients();
         Clients clients = new Clients()) {
       clients.start(() -> atRate(load.rate(), end, () -> transactions.any(anyDatabase())));
       clients.start(() -> atRate(USAGE_READINGS_PER_SECOND, end, this::readUsage));
       clients.start(() -> limitCycle.run(end));
-      clients.start(() -> StatusWatch.run(edges, adminToken, end));
-      clients.start(() -> StatusWatch.locate(edges, adminToken, databases, end));
-      clients.start(() -> idleInTransactions(end));
-      clients.start(() -> branching.chains(this::anyDatabase, end));
-      clients.start(() -> branching.litters(template, end));
-      clients.start(() -> export(end));
-      clients.start(() -> new Rewinding(edges, restored).run(end));
-      clients.start(() -> lingering.run(/* temporary= */ false, end));
-      clients.start(() -> lingering.run(/* temporary= */ true, end));
-      clients.start(() -> new Misunderstandings(edges, lasting, template).run(end));
-      settings.forEach(setting -> clients.start(() -> setting.run(end)));
-      clients.start(() -> rotation.run(end));
-      clients.start(() -> groupRotation.run(end));
-      clients.start(() -> new Revocation(edges, rotating).run(end));
-      for (Roster roster : Roster.values()) {
-        Editing editing = new Editing(edges, rotating, roster);
-        clients.start(() -> editing.edit(end));
-        clients.start(() -> editing.watch(end));
-      }
-      clients.start(() -> listInPages(lasting, end));
       clients.start(() -> listInPages(reusing, end));
-      clients.start(() -> moving.run(() -> anyDatabase().name(), end));
-      clients.start(() -> moving.run(this::anyOddity, end));
-      clients.start(() -> moving.run(limitCycle::anyDatabase, end));
+      otherFeatures.ifPresent(features -> features.start(clients, end));
       for (int i = 0; i < load.names(); i++) {
         String prefix = "name-" + i + "-";
         clients.start(() -> reuseNames(prefix, end, onlookers));
@@ -166,8 +136,7 @@ public final class Workload implements AutoCloseable {
   public void audit() {
     Auditor auditor = new Auditor(edges, Deadline.after(PATIENCE));
     try (Clients clients = new Clients()) {
-      for (Tenant tenant :
-          List.of(lasting, reusing, limited, rotating, configured, sized, restored)) {
+      for (Tenant tenant : tenants) {
         clients.start(() -> auditor.audit(tenant));
       }
     }
@@ -194,20 +163,6 @@ public final class Workload implements AutoCloseable {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     Database database = databases.get((int) (Math.pow(random.nextDouble(), 3) * databases.size()));
     return random.nextBoolean() ? database : lasting.byName(database.name(), database.id());
-  }
-
-  /** A database to which something besides queries is likely to happen soon. */
-  private Name anyOddity() {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    return switch (random.nextInt(11)) {
-      case 0 -> template.name();
-      case 1 -> rotation.name();
-      case 2, 3 -> lasting.newest();
-      case 4, 5 -> settings.get(random.nextInt(settings.size())).name();
-      case 6 -> restored.newest();
-      case 7 -> lingering.name();
-      default -> reusing.newest();
-    };
   }
 
   private void readUsage() {
@@ -254,5 +209,78 @@ public final class Workload implements AutoCloseable {
     http.close();
     edges.close();
     history.close();
+  }
+
+  /** What a light workload leaves out. */
+  private final class OtherFeatures {
+    private final List<Configuring> settings = new ArrayList<>();
+    private final Tenant rotating;
+    private final Tenant configured;
+    private final Tenant sized;
+    private final Tenant restored;
+    private final Lingering lingering;
+    private final Rotation rotation;
+    private final GroupRotation groupRotation;
+    private final Database template;
+    private final Moving moving;
+
+    OtherFeatures(Deadline setUp) {
+      rotating = new Tenant(edges, adminToken, "rotating", null);
+      configured = new Tenant(edges, adminToken, "configured", null);
+      sized = new Tenant(edges, adminToken, "sized", null);
+      restored = new Tenant(edges, adminToken, "restored", null);
+      moving = new Moving(edges, adminToken);
+      rotation = new Rotation(edges, lasting, lasting.mustCreate("rotating", setUp));
+      groupRotation = new GroupRotation(edges, rotating, rotating.mustCreate("db", setUp));
+      for (Setting setting : Setting.values()) {
+        // The two limits refuse the same writes, so they are kept apart.
+        Tenant tenant = setting == Setting.SIZE_LIMIT ? sized : configured;
+        settings.add(new Configuring(edges, tenant, setting, setUp));
+      }
+      lingering = new Lingering(edges, restored, setUp);
+      template = withLog("template", setUp);
+      Collections.addAll(tenants, rotating, configured, sized, restored);
+    }
+
+    void start(Clients clients, Deadline end) {
+      Branching branching = new Branching(edges, lasting, transactions);
+      clients.start(() -> StatusWatch.run(edges, adminToken, end));
+      clients.start(() -> StatusWatch.locate(edges, adminToken, databases, end));
+      clients.start(() -> idleInTransactions(end));
+      clients.start(() -> branching.chains(Workload.this::anyDatabase, end));
+      clients.start(() -> branching.litters(template, end));
+      clients.start(() -> export(end));
+      clients.start(() -> new Rewinding(edges, restored).run(end));
+      clients.start(() -> lingering.run(/* temporary= */ false, end));
+      clients.start(() -> lingering.run(/* temporary= */ true, end));
+      clients.start(() -> new Misunderstandings(edges, lasting, template).run(end));
+      settings.forEach(setting -> clients.start(() -> setting.run(end)));
+      clients.start(() -> rotation.run(end));
+      clients.start(() -> groupRotation.run(end));
+      clients.start(() -> new Revocation(edges, rotating).run(end));
+      for (Roster roster : Roster.values()) {
+        Editing editing = new Editing(edges, rotating, roster);
+        clients.start(() -> editing.edit(end));
+        clients.start(() -> editing.watch(end));
+      }
+      clients.start(() -> listInPages(lasting, end));
+      clients.start(() -> moving.run(() -> anyDatabase().name(), end));
+      clients.start(() -> moving.run(this::anyOddity, end));
+      clients.start(() -> moving.run(limitCycle::anyDatabase, end));
+    }
+
+    /** A database to which something besides queries is likely to happen soon. */
+    private Name anyOddity() {
+      ThreadLocalRandom random = ThreadLocalRandom.current();
+      return switch (random.nextInt(11)) {
+        case 0 -> template.name();
+        case 1 -> rotation.name();
+        case 2, 3 -> lasting.newest();
+        case 4, 5 -> settings.get(random.nextInt(settings.size())).name();
+        case 6 -> restored.newest();
+        case 7 -> lingering.name();
+        default -> reusing.newest();
+      };
+    }
   }
 }
