@@ -111,7 +111,9 @@ describe("shards whose three disks are lost", () => {
     await pointBackupAt(join(cluster.dir, "nowhere"));
     await kept.column("INSERT INTO t VALUES (2)");
     ok(await owner.tryDelete("deleted"));
-    ok(await owner.call("/databases/rotated/auth/rotate", { method: "POST" }));
+    const rotation = await owner.call("/databases/rotated/auth/rotate", { method: "POST" });
+    assertError(rotation, 504, /in force, but the backup lacks it/);
+    assertError(await rotated.probe(), 401);
     const young = await owner.create("young", TABLE);
     await eventually(async () => {
       assert.match(

@@ -1,8 +1,8 @@
 # A restored fleet gave out token generations and serials again
 
 - **Promise:** S7, S8, O33
-- **State:** partly fixed
-- **Test:** RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail
+- **State:** fixed
+- **Test:** RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`, `RevocationsTest`
 - **Cost:** one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer
 
 An independent test of backups lost a rotation with its fleet. In the restored fleet the next rotation gave out the same generation, so it left a
@@ -23,6 +23,12 @@ A restore revived tokens that were revoked or rotated after the backup's end, wh
 **Fix.** The sequencer answers a rotation or a revocation once the catalog's backup has it, and has it uploaded at once. The change takes effect meanwhile, as before.
 It waits until the call is 1.4 s old at most, or [until a new try fails](ops7-revocation-after-blip.md).
 
-**What is left.** The fleet is lost while its store is absent, or slower than that. Nothing that survives then knows of the revocation, so a restore cannot tell that run from one without it.
+**What that left.** The fleet is lost while its store is absent, or slower than that. Nothing that survives then knows of the revocation, so a restore cannot tell that run from one without it.
 Only two ways remain, and each breaks a promise that matters more. Voiding every token at a restore breaks O33. Answering 504 while the store is down would fail every revocation for the
 length of a bucket's outage, and leave tenants unable to tell whether a leaked token is dead.
+
+**The second fix.** That last argument was wrong: the 504 can say that the change is in force. A call now gets it whenever the backup lacks the change.
+A repeated revocation finds no token, and a 404 would pass for a confirmation, so that waits for the backup too. Its 504 has other words, because one who mistypes a name must not read that anything is in force.
+Once the backup has caught up, the repeat gets 404, as after any other 504 that was applied. Answering 200 would need a list of revoked names.
+
+**Its cost.** With a store that always needs over 1.4 s, every rotation gets 504, since each repeat is a new change.

@@ -151,7 +151,12 @@ final class Uploader {
     awaitedIndex = index;
     long earlierSteps = steps.get();
     hurried.release();
-    return () -> (hasStored(index) && base != null) || lastFailedStep > earlierSteps;
+    return () -> canRestore(index) || lastFailedStep > earlierSteps;
+  }
+
+  /** Entries are worth nothing until there is a snapshot to replay them on. */
+  boolean canRestore(long index) {
+    return hasStored(index) && base != null;
   }
 
   /** Sleeps between steps, unless it is hurried. */

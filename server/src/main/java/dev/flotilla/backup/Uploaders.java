@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -89,16 +88,17 @@ public final class Uploaders {
     control.backUpRevocationsWith(this::backUpCatalog);
   }
 
-  /** Ends once the store has what is published now, or is seen to fail, or the time is up. */
-  private CompletableFuture<?> backUpCatalog(Duration patience) {
+  /** Says whether the store has what is published now, once it has, or fails, or time is up. */
+  private CompletableFuture<Boolean> backUpCatalog(Duration patience) {
     followLeadership();
-    for (Map.Entry<Source, Running> it : running.entrySet()) {
-      if (it.getKey() instanceof CatalogSource catalog) {
-        BooleanSupplier isDone = it.getValue().uploader().hurry(catalog.last().getIndex());
-        return Futures.poll(context.loop(), POLL, patience, isDone);
+    for (Running it : running.values()) {
+      if (it.source() instanceof CatalogSource catalog) {
+        long published = catalog.last().getIndex();
+        return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(published))
+            .thenApply(_ -> it.uploader().canRestore(published));
       }
     }
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(false);
   }
 
   public void start() {

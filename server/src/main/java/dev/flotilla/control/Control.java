@@ -1,6 +1,5 @@
 package dev.flotilla.control;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -77,9 +76,6 @@ public final class Control {
    */
   private static final Duration LINGER = Duration.ofMillis(1_500);
 
-  /** A revocation waits for the backup until it is this old, which is well within its deadline. */
-  private static final Duration BACKUP_WAIT = Duration.ofMillis(1_400);
-
   private final NodeContext context;
   private final OrderReceiver orders;
   private final CatalogLog log;
@@ -92,12 +88,13 @@ public final class Control {
   private @Nullable ActiveSequencer active;
   private @Nullable Epoch lastTerm;
   private boolean stopping;
-  private Function<Duration, CompletableFuture<?>> backUp = _ -> completedFuture(null);
+  private Revocations revocations;
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
     this.context = context;
     this.names = new NodeNames(context);
+    this.revocations = Revocations.withoutBackup(context.loop());
     this.orders = new OrderReceiver(context);
     this.log = new CatalogLog(context, Space.CONTROL);
     this.trimmer = new Trimmer(context.loop(), log);
@@ -159,9 +156,9 @@ public final class Control {
     standBy();
   }
 
-  /** {@code backUp} ends within the time that it is given, and never fails. */
-  public void backUpRevocationsWith(Function<Duration, CompletableFuture<?>> backUp) {
-    this.backUp = backUp;
+  /** See {@link Revocations}. */
+  public void backUpRevocationsWith(Function<Duration, CompletableFuture<Boolean>> backUp) {
+    revocations = new Revocations(context.loop(), backUp);
   }
 
   /** Makes way for a standby, so that a planned stop goes unseen, and never takes over again. */
@@ -295,27 +292,12 @@ public final class Control {
         (call, validity) -> {
           ActiveSequencer current = active();
           BiConsumer<Request<A>, Q> decide = decision.apply(current);
-          long arrivedNanos = context.loop().nanoTime();
           CompletableFuture<A> answer =
               current.admission.admit(
                   account.applyAsLong(call), validity, request -> decide.accept(request, call));
           return revokes.test(call)
-              ? current.admission.keepOpenFor(onceBackedUp(answer, arrivedNanos))
+              ? current.admission.keepOpenFor(revocations.onceBackedUp(answer))
               : answer;
-        });
-  }
-
-  /** Or a fleet's restore would bring back tokens whose owner was told that they are dead. */
-  private <A> CompletableFuture<A> onceBackedUp(CompletableFuture<A> answer, long arrivedNanos) {
-    Epoch term = requireNonNull(lastTerm);
-    return answer
-        .thenCompose(
-            _ -> backUp.apply(BACKUP_WAIT.minusNanos(context.loop().nanoTime() - arrivedNanos)))
-        .thenCompose(_ -> {
-          if (term.isOver()) {
-            throw Code.OUTCOME_UNKNOWN.because("the sequencer stopped before the backup had it");
-          }
-          return answer;
         });
   }
 

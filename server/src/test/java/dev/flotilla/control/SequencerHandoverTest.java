@@ -49,7 +49,7 @@ class SequencerHandoverTest {
                 isStored.set(!over.isDone());
                 over.complete(null);
               });
-      return over;
+      return over.thenApply(_ -> isStored.get());
     });
     var rotate = RotateGroup.newBuilder().setAccount(rig.account.getId()).setName("default");
     var answer = rig.call(node, ControlCalls.ROTATE_GROUP, rotate.build());

@@ -1,0 +1,61 @@
+package dev.flotilla.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.control.ApiTokenName;
+import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.RotateGroup;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a caller is told while the backup lacks its revocation. */
+class RevocationsTest {
+  private final CatalogRig rig = CatalogRig.started();
+  private final String node = rig.sequencer();
+  private final long account = rig.account.getId();
+  private boolean isStoreUp;
+
+  @BeforeEach
+  void addBackup() {
+    rig.control(node).backUpRevocationsWith(_ -> completedFuture(isStoreUp));
+  }
+
+  @Test
+  void aRevocationAndItsRepeatsAreInDoubtUntilTheBackupHasIt() {
+    ApiTokenName token = ApiTokenName.newBuilder().setAccount(account).setName("default").build();
+
+    assertInDoubt(rig.call(node, ControlCalls.REVOKE_API_TOKEN, token), "is in force");
+    assertInDoubt(rig.call(node, ControlCalls.REVOKE_API_TOKEN, token), "there is no API token");
+
+    isStoreUp = true;
+    Failure gone = rig.world.awaitFailure(rig.call(node, ControlCalls.REVOKE_API_TOKEN, token));
+    assertThat(gone.code()).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  void soIsARotationButNoOtherChange() {
+    rig.create("app");
+    RotateGroup group = RotateGroup.newBuilder().setAccount(account).setName("default").build();
+    ChangeDatabase setting =
+        ChangeDatabase.newBuilder().setAccount(account).setName("app").setBlockWrites(true).build();
+    ChangeDatabase rotation = setting.toBuilder().setRotateTokens(true).build();
+
+    assertInDoubt(rig.call(node, ControlCalls.ROTATE_GROUP, group), "is in force");
+    assertInDoubt(rig.call(node, ControlCalls.CHANGE_DATABASE, rotation), "is in force");
+    rig.world.await(rig.call(node, ControlCalls.CHANGE_DATABASE, setting));
+
+    isStoreUp = true;
+    rig.world.await(rig.call(node, ControlCalls.CHANGE_DATABASE, rotation));
+  }
+
+  private void assertInDoubt(CompletableFuture<?> call, String words) {
+    Failure failure = rig.world.awaitFailure(call);
+    assertThat(failure.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(failure.getMessage()).contains(words, "backup", "repeat");
+  }
+}
