@@ -66,6 +66,17 @@ class ArchitectureTest {
               "java\\.(lang\\.Math\\.random|util\\.UUID\\.randomUUID)",
               "java\\.(util\\.(Splittable)?Random|security\\.SecureRandom)\\.<init>(?=\\(\\))"));
 
+  /** These give false, null or 0 on an error, just as they do for a file that is absent. */
+  private static final Pattern SILENT_FILE_CALLS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.nio\\.file\\.Files\\.(exists|notExists|isDirectory|isRegularFile)",
+              "java\\.nio\\.file\\.Files\\.(isSymbolicLink|isReadable|isWritable|isExecutable)",
+              "java\\.io\\.File\\.(exists|isFile|isDirectory|can\\w+|list\\w*|length)",
+              "java\\.io\\.File\\.(lastModified|mkdirs?|renameTo|delete\\()",
+              "com\\.google\\.common\\.io\\.(More)?Files\\.(fileTraverser|is\\w+)"));
+
   private static final JavaClasses PROGRAM =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -161,6 +172,23 @@ class ArchitectureTest {
             DescribedPredicate.<JavaAccess<?>>describe(
                 "the system's clock, threads or randomness",
                 access -> OUTSIDE_WORLD.matcher(access.getTarget().getFullName()).lookingAt()))
+        .check(PROGRAM);
+  }
+
+  /**
+   * To {@code CertificateWatch} an error looks like a new file, which it then reads. {@code Churn}
+   * is a benchmark that adds up the sizes of files while nodes delete them.
+   */
+  @Test
+  void noErrorPassesForAnAbsentFile() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.(FileChecks|CertificateWatch\\$\\w+|Churn)")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "a call that hides errors, in place of FileChecks",
+                access -> SILENT_FILE_CALLS.matcher(access.getTarget().getFullName()).lookingAt()))
         .check(PROGRAM);
   }
 

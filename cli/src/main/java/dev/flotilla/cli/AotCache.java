@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
@@ -41,9 +42,9 @@ record AotCache(Path file) {
   }
 
   /** The options of a JVM that uses the cache if it is there. */
-  List<String> jvmOptions() {
+  List<String> jvmOptions() throws IOException {
     String property = "-D" + PROPERTY + "=" + file;
-    return Files.exists(file) ? List.of(property, "-XX:AOTCache=" + file) : List.of(property);
+    return FileChecks.exists(file) ? List.of(property, "-XX:AOTCache=" + file) : List.of(property);
   }
 
   /** Makes the cache, unless it fits already. Returns whether it did. */
@@ -71,7 +72,7 @@ record AotCache(Path file) {
   /** This JVM accepted it, or another process has written it since. */
   private boolean fits() throws IOException {
     RuntimeMXBean jvm = ManagementFactory.getRuntimeMXBean();
-    return Files.exists(file)
+    return FileChecks.exists(file)
         && (Files.getLastModifiedTime(file).toMillis() > jvm.getStartTime() || isInUse());
   }
 

@@ -1,7 +1,7 @@
 package dev.flotilla.cli;
 
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +18,7 @@ final class DownCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterFolder folder = ClusterFolder.at(dir.path());
     int stopped = folder.runningNodes().stop();
-    if (stopped == 0 && Files.notExists(folder.fleetFile())) {
+    if (stopped == 0 && !FileChecks.exists(folder.fleetFile())) {
       throw new IOException(folder.path() + " holds no cluster");
     }
     System.out.println(stopped == 0 ? "No node was running." : "Stopped " + stopped + " nodes.");

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.transfer.VectorExport;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -78,17 +79,20 @@ final class ExportCommand implements Callable<Integer> {
     return 0;
   }
 
-  static void checkDestination(Path file, boolean overwrite) {
+  static void checkDestination(Path file, boolean overwrite) throws IOException {
     Path path = file.toAbsolutePath();
-    if (Files.exists(path)) {
-      checkArgument(Files.isRegularFile(path), "%s is not a file; - means standard output", file);
+    if (FileChecks.exists(path)) {
+      checkArgument(
+          FileChecks.isRegularFile(path), "%s is not a file; - means standard output", file);
       checkArgument(overwrite, "%s exists; replace it with --overwrite", file);
     }
     Path folder = path.resolveSibling("");
-    checkArgument(Files.isDirectory(folder), "the folder %s does not exist", folder);
+    checkArgument(FileChecks.isFolder(folder), "the folder %s does not exist", folder);
     for (String log : List.of(file + "-wal", file + "-journal")) {
       checkArgument(
-          !Files.exists(Path.of(log)), "SQLite would apply %s to the export; remove it first", log);
+          !FileChecks.exists(Path.of(log)),
+          "SQLite would apply %s to the export; remove it first",
+          log);
     }
   }
 

@@ -7,9 +7,9 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.node.Authority;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +23,11 @@ record FleetFolder(Path dir) {
   /** The fleet as it was last written, or null. */
   @Nullable FleetFile read() throws IOException {
     checkArgument(
-        Files.notExists(dir.resolve("up.lock")), "%s belongs to a cluster of `flotilla up`", dir);
+        !FileChecks.exists(dir.resolve("up.lock")),
+        "%s belongs to a cluster of `flotilla up`",
+        dir);
     Path file = dir.resolve(FleetFile.NAME);
-    FleetFile fleet = Files.exists(file) ? FleetFile.read(file) : null;
+    FleetFile fleet = FileChecks.exists(file) ? FleetFile.read(file) : null;
     checkArgument(fleet == null || fleet.onlyFor() == null, "%s is a node's folder", dir);
     return fleet;
   }
@@ -33,13 +35,16 @@ record FleetFolder(Path dir) {
   /** Whether it is an operator's or a node's, and no local cluster's. */
   boolean isInUse() throws IOException {
     Path file = dir.resolve(FleetFile.NAME);
-    if (Files.notExists(file)) {
+    if (!FileChecks.exists(file)) {
       return false;
     }
     FleetFile fleet = FleetFile.read(file);
-    return fleet.onlyFor() != null
-        || fleet.nodes().stream()
-            .anyMatch(node -> Files.exists(bundleOf(node).resolve(FleetFile.NAME)));
+    for (NodeEntry node : fleet.nodes()) {
+      if (FileChecks.exists(bundleOf(node).resolve(FleetFile.NAME))) {
+        return true;
+      }
+    }
+    return fleet.onlyFor() != null;
   }
 
   private Path bundleOf(NodeEntry node) {

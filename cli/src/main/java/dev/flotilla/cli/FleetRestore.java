@@ -7,6 +7,7 @@ import dev.flotilla.backup.CatalogRestore;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,8 +21,8 @@ final class FleetRestore {
 
   private FleetRestore() {}
 
-  static boolean isUnfinished(Path controlFolder) {
-    return Files.exists(controlFolder.resolve(ATTEMPT));
+  static boolean isUnfinished(Path controlFolder) throws IOException {
+    return FileChecks.exists(controlFolder.resolve(ATTEMPT));
   }
 
   /** Call it once the new fleet's file is written, after which its store is never cleared. */
@@ -47,7 +48,7 @@ final class FleetRestore {
         String.join(", ", lacking));
     Path attempt =
         PrivateFiles.createFolder(embedded.toAbsolutePath().resolveSibling("")).resolve(ATTEMPT);
-    if (!Files.exists(attempt)) {
+    if (!FileChecks.exists(attempt)) {
       PrivateFiles.write(attempt, fresh.id().getBytes(UTF_8));
     }
     FleetFile fleet =

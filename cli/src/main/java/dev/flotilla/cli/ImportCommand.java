@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.storage.FileChecks;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,7 +52,7 @@ final class ImportCommand implements Callable<Integer> {
       return 0;
     }
     Path path = Path.of(file);
-    checkArgument(!Files.isDirectory(path), "%s is a folder, not a SQLite file or a dump", file);
+    checkArgument(!FileChecks.isFolder(path), "%s is a folder, not a SQLite file or a dump", file);
     if (!SqliteFiles.isOne(path)) {
       importFrom(path);
       return 0;

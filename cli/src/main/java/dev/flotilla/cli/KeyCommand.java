@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +93,7 @@ final class KeyCommand {
         before.with("secrets", new FleetFile.Secrets(before.adminToken(), secrets.node(), keys));
     for (NodeEntry node : after.nodes()) {
       Path copy = dir.path().resolve("nodes").resolve(node.name()).resolve(FleetFile.NAME);
-      if (Files.exists(copy)) {
+      if (FileChecks.exists(copy)) {
         after.copyFor(node).write(copy);
       }
     }

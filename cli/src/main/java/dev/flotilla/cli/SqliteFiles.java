@@ -2,7 +2,7 @@ package dev.flotilla.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.File;
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,7 +18,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.core.Codes;
 import org.sqlite.core.DB;
@@ -40,7 +39,7 @@ final class SqliteFiles {
 
   /** It reads nothing from a pipe. */
   static boolean isOne(Path path) throws IOException {
-    return Files.isRegularFile(path) && (hasLog(path) || header(path).startsWith(MAGIC));
+    return FileChecks.isRegularFile(path) && (hasLog(path) || header(path).startsWith(MAGIC));
   }
 
   static void copy(Path path, Path copy) throws IOException {
@@ -104,7 +103,7 @@ final class SqliteFiles {
   /** Those of every frame, committed or not. A frame begins with its page's number. */
   private static Set<Long> pagesInWal(Path wal, long pageSize) throws IOException {
     Set<Long> pages = new HashSet<>();
-    if (Files.exists(wal)) {
+    if (FileChecks.exists(wal)) {
       try (FileChannel log = FileChannel.open(wal)) {
         ByteBuffer number = ByteBuffer.allocate(Integer.BYTES);
         long frame = WAL_HEADER_BYTES;
@@ -136,7 +135,8 @@ final class SqliteFiles {
   /** While a program has a database open, or after it crashed, the file alone is not all of it. */
   private static boolean hasLog(Path path) throws IOException {
     Path real = path.toRealPath();
-    return Stream.of("-wal", "-journal").anyMatch(suffix -> new File(real + suffix).length() > 0);
+    return FileChecks.size(Path.of(real + "-wal")) > 0
+        || FileChecks.size(Path.of(real + "-journal")) > 0;
   }
 
   private static String header(Path path) throws IOException {

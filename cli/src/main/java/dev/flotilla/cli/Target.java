@@ -10,6 +10,7 @@ import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -149,7 +150,7 @@ final class Target {
   /** The organization that was named or is in use. It asks no edge. */
   String slug() throws IOException {
     checkArgument(
-        slug != null || (url == null && Files.exists(slugFile())),
+        slug != null || (url == null && FileChecks.exists(slugFile())),
         "no organization is in use; name one with --org, or make one with `flotilla org create`");
     return slug != null ? slug : Files.readString(slugFile()).strip();
   }

@@ -2,6 +2,7 @@ package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,8 +12,8 @@ import java.nio.file.Path;
 record UnfinishedApply(Path file) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  boolean exists() {
-    return Files.exists(file);
+  boolean exists() throws IOException {
+    return FileChecks.exists(file);
   }
 
   /** The nodes that it may have added, by name, as they were sent. */

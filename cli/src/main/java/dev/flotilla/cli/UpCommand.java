@@ -14,6 +14,7 @@ import dev.flotilla.node.Delays;
 import dev.flotilla.node.EmbeddedCatalog;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -142,7 +143,7 @@ final class UpCommand implements Callable<Integer> {
                 .formatted(folder.path(), dir.path()));
       }
       FleetFile lost = restore == null ? null : FleetFile.read(restore.resolve(FleetFile.NAME));
-      if (lost != null && Files.exists(unfinished) && succeeds(folder, lost)) {
+      if (lost != null && FileChecks.exists(unfinished) && succeeds(folder, lost)) {
         lost = null; // An earlier run has restored the catalog.
       }
       FleetFile fleet = configure(folder, lost);
@@ -151,7 +152,7 @@ final class UpCommand implements Callable<Integer> {
         fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
         PrivateFiles.write(unfinished, new byte[0]);
       }
-      isRestoring = fleet.restoredFrom() != null && Files.exists(unfinished);
+      isRestoring = fleet.restoredFrom() != null && FileChecks.exists(unfinished);
       nodes = new LocalCluster(folder, fleet);
       fleet.write(folder.fleetFile());
       FleetRestore.finish(folder.path());
@@ -191,7 +192,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private static boolean succeeds(ClusterFolder folder, FleetFile lost) throws IOException {
-    if (!Files.exists(folder.fleetFile())) {
+    if (!FileChecks.exists(folder.fleetFile())) {
       return false;
     }
     Ancestor ancestor = FleetFile.read(folder.fleetFile()).restoredFrom();
@@ -207,7 +208,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private FleetFile configure(ClusterFolder folder, @Nullable FleetFile lost) throws IOException {
-    boolean exists = Files.exists(folder.fleetFile());
+    boolean exists = FileChecks.exists(folder.fleetFile());
     checkArgument(
         lost == null || !exists, "--restore needs a new --dir, and %s holds a cluster", dir.path());
     FleetFile fleet =

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 
 /** {@code cluster.json}: how to reach a running cluster, and how to start each node again. */
@@ -46,11 +48,13 @@ public record ClusterFile(String adminToken, List<Edge> edges, List<Node> nodes)
 
   /** Reads the file at {@code path}, or the one in it if it is a folder. */
   public static ClusterFile read(Path path) throws IOException {
-    Path file = Files.isDirectory(path) ? path.resolve(NAME) : path;
-    if (Files.notExists(file)) {
-      throw new IOException(file + " does not exist; start a cluster with `flotilla up`");
+    try {
+      boolean isFolder = Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+      return JSON.readValue(
+          Files.readAllBytes(isFolder ? path.resolve(NAME) : path), ClusterFile.class);
+    } catch (NoSuchFileException e) {
+      throw new IOException(e.getFile() + " does not exist; start a cluster with `flotilla up`", e);
     }
-    return JSON.readValue(file.toFile(), ClusterFile.class);
   }
 
   public byte[] toJson() throws IOException {

@@ -2,11 +2,14 @@ package dev.flotilla.backup;
 
 import com.google.common.io.MoreFiles;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,18 +37,30 @@ record FolderStore(Path root, @Nullable MountPoint mountPoint) implements BlobSt
 
   @Override
   public boolean has(String folder, String name) {
-    return in(folder, path -> Files.exists(path.resolve(name)));
+    return in(folder, path -> FileChecks.exists(path.resolve(name)));
   }
 
   @Override
   public Stream<Listed> list(String folder, String after) {
-    List<Path> files =
-        in(folder, path -> Files.exists(path) ? MoreFiles.listFiles(path) : List.of());
-    return files.stream()
-        .map(Path::toFile)
-        .filter(file -> !file.isHidden() && file.getName().compareTo(after) > 0)
-        .sorted()
-        .map(file -> new Listed(file.getName(), file.length(), file.lastModified()));
+    return in(folder, path -> FileChecks.exists(path) ? listAfter(path, after) : Stream.empty());
+  }
+
+  /**
+   * An object that is deleted meanwhile stays listed, or a mark and its successor could both be
+   * missed.
+   */
+  private static Stream<Listed> listAfter(Path folder, String after) throws IOException {
+    List<Listed> objects = new ArrayList<>();
+    for (Path file : MoreFiles.listFiles(folder)) {
+      String name = file.getFileName().toString();
+      if (!Files.isHidden(file) && name.compareTo(after) > 0) {
+        objects.add(
+            FileChecks.attributes(file)
+                .map(it -> new Listed(name, it.size(), it.lastModifiedTime().toMillis()))
+                .orElse(new Listed(name, 0, 0)));
+      }
+    }
+    return objects.stream().sorted(Comparator.comparing(Listed::name));
   }
 
   @Override
@@ -56,10 +71,10 @@ record FolderStore(Path root, @Nullable MountPoint mountPoint) implements BlobSt
   }
 
   private <T> T in(String folder, FileWork<T> work) {
-    if (!Files.isDirectory(root)) {
-      throw Code.UNAVAILABLE.because("the backup folder " + root + " does not exist");
-    }
     try {
+      if (!FileChecks.isFolder(root)) {
+        throw Code.UNAVAILABLE.because("the backup folder " + root + " does not exist");
+      }
       if (mountPoint != null) {
         mountPoint.checkMounted();
       }

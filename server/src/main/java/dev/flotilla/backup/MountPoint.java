@@ -3,6 +3,7 @@ package dev.flotilla.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +29,7 @@ final class MountPoint {
 
   void checkMounted() throws IOException {
     makeOnce();
-    if (!Files.isDirectory(fleetFolder)) {
+    if (!FileChecks.isFolder(fleetFolder)) {
       throw Code.UNAVAILABLE.because(
           "the backup folder %s is not there; mount its disk, or make the folder to begin anew"
               .formatted(fleetFolder));
@@ -39,7 +40,7 @@ final class MountPoint {
     if (note == null || isNoted) {
       return;
     }
-    if (!Files.exists(note) || !Files.readString(note).equals(fleetFolder.toString())) {
+    if (!FileChecks.exists(note) || !Files.readString(note).equals(fleetFolder.toString())) {
       PrivateFiles.createFolder(fleetFolder);
       PrivateFiles.write(note, fleetFolder.toString().getBytes(UTF_8));
     }

@@ -159,8 +159,10 @@ final class S3Store implements BlobStore {
   }
 
   private static List<Listed> listed(String start, ListObjectsV2Response page) {
+    // The SDK reads any other answer of status 200, such as a proxy's page, as an empty list.
+    checkState(page.isTruncated() != null, "its answer is no list of objects");
     checkState(
-        !Boolean.TRUE.equals(page.isTruncated()) || !isNullOrEmpty(page.nextContinuationToken()),
+        !page.isTruncated() || !isNullOrEmpty(page.nextContinuationToken()),
         "it cut a list short, and gave no way to go on");
     return page.contents().stream()
         .map(it ->

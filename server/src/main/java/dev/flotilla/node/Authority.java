@@ -3,13 +3,13 @@ package dev.flotilla.node;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.net.InetAddresses;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.transport.Identity;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -65,7 +65,7 @@ public final class Authority {
   /** Writes a fresh key and certificate for the node, and the authority's own certificate. */
   public void issue(NodeEntry node, Path folder) throws IOException {
     try {
-      if (Files.notExists(certificateFile)) {
+      if (!FileChecks.exists(certificateFile)) {
         certifySelf(newKeys());
       }
       Credential authority = current();

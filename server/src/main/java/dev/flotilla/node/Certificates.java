@@ -1,13 +1,13 @@
 package dev.flotilla.node;
 
 import dev.flotilla.node.CertificateWatch.Loaded;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.transport.Identity;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
@@ -77,7 +77,7 @@ public record Certificates(Path folder) {
 
   /** Finds at once, and in plain words, what would otherwise fail every handshake. */
   private Credential own(String node) throws IOException {
-    if (Files.notExists(certificate(node))) {
+    if (!FileChecks.exists(certificate(node))) {
       throw new IOException(
           "%s needs TLS, but %s does not exist; issue it with `flotilla fleet init`, or set node_tls and edge_tls to false"
               .formatted(node, certificate(node)));

@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Primitives;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +53,7 @@ final class ConfigJson {
   private ConfigJson() {}
 
   static <T> T read(Path file, Class<T> type) throws IOException {
-    if (Files.isDirectory(file)) {
+    if (FileChecks.isFolder(file)) {
       throw new IOException(file + " is a folder, and not a JSON file");
     }
     try {

@@ -8,6 +8,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.status.Suspect;
@@ -61,7 +62,7 @@ final class CrashNotices {
   /** Call it once the host has started, and before it can be sent a query. */
   void start() throws IOException {
     context.loop().execute(() -> context.roster().watch(node -> nodes.put(node.getName(), node)));
-    if (Files.exists(file)) {
+    if (FileChecks.exists(file)) {
       quarantine(Suspect.parseFrom(Files.readAllBytes(file)));
       Files.delete(file);
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.storage.FileChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,9 @@ public final class EmbeddedCatalog {
 
   /** Starts from the restored store, if there is one and no live one. */
   static void adoptRestored(Path folder) throws IOException {
-    if (Files.exists(folder.resolve(RESTORED))
-        && Files.notExists(folder.resolve(LIVE))
-        && Files.notExists(folder.resolve(LIVE + "-wal"))) {
+    if (FileChecks.exists(folder.resolve(RESTORED))
+        && !FileChecks.exists(folder.resolve(LIVE))
+        && !FileChecks.exists(folder.resolve(LIVE + "-wal"))) {
       Files.move(folder.resolve(RESTORED), folder.resolve(LIVE), StandardCopyOption.ATOMIC_MOVE);
     }
   }

@@ -29,12 +29,20 @@ final class CorruptCopies {
 
   /** The operator may delete them at any time. */
   boolean exist() {
-    return folders.stream().anyMatch(Files::exists);
+    return folders.stream().anyMatch(CorruptCopies::mayExist);
+  }
+
+  private static boolean mayExist(Path folder) {
+    try {
+      return FileChecks.exists(folder);
+    } catch (IOException reportedByDelete) {
+      return true;
+    }
   }
 
   void delete() throws IOException {
     for (Path folder : folders) {
-      if (Files.exists(folder)) {
+      if (FileChecks.exists(folder)) {
         LOG.warn("Deleting {}, since room is short and peers hold its shards", folder);
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
       }

@@ -70,12 +70,14 @@ final class DirectFiles implements SegmentFiles, AutoCloseable {
   @Override
   public void read(long segment, byte[] into) {
     Arrays.fill(into, (byte) 0);
-    if (Files.exists(path(segment))) {
-      try (InputStream file = Files.newInputStream(path(segment))) {
-        file.readNBytes(into, 0, into.length);
-      } catch (IOException e) {
-        throw faults.fail("read", e);
+    try {
+      if (FileChecks.exists(path(segment))) {
+        try (InputStream file = Files.newInputStream(path(segment))) {
+          file.readNBytes(into, 0, into.length);
+        }
       }
+    } catch (IOException e) {
+      throw faults.fail("read", e);
     }
   }
 
@@ -145,7 +147,7 @@ final class DirectFiles implements SegmentFiles, AutoCloseable {
   private void writeCurrent(long segment, int offset, ByteBuffer blocks) throws IOException {
     if (current == null || currentSegment != segment) {
       close();
-      boolean isNew = Files.notExists(path(segment));
+      boolean isNew = !FileChecks.exists(path(segment));
       current = open(segment);
       currentSegment = segment;
       if (isNew) {

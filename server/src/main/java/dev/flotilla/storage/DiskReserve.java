@@ -101,7 +101,7 @@ final class DiskReserve {
   }
 
   private Reading measure() throws IOException {
-    long owed = bytes - (held ? file.toFile().length() : 0);
+    long owed = bytes - (held ? FileChecks.size(file) : 0);
     long free = Math.max(0, disk.getUsableSpace() - owed);
     return new Reading(new Store.Room(free, disk.getTotalSpace()), System.nanoTime());
   }

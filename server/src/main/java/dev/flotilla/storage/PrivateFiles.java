@@ -25,7 +25,7 @@ public final class PrivateFiles {
 
   /** Makes its parents too. A folder that exists is left as it is. */
   public static Path createFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
+    if (!FileChecks.isFolder(folder)) {
       Path parent = createFolder(folder.toAbsolutePath().resolveSibling(""));
       Files.createDirectories(
           folder,

@@ -50,7 +50,7 @@ final class SharedMark implements Mark, AutoCloseable {
 
   static SharedMark open(Path sharedMemory, String owner) throws IOException {
     // On a disk, a mark could come through a power loss out of date, and vouch for an old store.
-    if (!Files.isDirectory(sharedMemory)
+    if (!FileChecks.isFolder(sharedMemory)
         || !Files.getFileStore(sharedMemory).type().equals("tmpfs")) {
       LOG.warn("{} is not shared memory, so each restart will wait for peers", sharedMemory);
       return new SharedMark(null, Arena.ofAuto().allocate(WORD, 2));

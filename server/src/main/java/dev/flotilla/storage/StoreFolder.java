@@ -55,8 +55,12 @@ final class StoreFolder {
   private final Path copiesNote;
   private volatile boolean onlyCopy;
 
+  /** Where the store is. That is {@link #path}, unless one of format 1 is being opened. */
+  private volatile Path existing;
+
   StoreFolder(Path dataDir, boolean onlyCopy) {
     this.path = dataDir.resolve(PREFIX + 2);
+    this.existing = path;
     this.format1 = dataDir.resolve(PREFIX + 1);
     this.copiesNote = dataDir.resolve("only-copy");
     this.onlyCopy = onlyCopy;
@@ -96,7 +100,7 @@ final class StoreFolder {
   }
 
   <T> T open(SyncPoint mark, Opener<T> opener) throws IOException, RocksDBException {
-    if (Files.exists(copiesNote)) {
+    if (FileChecks.exists(copiesNote)) {
       onlyCopy = !Arrays.equals(Files.readAllBytes(copiesNote), "false".getBytes(UTF_8));
     }
     T store = openOrReplace(mark, opener);
@@ -108,25 +112,26 @@ final class StoreFolder {
 
   private <T> T openOrReplace(SyncPoint mark, Opener<T> opener)
       throws IOException, RocksDBException {
-    if (Files.exists(path) && Files.exists(format1)) {
+    if (FileChecks.exists(path) && FileChecks.exists(format1)) {
       throw new StoreFailure(
           "there is a store in both %s and %s; remove the one that is not wanted"
               .formatted(format1, path));
     }
-    if (Files.notExists(existing())) {
+    existing = FileChecks.exists(format1) ? format1 : path;
+    if (!FileChecks.exists(existing)) {
       return opener.open(create());
     }
-    if (Files.notExists(condemnation())) {
+    if (!FileChecks.exists(condemnation())) {
       try {
         return opener.open(recover(mark, opener));
       } catch (RocksDBException | CorruptLog e) {
         if (onlyCopy || !isCorruption(e)) {
           throw e;
         }
-        LOG.error("The store in {} is corrupt: {}", existing(), e.getMessage());
+        LOG.error("The store in {} is corrupt: {}", existing, e.getMessage());
       }
     }
-    Path aside = CorruptCopies.setAside(existing());
+    Path aside = CorruptCopies.setAside(existing);
     LOG.warn("Moved the corrupt store to {}; starting empty, to catch up from peers", aside);
     return opener.open(create());
   }
@@ -135,10 +140,10 @@ final class StoreFolder {
   StoreFailure failure(String step, Exception cause) {
     if (!isCorruption(cause)) {
       String message =
-          "cannot %s the store in %s: %s".formatted(step, existing(), cause.getMessage());
+          "cannot %s the store in %s: %s".formatted(step, existing, cause.getMessage());
       return new StoreFailure(message, cause, false);
     }
-    String message = "the store in %s is corrupt (%s)".formatted(existing(), cause.getMessage());
+    String message = "the store in %s is corrupt (%s)".formatted(existing, cause.getMessage());
     if (onlyCopy) {
       message +=
           ", and no other node can replace its data; if a restart does not help, restore the folder"
@@ -158,18 +163,20 @@ final class StoreFolder {
     Path draft = Files.createDirectories(path.resolveSibling("store-draft"));
     MoreFiles.deleteDirectoryContents(draft, RecursiveDeleteOption.ALLOW_INSECURE);
     new Rocks(draft, Access.CREATE, AbsoluteConsistency).close();
-    Files.move(draft, path);
+    existing = Files.move(draft, path);
     PrivateFiles.syncFolder(dataDir());
     return new Rocks(path, Access.WRITE, AbsoluteConsistency);
   }
 
   /** The rename is the one step that changes the format, so a kill leaves one or the other. */
   private Rocks recover(SyncPoint mark, Opener<?> opener) throws IOException, RocksDBException {
-    RecordTypes.check(existing());
-    if (Files.exists(format1)) {
+    // RocksDB reports a CURRENT that it cannot examine as missing, which counts as corruption.
+    var _ = FileChecks.exists(existing.resolve("CURRENT"));
+    RecordTypes.check(existing);
+    if (FileChecks.exists(format1)) {
       LOG.info("Migrating the store in {} to format {}", format1, FORMAT);
       Format1.moveLogIntoTables(format1, mark);
-      Files.move(format1, path);
+      existing = Files.move(format1, path);
       PrivateFiles.syncFolder(dataDir());
     }
     // Opened for writing, RocksDB deletes the tables that a damaged manifest no longer names.
@@ -177,12 +184,8 @@ final class StoreFolder {
     return new Rocks(path, Access.WRITE, AbsoluteConsistency);
   }
 
-  private Path existing() {
-    return Files.exists(format1) ? format1 : path;
-  }
-
   private Path condemnation() {
-    return existing().resolve("CORRUPT");
+    return existing.resolve("CORRUPT");
   }
 
   private void refuseNewerFormats() throws IOException {

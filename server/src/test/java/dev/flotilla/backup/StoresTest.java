@@ -72,6 +72,34 @@ class StoresTest {
     assertThat(root).isEmptyDirectory();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a loop of links", "a link to nothing", "a file"})
+  void folderThatCannotBeReadIsNotEmpty(String obstacle, @TempDir Path root) throws IOException {
+    BlobStore store = BackupSettings.inFolder(root, null).open("fleet").store();
+    assertThat(store.list("shard/log", "")).isEmpty();
+    assertThat(store.has("shard/log", "a")).isFalse();
+
+    Path shard = root.resolve("shard");
+    switch (obstacle) {
+      case "a loop of links" -> Files.createSymbolicLink(shard, shard);
+      case "a link to nothing" -> Files.createSymbolicLink(shard, root.resolve("unmounted"));
+      default -> Files.createFile(shard);
+    }
+
+    for (String folder : List.of("shard", "shard/log")) {
+      assertThatThrownBy(() -> store.list(folder, "")).hasMessageContaining("folder failed");
+      assertThatThrownBy(() -> store.has(folder, "a")).hasMessageContaining("folder failed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<html><body>Back soon</body></html>"})
+  void answerThatIsNoListIsNotAnEmptyOne(String body) {
+    S3Store store = bucket(exchange -> answer(exchange, body));
+
+    assertThatThrownBy(() -> store.list("log", "")).hasMessageContaining("no list of objects");
+  }
+
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void putThatTheBucketStopsReadingIsMadeAgainWithItsChecksum() {

@@ -77,6 +77,35 @@ class RecoveryTest {
     assertOpens("disk", /* sameIncarnation= */ true, WRITES + 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "store-v2/log/000000000001.log",
+        "store-v2/CORRUPT",
+        "store-v2/CURRENT",
+        "store-v2",
+        "store-v1",
+        "only-copy"
+      })
+  void fileThatCannotBeReadIsNotTakenForAbsent(String name) throws IOException {
+    rig.stop();
+    Path file = root.resolve("disk").resolve(name);
+    Path aside = root.resolve("aside");
+    if (Files.exists(file)) {
+      Files.move(file, aside);
+    }
+    for (Path target : List.of(file, root.resolve("unmounted"))) {
+      Files.createSymbolicLink(file, target);
+      assertRefused("cannot", file.toString());
+      Files.delete(file);
+    }
+    if (Files.exists(aside)) {
+      Files.move(aside, file);
+    }
+
+    assertOpens("disk", /* sameIncarnation= */ true, WRITES);
+  }
+
   @Test
   void copyThatMissesOneSyncIsNewIncarnation() throws IOException {
     copy("disk", "old");
