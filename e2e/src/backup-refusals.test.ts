@@ -1,12 +1,10 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { Account, Database } from "./support/account.js";
-import { backedUp } from "./support/backup.js";
-import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
+import { backedUp, upDespite } from "./support/backup.js";
+import { Cluster, flotilla } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { eventually } from "./support/wait.js";
 
@@ -102,16 +100,9 @@ it("a plain `up` waits for the override of a shard that has no backup", async ()
   const up = [...third.upArguments, "--detach"];
   assert.match((await run([...up, "--restore", first.dir])).stderr, /only the override/);
 
-  const plain = spawn(LAUNCHER, up, { stdio: ["ignore", "ignore", "pipe"] });
-  const ended = once(plain, "exit");
-  let said = "";
-  plain.stderr.on("data", (text: Buffer) => (said += text.toString()));
-  await eventually(() => {
-    assert.match(said, /only the override/);
-    return Promise.resolve();
+  await upDespite(third, /only the override/, async () => {
+    await flotilla("shard", "override", shard, "--accept-data-loss", "--dir", third.dir);
+    assert.equal((await restoreShards(third)).status, 0);
   });
-  await flotilla("shard", "override", shard, "--accept-data-loss", "--dir", third.dir);
-  assert.equal((await restoreShards(third)).status, 0);
-  assert.deepEqual(await ended, [0, null]);
   await third.down();
 });

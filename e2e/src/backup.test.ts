@@ -5,7 +5,7 @@ import { cp, mkdir, readdir, readFile, rename, rm, symlink, writeFile } from "no
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
-import { backedUp, backupStatus } from "./support/backup.js";
+import { backedUp, backupStatus, upDespite } from "./support/backup.js";
 import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { assertError, ok } from "./support/http.js";
@@ -227,10 +227,13 @@ describe("a fleet that is lost", () => {
     await Promise.all(successor.nodes.map((node) => node.kill()));
     const fleetFile = await readFile(join(successor.dir, "fleet.json"), "utf8");
     const { id } = JSON.parse(fleetFile) as { id: string };
-    // As if the successor had never restored this shard.
     await rm(join(objects, id, `shard-${shard}`), { recursive: true });
 
-    await flotilla(...third.upArguments, "--restore", successor.dir, "--detach");
+    const refused = await run([...third.upArguments, "--restore", successor.dir, "--detach"]);
+    assert.match(refused.stderr, /--accept-older/);
+    await upDespite(third, /--accept-older/, () =>
+      flotilla("shard", "restore", "--accept-data-loss", "--accept-older", "--dir", third.dir),
+    );
     await third.load();
 
     assert.deepEqual(await appOn(third).column(ROWS), [1]);

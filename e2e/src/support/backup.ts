@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
-import type { Cluster, Status } from "./cluster.js";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { LAUNCHER, type Cluster, type Status } from "./cluster.js";
 import { ok } from "./http.js";
 import { eventually } from "./wait.js";
 
@@ -16,4 +18,24 @@ export async function backedUp(of: Cluster): Promise<void> {
   await eventually(async () => {
     assert.ok(Date.parse((await backupStatus(of)).backed_up_as_of ?? "") > now);
   });
+}
+
+/** Runs a plain `up`, which must report that it cannot restore a shard, and succeed after `remedy`. */
+export async function upDespite(
+  cluster: Cluster,
+  refusal: RegExp,
+  remedy: () => Promise<unknown>,
+): Promise<void> {
+  const up = spawn(LAUNCHER, [...cluster.upArguments, "--detach"], {
+    stdio: ["ignore", "ignore", "pipe"],
+  });
+  const ended = once(up, "exit");
+  let said = "";
+  up.stderr.on("data", (text: Buffer) => (said += text.toString()));
+  await eventually(() => {
+    assert.match(said, refusal);
+    return Promise.resolve();
+  });
+  await remedy();
+  assert.deepEqual(await ended, [0, null]);
 }

@@ -215,7 +215,9 @@ final class UpCommand implements Callable<Integer> {
         exists
             ? reshape(FleetFile.read(folder.fleetFile()))
             : FleetFile.generate(
-                layout(lost == null ? LocalLayout.DEFAULT : LocalLayout.of(lost)).nodes());
+                lost == null
+                    ? layout(LocalLayout.DEFAULT).nodes()
+                    : layout(LocalLayout.of(lost)).nodesOf(lost));
     if (lost != null) {
       fleet = fleet.with("backup", lost.requireBackup()).with("limits", lost.limits());
     }
