@@ -19,6 +19,13 @@ groups:
           summary: No sequencer is active, so creates and deletes are refused.
           runbook: A central outage
 
+      - alert: ShardHalted
+        expr: flotilla_replicas_halted > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards have halted on {{ $labels.instance }}, because confirmed writes were lost."
+          runbook: A halted shard
+
       - alert: ShardWithoutLeader
         expr: flotilla_replicas_leaderless > 0
         for: 30s

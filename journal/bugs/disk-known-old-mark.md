@@ -1,8 +1,8 @@
 # A node trusted a disk that it had left
 
 - **Promise:** B8, B9, F3, F16
-- **State:** partly fixed
-- **Test:** `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail
+- **State:** fixed, or refused loudly
+- **Test:** `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, which the [witness](../witness.md) now halts, `sim.fleet.WitnessTest.aMachineThatIsRestoredWithItsMemoryHaltsTheShard`
 - **Cost:** Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed.
 
 The manual admitted it (known bug 1.6), and an independent test of disks showed it. A node ran on a second machine for a while, and came back to the first, whose

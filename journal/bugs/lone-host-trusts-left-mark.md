@@ -1,8 +1,8 @@
 # A fleet's first host trusted a mark that it had left on an earlier machine
 
 - **Promise:** B8, B9, F3, F16
-- **State:** partly fixed
-- **Test:** `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `consensus.KnownBugsTest.aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost`, expected to fail
+- **State:** fixed, or refused loudly
+- **Test:** `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `sim.fleet.LoneHostTest.itHaltsOnTheDiskAndMarkThatItLeftUntilTheLaterMembersReturn`
 - **Cost:** A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched.
 
 A review of [the fix for a disk that was left](disk-known-old-mark.md) found it by reading. There is no script; the unit test failed before the fix.
@@ -21,6 +21,7 @@ It led at once from its old state, until a member reached it. Meanwhile it could
 
 After a reboot [we keep B9](lone-host-waits-for-centre.md). Here we keep B7: the first run is one plain restart, and the second breaks F16 and needs a partition too.
 A host that stayed the only one and returns to its old disk has lost its only copy, with or without a mark.
+Once any control node reaches the host, its [witness](../witness.md) halts the shard. The host gives its copy up when a later member calls, so no override is needed.
 
 | Other ways, on paper | Why not |
 |---|---|

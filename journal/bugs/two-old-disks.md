@@ -1,8 +1,8 @@
 # Two old disks of one shard lose writes unnoticed
 
 - **Promise:** B8, F12
-- **State:** partly fixed
-- **Test:** `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail
+- **State:** refused loudly
+- **Test:** `consensus.OldDiskTest`; for rebooted machines, `sim.fleet.WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard` and `e2e/src/set-back.test.ts`
 - **Cost:** two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override.
 
 The manual admits it (known bug 1.2). A write is acknowledged on two disks. If both are replaced by older copies before the third has it, no copy of it exists.
@@ -19,7 +19,9 @@ Each test of `OldDiskTest` has been seen to fail. With the note taken out, all d
 **Why the mark is proof.** It is written only after its frame is durable, and counts only within one incarnation. A kill or a torn tail leaves the store at the mark or past it.
 A corrupt store is replaced by an empty one, which has no incarnation. A lone voter needs nobody's word, so a fleet of one host still starts from a copy of its folder.
 
-**What stays open.** A machine that has rebooted since the copy was made has no mark, or one of another incarnation. The latter proves nothing: a node that has run elsewhere and brings its newer disk back looks the same.
+**What that left open.** A machine that has rebooted since the copy was made has no mark, or one of another incarnation. The latter proves nothing: a node that has run elsewhere and brings its newer disk back looks the same.
 If one of the two is such a machine, it vouches for the other, and nothing that remains records the write. Only acknowledging on all three would help, which would stop a shard whenever one node is down (F8).
 The same holds for disks that lie about `fsync` in a power loss everywhere. [Lives](disk-known-old-mark.md) do not help: they show that a disk may be old, which both replicas assume after a reboot anyway.
 Routing replicas do not use the note.
+
+**The second fix.** "Nothing that remains records the write" was true only of the shard's own disks. The control nodes now [witness](../witness.md) each shard, and it halts.

@@ -34,7 +34,7 @@ export interface Placement {
 export interface Status {
   stuck: string[];
   nodes: { name: string }[];
-  shards: { members: string[]; leader?: string; replicas: { role: string }[] }[];
+  shards: { shard: number; members: string[]; leader?: string; replicas: { role: string }[] }[];
 }
 
 /** Runs `bin/flotilla`, and gives what it printed. */

@@ -2035,7 +2035,7 @@ components:
               node: { type: string }
               role:
                 type: string
-                enum: [leader, follower, candidate, learner, recovering]
+                enum: [leader, follower, candidate, learner, recovering, halted]
               term: { type: integer }
               applied_index: { type: integer }
               log_entries: { type: integer }

@@ -35,7 +35,8 @@ export function nodeHealth(status: Status): (node: NodeState) => Health {
 
 export function shardHealth(shard: ShardState): Health {
   if (shard.leader === null) {
-    return { tone: "bad", text: "No leader" };
+    const isHalted = shard.replicas.some(({ role }) => role === "halted");
+    return { tone: "bad", text: isHalted ? "Halted: writes lost" : "No leader" };
   }
   const voters = shard.replicas.filter(({ role }) => role === "leader" || role === "follower");
   return voters.length < shard.members.length

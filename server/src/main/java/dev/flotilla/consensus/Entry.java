@@ -8,6 +8,7 @@ import com.google.protobuf.CodedOutputStream;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.TermOpening;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -87,6 +88,10 @@ final class Entry {
     return kind == LogEntry.OPENING_FIELD_NUMBER;
   }
 
+  boolean isSighting() {
+    return kind == LogEntry.SIGHTING_FIELD_NUMBER;
+  }
+
   /** A view, not a copy. */
   ByteString payload() {
     return bytes.substring(payloadStart);
@@ -94,6 +99,10 @@ final class Entry {
 
   TermOpening opening() {
     return Records.parse(TermOpening.parser(), payload());
+  }
+
+  Stamp sighting() {
+    return Records.parse(Stamp.parser(), payload());
   }
 
   Membership membership() {

@@ -1,13 +1,12 @@
 package dev.flotilla.consensus;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.DiskRoom;
+import dev.flotilla.wire.raft.Halt;
 import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import dev.flotilla.wire.raft.Position;
@@ -34,6 +33,9 @@ final class Follower implements Role {
   private int discards;
 
   private @Nullable Stored stored;
+
+  /** The last id of a term that the leader's log and this one were found to share. */
+  private long sharedTermId;
 
   Follower(Raft raft, String leader) {
     this.raft = raft;
@@ -121,9 +123,10 @@ final class Follower implements Role {
     if (header.getTerm() != raft.term()) {
       return false;
     }
-    discardIfOverridden(header.getPosition().getTerm(), header.getPosition().getIndex());
+    yieldIfContradicted(header.getPosition().getTerm(), header.getPosition().getIndex());
     Position enough = header.getReplacesLog() ? header.getPosition() : header.getLogBase();
-    if (header.getPosition().getIndex() < log.base().getIndex()
+    if (raft.role() != this
+        || header.getPosition().getIndex() < log.base().getIndex()
         || (hasWholeState() && log.has(enough))) {
       return false;
     }
@@ -179,7 +182,7 @@ final class Follower implements Role {
       log.commitTo(Math.min(append.getCommit(), matched));
       useSnapshotIfReached();
       raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched(matched)));
-    } else {
+    } else if (raft.role() == this) {
       reply.setRetryFrom(log.lastPossibleMatch(append.getPrevious()));
       raft.send(leader, raft.message().setAppendReply(reply));
     }
@@ -188,15 +191,22 @@ final class Follower implements Role {
   private boolean tryAppend(Append append) {
     long index = append.getPrevious().getIndex();
     if (!log.has(append.getPrevious())) {
-      discardIfOverridden(append.getPrevious().getTerm(), index);
+      yieldIfContradicted(append.getPrevious().getTerm(), index);
+      return false;
+    }
+    if (yieldIfOtherTerm(append.getPrevious(), append.getPreviousTermId())) {
       return false;
     }
     for (ByteString bytes : append.getEntriesList()) {
       Entry entry = new Entry(bytes);
       if (log.has(entry.term, ++index)) {
+        if (entry.isOpening()
+            && yieldIfOtherTerm(Positions.of(entry.term, index), entry.opening().getId())) {
+          return false;
+        }
         continue;
       }
-      if (discardIfOverridden(entry.term, index)) {
+      if (yieldIfContradicted(entry.term, index)) {
         return false;
       }
       if (index <= log.lastIndex()) {
@@ -207,22 +217,43 @@ final class Follower implements Role {
     return true;
   }
 
-  /**
-   * A leader contradicts a committed entry only if an operator gave that entry up while this
-   * replica was away. Its copy then belongs to a history that has ended.
-   */
-  private boolean discardIfOverridden(long term, long index) {
+  /** Returns whether the leader's entry at this position contradicts a committed one. */
+  private boolean yieldIfContradicted(long term, long index) {
     if (index > log.commit() || log.has(term, index)) {
       return false;
     }
-    checkState(
-        HardState.era(raft.term()) > HardState.era(log.positionAt(log.commit()).getTerm()),
-        "the leader of shard %s contradicts the committed entry %s",
-        raft.shard,
-        index);
-    raft.discardAll(log.committedMembership());
-    discards++;
+    yieldToOtherHistory();
     return true;
+  }
+
+  /**
+   * Returns whether the two logs have the same position from different leaders. That happens when
+   * members whose disks were set back have held an election of the same term again.
+   */
+  private boolean yieldIfOtherTerm(Position shared, long leadersId) {
+    if (leadersId == Terms.NO_ID || leadersId == sharedTermId) {
+      return false;
+    }
+    long ownId = raft.termIdAt(shared);
+    if (ownId == leadersId || ownId == Terms.NO_ID) {
+      sharedTermId = ownId;
+      return false;
+    }
+    yieldToOtherHistory();
+    return true;
+  }
+
+  /**
+   * If the leader is of a later era, an operator has given this copy's history up. Otherwise nobody
+   * has chosen between the two histories yet, and this copy may be the last of its own.
+   */
+  private void yieldToOtherHistory() {
+    if (HardState.era(raft.term()) > HardState.era(log.positionAt(log.commit()).getTerm())) {
+      raft.discardAll(log.committedMembership());
+      discards++;
+    } else {
+      Halted.halt(raft, Halt.getDefaultInstance());
+    }
   }
 
   /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */

@@ -2,8 +2,10 @@ package dev.flotilla.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.flotilla.wire.raft.Halt;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.ReplicaRecord;
+import org.jspecify.annotations.Nullable;
 
 /** What binds a replica's future votes. See {@link ReplicaRecord} for the fields. */
 final class HardState {
@@ -17,6 +19,7 @@ final class HardState {
   private String vote;
   private Position floor;
   private boolean knownOld;
+  private @Nullable Halt halt;
   private boolean unsaved;
 
   HardState(ReplicaRecord record) {
@@ -26,6 +29,7 @@ final class HardState {
     this.vote = record.getVote();
     this.floor = record.getFloor();
     this.knownOld = record.getKnownOld();
+    this.halt = record.hasHalt() ? record.getHalt() : null;
   }
 
   static long era(long term) {
@@ -46,6 +50,10 @@ final class HardState {
     return knownOld;
   }
 
+  long incarnation() {
+    return incarnation;
+  }
+
   long term() {
     return term;
   }
@@ -58,9 +66,26 @@ final class HardState {
     return Positions.startOfEra(era(term));
   }
 
+  @Nullable Halt halt() {
+    return halt;
+  }
+
+  /** The halt lasts until the term is in a later era, or the copy is given up. */
+  void setHalt(Halt halt) {
+    this.halt = halt;
+    unsaved = true;
+  }
+
+  private void setTerm(long next) {
+    if (era(next) > era(term)) {
+      halt = null;
+    }
+    term = next;
+  }
+
   void enterTerm(long next) {
     checkState(next > term, "the term would go back");
-    term = next;
+    setTerm(next);
     vote = "";
     unsaved = true;
   }
@@ -76,7 +101,7 @@ final class HardState {
   /** Replaces the promises by ones that cover all that the replica can have made. */
   void restore(long incarnation, long term, String vote, Position floor) {
     this.incarnation = incarnation;
-    this.term = term;
+    setTerm(term);
     this.vote = vote;
     this.floor = floor;
     knownOld = false;
@@ -85,6 +110,7 @@ final class HardState {
 
   void makeBlank() {
     restore(0, term, vote, Positions.NONE);
+    halt = null;
   }
 
   /** No run of the node is to take this record for all that the replica has promised. */
@@ -100,7 +126,11 @@ final class HardState {
   /** The caller stores the record. */
   ReplicaRecord.Builder save() {
     unsaved = false;
-    return ReplicaRecord.newBuilder()
+    ReplicaRecord.Builder record = ReplicaRecord.newBuilder();
+    if (halt != null) {
+      record.setHalt(halt);
+    }
+    return record
         .setIncarnation(incarnation)
         .setTerm(term)
         .setVote(vote)

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Always {@code base <= applied <= commit <= last}.
  */
 final class Log {
+  private final int shard;
+  private final Store store;
   private final int segmentBytes;
   private final byte[] startKey;
   private final byte[] appliedKey;
@@ -55,6 +57,8 @@ final class Log {
 
   /** {@code tail} is what the store's log had of this shard. */
   Log(int shard, Store store, @Nullable Tail tail, Entries.Budget budget, int segmentBytes) {
+    this.shard = shard;
+    this.store = store;
     this.segmentBytes = segmentBytes;
     this.startKey = Keys.start(shard);
     this.appliedKey = Keys.applied(shard);
@@ -158,6 +162,20 @@ final class Log {
   /** At least one entry, unless {@code first} is past {@code last}. */
   List<Entry> read(long first, long last, int maxBytes) {
     return entries.read(first, last, maxBytes);
+  }
+
+  Entry entryAt(long index) {
+    return read(index, index, 1).getFirst();
+  }
+
+  /** The id is in the entry that opened the term, and in the state once that has been applied. */
+  long termIdAt(long index) {
+    Long first = terms.floorKey(index);
+    if (first == null || first <= applied) {
+      return Terms.idAt(store, shard, index);
+    }
+    Entry entry = entryAt(first);
+    return entry.isOpening() ? entry.opening().getId() : Terms.NO_ID;
   }
 
   void append(Entry entry) {

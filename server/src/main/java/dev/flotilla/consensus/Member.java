@@ -6,8 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.consensus.Replica.Outcome;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Position;
@@ -120,6 +122,9 @@ final class Member implements Replica {
 
   @Override
   public Failure notLeader() {
+    if (raft.role() instanceof Halted) {
+      return Code.NOT_LEADER.because(Shards.describeHalt(shard()), Advice.HALTED);
+    }
     String leader = raft.role().leader();
     return Failure.notLeader(
         context.name() + " does not lead shard " + shard(),
@@ -182,6 +187,9 @@ final class Member implements Replica {
     Log log = raft.log;
     if (hasBacklog()) {
       applyBacklog(slices * sliceBytes, driver.now() + slices * sliceNanos);
+      if (raft.role() instanceof Halted) {
+        settle();
+      }
     }
     if (log.shouldSpill()) {
       log.spill(sliceBytes);
@@ -334,6 +342,7 @@ final class Member implements Replica {
     return switch (raft.role()) {
       case Leader _ -> "leader";
       case Candidate _ -> "candidate";
+      case Halted _ -> "halted";
       case Recovering _, NonMember _ -> "recovering";
       case Follower _ when !members().contains(context.name()) -> "learner";
       case Follower _ when raft.isBelowFloor() || !isStateUsable() -> "recovering";
@@ -392,6 +401,8 @@ final class Member implements Replica {
     hasUnstagedState = wasUnstaged || entry.isCommand();
     if (entry.isScrub()) {
       hashes.start(this, index);
+    } else if (entry.isSighting()) {
+      Sightings.onApplied(this, index, entry);
     }
     if (waiters != null) {
       waiters.onApplied(index);

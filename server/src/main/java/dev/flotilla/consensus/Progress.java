@@ -5,6 +5,7 @@ import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.DiskRoom;
 import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.Position;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -376,10 +377,12 @@ final class Progress {
   }
 
   private void send(List<Entry> entries) {
+    Position previous = log.positionAt(next - 1);
     Append.Builder append =
         Append.newBuilder()
             .setStream(stream)
-            .setPrevious(log.positionAt(next - 1))
+            .setPrevious(previous)
+            .setPreviousTermId(raft.termIdAt(previous))
             .setCommit(log.commit());
     entries.forEach(entry -> append.addEntries(entry.bytes));
     raft.send(follower, raft.message().setAppend(append));

@@ -7,6 +7,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Halt;
 import dev.flotilla.wire.raft.HeartbeatReply;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.MemberStatus;
@@ -91,14 +92,22 @@ final class Raft {
     this.now = now;
     // A leader that is well gets the time to reach this node.
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
-    if (hardState.isBlank()) {
-      role = new NonMember(this);
-    } else if (record.getIncarnation() == node.incarnation()) {
-      boolean isLone = log.membership().getVotersList().equals(List.of(node.name()));
-      role = isLone ? Recovering.underMark(this) : new Follower(this, "");
-    } else {
-      role = new Recovering(this);
+    role = firstRole();
+  }
+
+  private Role firstRole() {
+    Halt halt = hardState.halt();
+    if (halt != null) {
+      return new Halted(this, halt);
     }
+    if (hardState.isBlank()) {
+      return new NonMember(this);
+    }
+    if (hardState.incarnation() == node.incarnation()) {
+      boolean isLone = log.membership().getVotersList().equals(List.of(node.name()));
+      return isLone ? Recovering.underMark(this) : new Follower(this, "");
+    }
+    return new Recovering(this);
   }
 
   // Inputs.
@@ -121,12 +130,17 @@ final class Raft {
       LOG.error("Shard {} has grown since this disk was copied. Its copy here is given up", shard);
       NonMember.retire(this, Membership.getDefaultInstance());
     }
+    if (role instanceof Halted) {
+      enterEra(HardState.era(message.getTerm()));
+    }
     noteLives(from, message);
     if (takesPart()) {
       recoverIfOutlived(log.membership().getLivesMap());
     }
     if (!takesPart()) {
       role.receive(from, message);
+    } else if (message.hasHalt()) {
+      Halted.onNotice(log, message.getHalt());
     } else if (message.hasProbe()) {
       answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasStatus()) {
@@ -193,7 +207,7 @@ final class Raft {
 
   /**
    * The catalog has published this era, so the replica takes no further part in an earlier one. A
-   * leader steps down, and a replica that does not trust its disk still does not.
+   * leader steps down, a halt ends, and a replica that does not trust its disk still does not.
    */
   void enterEra(long era) {
     long first = HardState.firstTermOf(era);
@@ -201,6 +215,9 @@ final class Raft {
       observe(first);
     } else if (first > term()) {
       hardState.enterTerm(first);
+      if (role instanceof Halted) {
+        role = firstRole();
+      }
     }
   }
 
@@ -350,6 +367,14 @@ final class Raft {
     conditionChanged = true;
   }
 
+  /** The id of the term of an entry that this replica has. Only a sound copy can tell. */
+  long termIdAt(Position position) {
+    if (role instanceof Leader leader && position.getTerm() == term()) {
+      return leader.termId;
+    }
+    return condition == Condition.SOUND ? log.termIdAt(position.getIndex()) : Terms.NO_ID;
+  }
+
   Lineage lineage() {
     return Lineage.of(node.name(), sources);
   }
@@ -495,15 +520,15 @@ final class Raft {
    * does shows that the shard has gone on elsewhere, and that history is the one that stands.
    */
   private boolean leadsOutgrownShard(RaftMessage message) {
-    return role instanceof Leader
+    return (role instanceof Leader || role instanceof Halted)
         && log.membership().getVotersCount() == 1
         && HardState.era(message.getTerm()) >= HardState.era(term())
         && (message.hasHeartbeat() || message.getProbe().getCommitted().getVotersCount() > 1);
   }
 
-  /** Whether it is a member that trusts its disk. */
+  /** Whether it is a member that trusts its disk, and has not halted. */
   boolean takesPart() {
-    return !(role instanceof NonMember || role instanceof Recovering);
+    return !(role instanceof NonMember || role instanceof Recovering || role instanceof Halted);
   }
 
   private void observe(long term) {
@@ -536,12 +561,21 @@ final class Raft {
   }
 
   /** A replica that reaches further than the sender's commit may have been added again since. */
-  private void onStatus(String from, MemberStatus status) {
+  boolean retireIfRemoved(MemberStatus status) {
     if (!Memberships.includes(status.getCommitted(), node.name())
         && Positions.isBefore(
             reach(), Positions.later(status.getCommit(), status.getCommitted().getPosition()))) {
       NonMember.retire(this, status.getCommitted());
-    } else if (Memberships.includes(log.membership(), from)
+      return true;
+    }
+    return false;
+  }
+
+  private void onStatus(String from, MemberStatus status) {
+    if (retireIfRemoved(status)) {
+      return;
+    }
+    if (Memberships.includes(log.membership(), from)
         || Memberships.isNewer(status.getCommitted(), log.committedMembership())) {
       recoverIfOutlived(status.getLivesMap());
     }

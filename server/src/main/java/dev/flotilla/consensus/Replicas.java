@@ -32,6 +32,8 @@ import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.ScrubPoint;
+import dev.flotilla.wire.raft.Sighting;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
@@ -118,9 +120,11 @@ public final class Replicas {
     network.listen(PeerCalls.VERIFIED, (_, point) -> onVerified(point));
     network.serve(ReplicaCalls.CHANGE_MEMBERS, (_, request) -> changeMembers(request));
     network.serve(
-        ReplicaCalls.DESCRIBE_COPY, (_, about) -> completedFuture(describeCopy(about.getShard())));
+        ReplicaCalls.DESCRIBE_COPY,
+        (_, about) -> completedFuture(describeCopy(about.getShard(), about.getSought())));
     network.serve(ReplicaCalls.FENCE, (_, order) -> fence(order));
     network.serve(ReplicaCalls.APPOINT, (_, order) -> appoint(order));
+    network.serve(ReplicaCalls.CHECK_SIGHTING, (_, sighting) -> completedFuture(check(sighting)));
     network.onPeerGone(this::onGone);
     context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
     context.metrics().gauge("flotilla.raft.log.entries", logEntries);
@@ -230,6 +234,14 @@ public final class Replicas {
                 .setShard(member.shard())
                 .setEra(Math.toIntExact(member.era()))
                 .build())
+        .toList();
+  }
+
+  /** How far each shard that it leads has come. */
+  public List<Sighting> sightings() {
+    return members.values().stream()
+        .filter(member -> member.leader() != null)
+        .map(Sightings::of)
         .toList();
   }
 
@@ -430,6 +442,10 @@ public final class Replicas {
         .thenApply(hash -> hash.toBuilder().addAllSources(sources).build());
   }
 
+  private Sighting check(Sighting sighting) {
+    return Sightings.check(member(sighting.getShard()), sighting.getStamp());
+  }
+
   private void onVerified(ScrubPoint point) {
     if (hashes.at(point.getShard(), point.getIndex()).isPresent()) {
       Member member = member(point.getShard());
@@ -482,7 +498,7 @@ public final class Replicas {
     Member member = member(order.getShard());
     member.raft.enterEra(order.getEra());
     member.settle();
-    return driver.nextSync().thenApply(_ -> describeCopy(order.getShard()));
+    return driver.nextSync().thenApply(_ -> describeCopy(order.getShard(), order.getSought()));
   }
 
   private CompletableFuture<Empty> appoint(Appointment order) {
@@ -492,8 +508,8 @@ public final class Replicas {
     return driver.nextSync().thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  private Copy describeCopy(int shard) {
-    return Succession.describe(member(shard).raft)
+  private Copy describeCopy(int shard, Stamp sought) {
+    return Succession.describe(member(shard).raft, sought)
         .setRestoredEra(restoredEra(shard))
         .setDiskHung(isDiskHung())
         .build();

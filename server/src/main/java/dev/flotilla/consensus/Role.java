@@ -15,11 +15,13 @@ import java.util.Optional;
  * Candidate  -> Follower    it hears of a leader, or of a later term
  * Leader     -> Follower    it hears of a later term, loses its quorum, or hands over
  * any        -> NonMember    it learns that it has been removed
+ * any        -> Halted      it has proof that its shard has lost committed entries
+ * Halted     -> Follower    the shard is in a later era
  * </pre>
  *
  * A replica starts as a follower if its disk is provably whole, and otherwise as recovering.
  */
-sealed interface Role permits NonMember, Recovering, Follower, Candidate, Leader {
+sealed interface Role permits NonMember, Recovering, Follower, Candidate, Leader, Halted {
   void tick();
 
   /** A follower, candidate or leader gets only the messages of its own term. */

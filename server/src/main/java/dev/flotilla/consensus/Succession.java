@@ -3,9 +3,11 @@ package dev.flotilla.consensus;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Appointment;
 import dev.flotilla.wire.raft.Copy;
+import dev.flotilla.wire.raft.Halt;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Stamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,10 +17,19 @@ final class Succession {
 
   private Succession() {}
 
-  static Copy.Builder describe(Raft raft) {
+  static Copy.Builder describe(Raft raft, Stamp sought) {
     Log log = raft.log;
-    return Copy.newBuilder()
-        .setEmpty(raft.isEmpty())
+    Copy.Builder copy = Copy.newBuilder();
+    Halt halt = raft.hardState.halt();
+    if (halt != null && halt.hasSighting()) {
+      copy.setLacked(halt.getSighting());
+    }
+    if (sought.hasPosition()
+        && log.has(sought.getPosition())
+        && raft.termIdAt(sought.getPosition()) == sought.getTermId()) {
+      copy.setFound(sought);
+    }
+    return copy.setEmpty(raft.isEmpty())
         .setIncarnation(raft.node.incarnation())
         .setEra(Math.toIntExact(HardState.era(raft.term())))
         .setKnowsLeader(raft.knowsLeader())

@@ -153,6 +153,7 @@ public final class Control {
     context.network().serve(FeedCalls.SUCCEED, (predecessor, _) -> succeed(predecessor));
 
     trimmer.start();
+    new Witness(context).start();
     standBy();
   }
 

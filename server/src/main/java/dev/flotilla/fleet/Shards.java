@@ -32,6 +32,13 @@ public final class Shards {
         .toList();
   }
 
+  /** What callers and the status are told of a shard that has halted. */
+  public static String describeHalt(int shard) {
+    return "shard "
+        + shard
+        + " has lost confirmed writes, and is halted until an operator overrides it";
+  }
+
   public static boolean isLedger(int shard) {
     return shard < FIRST_DATA_SHARD;
   }

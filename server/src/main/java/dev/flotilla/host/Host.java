@@ -182,7 +182,7 @@ public final class Host {
   }
 
   private void serve(Network network) {
-    HostPolls.serve(context, this::summary);
+    HostPolls.serve(context, this::summary, replicas::sightings);
     network.serve(
         FleetCalls.HAND_OFF_STREAMS,
         (_, handed) -> {

@@ -7,26 +7,31 @@ import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.placer.SiteSummary;
+import dev.flotilla.wire.raft.Sighting;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Answers the placer for a whole site, so that the central region makes one call for each. */
+/** Answers the placer and the witnesses for a whole site, so that they make one call for each. */
 public final class HostPolls {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeContext context;
   private final Supplier<HostSummary> summary;
+  private final Supplier<List<Sighting>> sightings;
 
-  private HostPolls(NodeContext context, Supplier<HostSummary> summary) {
+  private HostPolls(
+      NodeContext context, Supplier<HostSummary> summary, Supplier<List<Sighting>> sightings) {
     this.context = context;
     this.summary = summary;
+    this.sightings = sightings;
   }
 
   /** {@code summary} gives this host's disk, and the loads of the data shards that it leads. */
-  public static void serve(NodeContext context, Supplier<HostSummary> summary) {
-    HostPolls calls = new HostPolls(context, summary);
+  public static void serve(
+      NodeContext context, Supplier<HostSummary> summary, Supplier<List<Sighting>> sightings) {
+    HostPolls calls = new HostPolls(context, summary, sightings);
     context.network().serve(FleetCalls.POLL_HOSTS, (_, call) -> calls.answer(call));
   }
 
@@ -43,6 +48,9 @@ public final class HostPolls {
   }
 
   private HostSummary.Builder own(HostPoll call) {
+    if (call.getSightingsOnly()) {
+      return HostSummary.newBuilder().setHost(context.name()).addAllSightings(sightings.get());
+    }
     HostSummary.Builder host =
         HostSummary.newBuilder()
             .setHost(context.name())

@@ -46,6 +46,10 @@ final class Monitor {
     gauge(
         "flotilla.replicas.leaderless",
         it -> it.getReplicasList().stream().filter(Monitor::isLeaderless).count());
+    gauge(
+        "flotilla.replicas.halted",
+        it ->
+            it.getReplicasList().stream().filter(each -> each.getRole().equals("halted")).count());
     gauge("flotilla.usage.waiting.seconds", it -> it.getUsageLagMillis() / 1e3);
     gauge("flotilla.backup.lag.seconds", it -> it.getBackupLagMillis() / 1e3);
     gauge("flotilla.disk.free.bytes", _ -> load.getDiskFreeBytes());

@@ -9,9 +9,19 @@ import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.Members;
+import dev.flotilla.wire.raft.Sighting;
 
 /** What the sequencer and the edges can ask of a shard's Raft group. */
 public final class ReplicaCalls {
+  /**
+   * A witness asks a leader about an entry that it saw committed. The leader answers with a later
+   * sighting if it has come through that entry, or is in a later era. Otherwise the call fails, and
+   * the shard halts unless that leader had been deposed.
+   */
+  public static final Method<Sighting, Sighting> CHECK_SIGHTING =
+      new Method<>(
+          540, "replica.check_sighting", Lane.REQUEST, Sighting.parser(), Sighting.parser());
+
   /**
    * Tells the leader which members the shard should have, and is answered at once. The group gets
    * there by itself, through learners and across failovers. Repeat the call until it has settled.

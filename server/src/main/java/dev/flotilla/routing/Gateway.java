@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -30,12 +31,16 @@ public final class Gateway {
 
   static final Method<Passage, Passed> FROM_CENTRE = FROM_SITE.on(Lane.TRUNK);
 
-  /** The calls that come at the rate of creates, each on the lane that it goes on by. */
+  /**
+   * The calls that come at the rate of creates or of elections, each on the lane that it goes on
+   * by.
+   */
   static final ImmutableMap<Integer, Method<?, ?>> ONWARD =
       Stream.<Method<?, ?>>of(
               ControlCalls.CREATE_DATABASE.carrier().on(Lane.TRUNK),
               ControlCalls.DELETE_DATABASE.carrier().on(Lane.TRUNK),
-              ShardCalls.FOLLOW)
+              ShardCalls.FOLLOW,
+              ReplicaCalls.CHECK_SIGHTING)
           .collect(toImmutableMap(Method::number, method -> method));
 
   private Gateway() {}

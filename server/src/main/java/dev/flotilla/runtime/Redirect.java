@@ -27,6 +27,8 @@ public sealed interface Redirect {
      */
     LOST,
     /** With {@code OUTCOME_UNKNOWN}: the node no longer leads, but has outlived the request. */
-    LEADER_LIVES
+    LEADER_LIVES,
+    /** With {@code NOT_LEADER}: the member has halted, so no election is worth waiting for. */
+    HALTED
   }
 }

@@ -3,6 +3,7 @@ package dev.flotilla.shard;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.shard.Detour;
@@ -44,6 +45,9 @@ public abstract class LeaderSearch {
   /** The last member that could not be reached. */
   private String unreachable = "";
 
+  /** What a member that has halted said, or empty. */
+  private String halt = "";
+
   protected LeaderSearch(ShardClient client, Method<?, ?> method) {
     this.method = method;
     this.context = client.context;
@@ -63,6 +67,7 @@ public abstract class LeaderSearch {
   public final void start(int shard, long nowNanos, long deadlineNanos) {
     this.shard = shard;
     this.unreachable = "";
+    this.halt = "";
     this.searchStartNanos = nowNanos;
     this.deadlineNanos = deadlineNanos;
     begin(nowNanos);
@@ -100,6 +105,9 @@ public abstract class LeaderSearch {
     }
     leaders.forget(shard, node);
     String hint = failure.leader();
+    if (failure.redirect() == Advice.HALTED) {
+      halt = failure.getMessage();
+    }
     if (failure.code() == Code.NOT_LEADER && now - sentNanos > HELD_NANOS) {
       searchStartNanos = now;
     }
@@ -179,8 +187,10 @@ public abstract class LeaderSearch {
     withPlacement(placement -> {
       if (membersTried < placement.getMembersCount()) {
         sendTo(placement.getMembers(membersTried++), context.loop().nanoTime());
-      } else {
+      } else if (halt.isEmpty()) {
         leaders.await(shard, this);
+      } else {
+        giveUp(noLeader());
       }
     });
   }
@@ -198,6 +208,7 @@ public abstract class LeaderSearch {
   }
 
   private Failure noLeader() {
-    return Code.UNAVAILABLE.because("shard " + shard + " has no leader within reach");
+    return Code.UNAVAILABLE.because(
+        halt.isEmpty() ? "shard " + shard + " has no leader within reach" : halt);
   }
 }

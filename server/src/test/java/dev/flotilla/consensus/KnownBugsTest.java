@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.sim.Image;
-import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
@@ -15,7 +14,6 @@ import dev.flotilla.wire.placer.FleetNodes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class KnownBugsTest {
@@ -23,41 +21,6 @@ final class KnownBugsTest {
   private static final String LOST = "a leader lacks an acknowledged write";
 
   private final Rig rig = Rig.ofThree(1, Rig.small(Duration.ofSeconds(20)));
-  private final List<Machine> members = Stream.of("a", "b", "c").map(rig::machine).toList();
-
-  @Test
-  @ExpectedToFail(LOST)
-  void twoOldDisksOfRebootedMachinesLoseNoWrite() {
-    Image oldA = rig.machine("a").disk().copy();
-    Image oldB = rig.machine("b").disk().copy();
-    writeWithoutCAndCrash();
-
-    rig.machine("a").disk().restore(oldA);
-    rig.machine("b").disk().restore(oldB);
-    members.forEach(Machine::restart);
-
-    rig.runSeconds(10);
-    assertThat(rig.leader()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(LOST)
-  void aMachineRestoredWithItsMemoryLosesNoWrite() {
-    // The disk and the mark are put back at once, so the node never runs anywhere else.
-    rig.machine("b").crash();
-    Runnable restoreSnapshot = rig.machine("b").disk().moveElsewhere();
-    restoreSnapshot.run();
-    rig.machine("b").restart();
-    rig.runSeconds(2);
-    writeWithoutCAndCrash();
-
-    restoreSnapshot.run();
-    rig.machine("b").restart();
-    rig.machine("c").restart();
-
-    rig.runSeconds(10);
-    assertThat(rig.leader()).isEmpty();
-  }
 
   @Test
   @ExpectedToFail(LOST)
@@ -89,26 +52,6 @@ final class KnownBugsTest {
   }
 
   @Test
-  @ExpectedToFail(LOST)
-  void aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost() {
-    Rig grown = new Rig(1, Rig.SMALL, "a", "b", "c");
-    grown.found(SHARD, "a");
-    grown.write(3);
-    grown.machine("a").crash();
-    Runnable moveBack = grown.machine("a").disk().moveElsewhere();
-    grown.machine("a").restart();
-    grown.moveTo(SHARD, List.of("a", "b", "c"));
-    grown.write(3);
-    grown.world.machines().forEach(Machine::crash);
-
-    moveBack.run();
-    grown.machine("a").restart();
-
-    grown.runSeconds(20);
-    assertThat(grown.leader()).isEmpty();
-  }
-
-  @Test
   @ExpectedToFail("the sound copy")
   void aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot() {
     rig.machine("c").crash();
@@ -126,12 +69,5 @@ final class KnownBugsTest {
     assertThat(rig.state("c", SHARD).get(ByteString.copyFrom(key)))
         .as("the sound copy")
         .isEqualTo(sound);
-  }
-
-  private void writeWithoutCAndCrash() {
-    rig.loseMessagesOf("c");
-    rig.write(5);
-    members.forEach(Machine::crash);
-    rig.loseNoMessages();
   }
 }

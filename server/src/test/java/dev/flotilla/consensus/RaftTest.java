@@ -1,7 +1,6 @@
 package dev.flotilla.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
@@ -95,10 +94,11 @@ final class RaftTest {
   }
 
   @Test
-  void stopsIfALeaderContradictsACommittedEntry() {
+  void haltsAndKeepsItsLogIfALeaderContradictsACommittedEntry() {
     append(2, Positions.of(1, 1), 2, 2);
-    assertThatThrownBy(() -> append(3, Positions.of(1, 1), 0, 3))
-        .hasMessageContaining("contradicts");
+    append(3, Positions.of(1, 1), 0, 3);
+    assertThat(raft.role()).isInstanceOf(Halted.class);
+    assertThat(raft.log.last()).isEqualTo(Positions.of(2, 2));
   }
 
   /** Section 5.4.2, figure 8. */

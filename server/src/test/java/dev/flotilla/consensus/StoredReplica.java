@@ -11,7 +11,9 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.raft.Stamp;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,40 @@ public record StoredReplica(View disk, int shard) {
     return change instanceof Batch.Put put
         && put.space() == Space.STATE
         && Bytes.indexOf(put.key(), Keys.terms(shard)) != 0;
+  }
+
+  /** If the entry that {@code batch} applies opens a term, its stamp. */
+  public static Optional<Stamp> openingIn(Batch batch, Applied entry) {
+    return batch.changes().getFirst() instanceof Batch.Put(Space space, byte[] key, byte[] value)
+            && space == Space.STATE
+            && Arrays.equals(key, Keys.termOpenedAt(entry.shard, entry.index))
+        ? Optional.of(Records.parse(Stamp.parser(), value))
+        : Optional.empty();
+  }
+
+  /** The shards whose replicas {@code batch} stores as halted. */
+  public static List<Integer> haltedBy(Batch batch) {
+    List<Integer> shards = new ArrayList<>();
+    for (Batch.Change change : batch.changes()) {
+      if (change instanceof Batch.Put(Space space, byte[] key, byte[] value)
+          && space == Space.LOG
+          && key[0] == Keys.records()[0]
+          && Records.parse(ReplicaRecord.parser(), value).hasHalt()) {
+        shards.add(Keys.shardOfRecord(key));
+      }
+    }
+    return shards;
+  }
+
+  /** The first entries of the terms that have been applied, latest first. */
+  public List<Stamp> openings() {
+    List<Stamp> openings = new ArrayList<>();
+    try (View.Scan scan = disk.scanPrefix(Space.STATE, Keys.terms(shard))) {
+      while (scan.next()) {
+        openings.add(Records.parse(Stamp.parser(), scan.value()));
+      }
+    }
+    return openings;
   }
 
   public ReplicaRecord record() {

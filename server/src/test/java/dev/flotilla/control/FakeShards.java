@@ -104,7 +104,8 @@ final class FakeShards {
                 .setShortOfDisk(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE) == 0)
                 .setSpareBytes(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE))
                 .addAllShards(loads(context.name()))
-                .build());
+                .build(),
+        List::of);
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,

@@ -94,10 +94,18 @@ public final class Disk {
    * it back to the first machine, which has kept its disk and its mark.
    */
   public Runnable moveElsewhere() {
+    Runnable moveBack = copyWithMark();
+    forgetIncarnation();
+    return moveBack;
+  }
+
+  /**
+   * Copies the disk and the mark, as a virtual machine's snapshot does. The result restores both.
+   */
+  public Runnable copyWithMark() {
     Image left = synced();
     SyncPoint markLeft = mark;
     List<SyncPoint> historyLeft = List.copyOf(markHistory);
-    forgetIncarnation();
     return () -> {
       restore(left);
       mark = markLeft;

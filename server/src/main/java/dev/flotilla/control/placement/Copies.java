@@ -13,6 +13,7 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.Stamp;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,9 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   public PendingOverride consent() {
     Position least = best().map(node -> of(node).getLast()).orElse(Position.getDefaultInstance());
     PendingOverride earlier = placement.getPending();
-    return PendingOverride.newBuilder()
+    PendingOverride.Builder accepted = PendingOverride.newBuilder();
+    best().map(this::of).filter(Copy::hasFound).map(Copy::getFound).ifPresent(accepted::setSought);
+    return accepted
         .setLeast(least)
         .setFoundsEmpty(earlier.getFoundsEmpty() && !Positions.isBefore(least, earlier.getLeast()))
         .build();
@@ -56,6 +59,7 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return withoutHungDisks()
         .best()
         .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
+        .filter(node -> of(node).hasFound() || !accepted.hasSought())
         .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));
   }
 
@@ -72,6 +76,14 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     if (areAllEmpty() && !missing(Shards.holders(placement)).isEmpty()) {
       throw refusal("no member that is up has a copy");
     }
+  }
+
+  /** The latest of the committed entries that copies have halted for lack of. */
+  Optional<Stamp> lacked() {
+    return byNode.values().stream()
+        .filter(Copy::hasLacked)
+        .map(Copy::getLacked)
+        .max(comparing(Stamp::getPosition, Positions.ORDER));
   }
 
   Copy of(String node) {
@@ -111,14 +123,19 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return 2 * missing(nodes).size() < nodes.size();
   }
 
-  /** Between equal logs a sound state decides, and then the order of the placement. */
+  /**
+   * A copy that has the entry for which others have halted comes first, since their logs may be
+   * longer. Between equal logs a sound state decides, and then the order of the placement.
+   */
   private Optional<String> best() {
     return Shards.holders(placement).stream()
         .filter(node -> byNode.containsKey(node) && isOfUse(of(node)))
         .max(
             comparing(
                 this::of,
-                comparing(Copy::getLast, Positions.ORDER).thenComparing(Copies::isSound)));
+                comparing(Copy::hasFound)
+                    .thenComparing(Copy::getLast, Positions.ORDER)
+                    .thenComparing(Copies::isSound)));
   }
 
   /** A log with no state is of use only if it continues the log of a sound copy. */

@@ -1,17 +1,13 @@
 package dev.flotilla.control.placement;
 
-import com.google.common.collect.Multimaps;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.protocol.FleetCalls;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.placer.LedEra;
-import dev.flotilla.wire.placer.SiteSummary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** What the sequencer has heard of the hosts and their shards, from one host poll a site. */
 public final class HostReports {
   private static final long UNMEASURED_BYTES = 128 << 20;
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** Since when a host has answered every host poll, or missed every one. */
   private record Streak(boolean present, long sinceNanos) {}
 
   private final Epoch epoch;
   private final Policy policy;
+  private final SitePolls polls;
   private final SharedRun<Void> rolls;
   private final Map<Integer, ShardLoad> loads = new HashMap<>();
 
@@ -42,6 +38,13 @@ public final class HostReports {
   public HostReports(Epoch epoch, Policy policy) {
     this.epoch = epoch;
     this.policy = policy;
+    this.polls =
+        new SitePolls(
+            epoch.context,
+            HostPoll.newBuilder()
+                .setShardBytes(policy.shardBytes())
+                .setHotRequestsPerSecond(policy.hotRequestsPerSecond())
+                .build());
     this.rolls = new SharedRun<>(epoch.context.loop(), Duration.ZERO, this::callRoll);
   }
 
@@ -130,39 +133,7 @@ public final class HostReports {
   private CompletableFuture<Void> callRoll() {
     List<Node> hosts = epoch.context.topology().with(Role.HOST);
     Map<String, HostSummary> answers = new TreeMap<>();
-    List<CompletableFuture<Void>> sites =
-        Multimaps.index(hosts, Node::site).asMap().values().stream()
-            .map(site -> callSite(site.stream().map(Node::name).toList(), answers))
-            .toList();
-    return Futures.all(sites).thenRun(() -> note(hosts, answers));
-  }
-
-  /** A host that its site's speaker could not reach is asked directly, as all are if that fails. */
-  private CompletableFuture<Void> callSite(List<String> hosts, Map<String, HostSummary> answers) {
-    String speaker = hosts.stream().filter(this::isPresent).findFirst().orElse(hosts.getFirst());
-    return call(speaker, hosts, answers)
-        .thenCompose(_ ->
-            Futures.all(
-                hosts.stream()
-                    .filter(host -> !host.equals(speaker) && !answers.containsKey(host))
-                    .map(host -> call(host, List.of(), answers))
-                    .toList()));
-  }
-
-  private CompletableFuture<Void> call(
-      String host, List<String> others, Map<String, HostSummary> answers) {
-    HostPoll call =
-        HostPoll.newBuilder()
-            .addAllHosts(others)
-            .setShardBytes(policy.shardBytes())
-            .setHotRequestsPerSecond(policy.hotRequestsPerSecond())
-            .build();
-    return epoch
-        .context
-        .network()
-        .call(host, FleetCalls.POLL_HOSTS, call, TIMEOUT)
-        .exceptionally(_ -> SiteSummary.getDefaultInstance())
-        .thenAccept(site -> site.getHostsList().forEach(it -> answers.put(it.getHost(), it)));
+    return polls.take(it -> answers.put(it.getHost(), it)).thenRun(() -> note(hosts, answers));
   }
 
   private void note(List<Node> hosts, Map<String, HostSummary> answers) {

@@ -1,5 +1,7 @@
 package dev.flotilla.control.placement;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
 import dev.flotilla.consensus.Positions;
@@ -14,6 +16,7 @@ import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.Stamp;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,9 +32,19 @@ public record OverrideSteps(Caller network) {
   /** A node answers an order only after a sync, and the best copy may be on a slow disk. */
   private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Asks each member and each joiner what it has. It changes nothing, and does not fail. */
+  /**
+   * Asks each member and each joiner what it has. If one has halted for lack of an entry, it asks
+   * them again who has that entry. It changes nothing, and does not fail.
+   */
   public CompletableFuture<Copies> survey(Placement placement) {
-    CopyQuery query = CopyQuery.newBuilder().setShard(placement.getShard()).build();
+    return survey(placement, placement.getPending().getSought())
+        .thenCompose(first ->
+            first.lacked().map(it -> survey(placement, it)).orElse(completedFuture(first)));
+  }
+
+  private CompletableFuture<Copies> survey(Placement placement, Stamp sought) {
+    CopyQuery query =
+        CopyQuery.newBuilder().setShard(placement.getShard()).setSought(sought).build();
     return Futures.gather(
             Shards.holders(placement),
             node -> network.call(node, ReplicaCalls.DESCRIBE_COPY, query, SURVEY_TIMEOUT))
@@ -47,7 +60,12 @@ public record OverrideSteps(Caller network) {
    */
   public CompletableFuture<?> carryOut(Entry published, Copies surveyed) {
     Placement decided = published.getPlacement();
-    Fence fence = Fence.newBuilder().setShard(decided.getShard()).setEra(decided.getEra()).build();
+    Fence fence =
+        Fence.newBuilder()
+            .setShard(decided.getShard())
+            .setEra(decided.getEra())
+            .setSought(decided.getPending().getSought())
+            .build();
     return Futures.gather(
             surveyed.withoutHungDisks().byNode().keySet(),
             node -> network.call(node, ReplicaCalls.FENCE, fence, ORDER_TIMEOUT))

@@ -230,8 +230,14 @@ final class Reports {
     }
     shards.stream()
         .filter(shard -> shard.leader() == null)
-        .forEach(shard -> obstacles.add("shard " + shard.shard() + " has no leader within reach"));
+        .forEach(shard -> obstacles.add(whyLeaderless(shard)));
     return obstacles;
+  }
+
+  private static String whyLeaderless(ShardState shard) {
+    return shard.replicas().stream().anyMatch(replica -> replica.role().equals("halted"))
+        ? Shards.describeHalt(shard.shard())
+        : "shard " + shard.shard() + " has no leader within reach";
   }
 
   private NodeState nodeState(Topology.Node node) {

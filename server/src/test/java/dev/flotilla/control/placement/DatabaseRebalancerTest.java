@@ -54,7 +54,8 @@ class DatabaseRebalancerTest {
       int first = 2 * hosts.indexOf(host);
       HostPolls.serve(
           world.context(host.name()),
-          () -> HostSummary.newBuilder().addShards(load(first)).addShards(load(first + 1)).build());
+          () -> HostSummary.newBuilder().addShards(load(first)).addShards(load(first + 1)).build(),
+          List::of);
     }
     Epoch epoch = new Epoch(world.context("central-a"), null, null, null, 1);
     HostReports hostReports = new HostReports(epoch, POLICY);

@@ -55,6 +55,10 @@ enum Check {
 
   /** Scrubs and digests find drift only where it was planted. */
   NO_FALSE_ALARM,
+  /** No replica halts unless its shard has lost committed entries or had two leaders in a term. */
+  SOUND_SHARDS_GO_ON,
+  /** A shard that lacks what it had committed 1.5 s before a set-back stops within 1.5 s. */
+  LOSS_IS_LOUD,
 
   /** Once the faults end, the fleet serves everything again. */
   PROGRESS,

@@ -26,9 +26,17 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite) {
 
   /** Boots the fleet, and waits until all of its shards have been founded. */
   Fleet boot(long seed) {
+    return boot(seed, Set.of());
+  }
+
+  /** The same, but for some nodes that no fleet file names, and that are not installed yet. */
+  Fleet boot(long seed, Set<String> joiners) {
+    Topology founders =
+        new Topology(
+            topology().nodes().stream().filter(it -> !joiners.contains(it.name())).toList());
     Scenario scenario =
         new Scenario(
-            topology(),
+            founders,
             EnumSet.noneOf(Fault.class),
             Tuning.DEFAULT,
             /* objectMemoryBytes= */ 1 << 30,
@@ -36,7 +44,14 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite) {
             Policy.DEFAULT.lostAfter(),
             /* clockDrift= */ 0.0005,
             /* isLong= */ false);
-    World world = new World(seed, scenario.topology());
+    World world = new World(seed, topology());
+    if (!joiners.isEmpty()) {
+      joiners.forEach(name -> world.machine(name).uninstall());
+      for (Node founder : founders.nodes()) {
+        world.machine(founder.name()).setFleetFile(founders);
+        world.machine(founder.name()).restart();
+      }
+    }
     world.network().setLatency(this::latencyNanos);
     Fleet fleet = new Fleet(world, scenario, Policy.DEFAULT);
     fleet.boot();

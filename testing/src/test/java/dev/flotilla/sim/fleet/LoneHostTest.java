@@ -10,16 +10,20 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.NodeRecord;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A fleet's only host reboots while the central store is down. */
+/** A fleet's only host has no other member that could tell it what it has lost. */
 class LoneHostTest {
-  private final Fleet fleet = new Globe(1, 1, 1).boot(1);
+  private static final List<String> JOINERS = List.of("site-2-a", "site-3-a");
+
+  private final Fleet fleet = new Globe(1, 3, 1).boot(1, Set.copyOf(JOINERS));
   private final World world = fleet.world();
   private final Machine host = world.machine("site-1-a");
   private final Database database = create();
@@ -68,6 +72,45 @@ class LoneHostTest {
     fleet.awaitHealth();
     assertThat(fleet.reports().get(host.name()).getReplicasList())
         .allMatch(replica -> replica.getTerm() >>> 32 == 0);
+  }
+
+  @Test
+  void itHaltsOnTheDiskAndMarkThatItLeftUntilTheLaterMembersReturn() {
+    Notebook notebook = new Notebook(fleet, new Client(fleet), host, "notes");
+    host.crash();
+    Runnable moveBack = host.disk().moveElsewhere();
+    host.restart();
+    grow();
+    assertThat(world.await(notebook.write(host))).isTrue();
+    world.runFor(ofSeconds(2));
+    host.crash();
+    JOINERS.forEach(name -> world.machine(name).crash());
+
+    moveBack.run();
+    host.restart();
+    world.runFor(ofSeconds(20));
+    assertThat(notebook.read(host).failure()).hasMessageContaining("has lost confirmed writes");
+
+    JOINERS.forEach(name -> world.machine(name).restart());
+    fleet.awaitHealth();
+    assertThat(notebook.read(host).value()).containsExactly(1L);
+  }
+
+  private void grow() {
+    for (String name : JOINERS) {
+      fleet.awaitHealth();
+      NodeRecord record =
+          world.topology().records().stream()
+              .filter(it -> it.getName().equals(name))
+              .findFirst()
+              .orElseThrow();
+      Deadline deadline = new Deadline(host.context().loop());
+      world.await(fleet.edge(host).management().fleet().putNode(record, deadline));
+      world.machine(name).install();
+      world.runFor(ofSeconds(30));
+    }
+    assertThat(fleet.reports().get(host.name()).getReplicasList())
+        .allMatch(replica -> replica.getMembersCount() == 3);
   }
 
   private void rebootHost() {

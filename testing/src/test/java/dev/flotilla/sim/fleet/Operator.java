@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +41,7 @@ final class Operator {
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
   private final Fleet fleet;
-  private final Workload workload;
+  private final Consumer<Boolean> holdCreates;
 
   /** By shard, the last entry of the catalog that creates a database. */
   private final Map<Integer, Long> lastCreates = new TreeMap<>();
@@ -51,9 +52,9 @@ final class Operator {
   private long version;
   private boolean hasOrdered;
 
-  Operator(Fleet fleet, Workload workload) {
+  Operator(Fleet fleet, Consumer<Boolean> holdCreates) {
     this.fleet = fleet;
-    this.workload = workload;
+    this.holdCreates = holdCreates;
     fleet.world().network().observe(this::onMessage);
   }
 
@@ -62,7 +63,7 @@ final class Operator {
    * overridden shard lacks had been acknowledged, and rightly marks that database as lost.
    */
   void prepare() {
-    workload.holdCreates(true);
+    holdCreates.accept(true);
   }
 
   /** Overrides about half of the shards that lack no create, whether or not they need it. */
@@ -100,7 +101,7 @@ final class Operator {
       fleet.world().runFor(ORDER_LIFE);
       fleet.awaitHealth();
     }
-    workload.holdCreates(false);
+    holdCreates.accept(false);
   }
 
   private void onMessage(Message message) {

@@ -28,12 +28,24 @@ enum PlantedBug {
       "consensus/Raft",
       "term >= term() && !Positions.isBefore(request.getLast(), reach())",
       "term >= term()"),
-  VOTE_FROM_OLD_DISK("consensus/Raft", "record.getIncarnation() == node.incarnation()", "true"),
+  VOTE_FROM_OLD_DISK("consensus/Raft", "hardState.incarnation() == node.incarnation()", "true"),
   RECOVERY_FORGETS_FLOOR("consensus/Recovering", "floor = bestReach();", "floor = Positions.NONE;"),
-  OVERRIDE_TAKES_THE_WORST_COPY("control/placement/Copies", ".max( comparing(", ".min(comparing("),
+  OVERRIDE_TAKES_THE_WORST_COPY(
+      "control/placement/Copies", ".max( comparing( this::of", ".min(comparing(this::of"),
   ANY_COPY_BEGINS_AN_ERA(
       "consensus/HardState", "return Positions.startOfEra(era(term));", "return Positions.NONE;"),
   OPEN_OVERRIDE_IS_FORGOTTEN("control/placement/Overrides", "resumeIfDue(placement);", ""),
+  WITNESS_SEES_UNCOMMITTED_ENTRIES(
+      "consensus/Sightings", "member.appliedStamp()", "member.stampOf(member.raft.log.last())"),
+  DEPOSED_LEADER_JUDGES_A_SIGHTING(
+      "consensus/Sightings",
+      "leader.append(LogEntry.newBuilder().setSighting(sighted));",
+      "Halted.halt(member.raft, Halt.getDefaultInstance());"),
+  WITNESS_GOES_BY_THE_INDEX("control/Witness", "stamp.getTermId() == last.getTermId()", "true"),
+  WITNESS_FORGETS_AT_A_RESTART("control/Witness", "sightings.put(stored.getShard(), stored);", ""),
+  SIGHTING_OF_AN_EARLIER_ERA_COUNTS(
+      "consensus/Sightings", "Terms.eraOf(sighted) < member.era()", "false"),
+  FOLLOWER_IGNORES_THE_TERMS_ID("consensus/Follower", "ownId == leadersId ||", "true ||"),
   READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
   READ_TAKES_AN_EARLIER_ROUND(
       "consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),

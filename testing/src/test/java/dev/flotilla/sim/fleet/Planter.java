@@ -41,6 +41,9 @@ final class Planter implements Callable<Integer> {
   @Option(names = "--reshaping", description = "Try only the seeds that add and drain nodes.")
   private boolean reshaping;
 
+  @Option(names = "--set-backs", description = "Try only runs that set disks back.")
+  private boolean setBacks;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logs.hide();
@@ -67,9 +70,9 @@ final class Planter implements Callable<Integer> {
     return Long.parseLong(failure.split(" ")[1]);
   }
 
-  private static boolean isClean(long seed) {
+  private boolean isClean(long seed) {
     try {
-      Simulation.run(seed);
+      Simulate.run(seed, setBacks);
       return true;
     } catch (AssertionError violation) {
       return false;
@@ -101,6 +104,7 @@ final class Planter implements Callable<Integer> {
             "--max-failures=1",
             "--seeds=" + seeds,
             "--reshaping=" + reshaping,
+            "--set-backs=" + setBacks,
             "--threads=" + threads));
     Process simulator = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);

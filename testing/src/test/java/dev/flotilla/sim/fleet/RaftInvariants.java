@@ -5,6 +5,7 @@ import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
 import static dev.flotilla.sim.fleet.Check.NO_FALSE_ALARM;
 import static dev.flotilla.sim.fleet.Check.ONE_LEADER_A_TERM;
 import static dev.flotilla.sim.fleet.Check.OUTLASTS_A_SITE;
+import static dev.flotilla.sim.fleet.Check.SOUND_SHARDS_GO_ON;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
@@ -196,6 +197,8 @@ final class RaftInvariants {
   }
 
   private void onWrite(Batch batch) {
+    List<Integer> halted = StoredReplica.haltedBy(batch);
+    SOUND_SHARDS_GO_ON.require(halted.isEmpty(), "the shards %s halt", halted);
     StoredReplica.appliedBy(batch)
         .ifPresent(entry -> {
           if (batch.changes().stream()

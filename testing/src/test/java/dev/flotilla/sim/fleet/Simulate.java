@@ -42,6 +42,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--reshaping", description = "Run only the seeds that add and drain nodes.")
   private boolean reshaping;
 
+  @Option(names = "--set-backs", description = "Give each seed only a run that sets disks back.")
+  private boolean setBacks;
+
   private final long startNanos = System.nanoTime();
   private long clean;
   private long failed;
@@ -59,7 +62,7 @@ public final class Simulate implements Callable<Integer> {
   public Integer call() {
     if (replay != null) {
       Logs.show(messages ? Level.TRACE : Level.DEBUG);
-      System.out.println(Simulation.run(replay));
+      System.out.println(run(replay, setBacks));
       return 0;
     }
     Logs.hide();
@@ -73,11 +76,23 @@ public final class Simulate implements Callable<Integer> {
     return failed == 0 ? 0 : 1;
   }
 
+  /** One seed in eight also has a run that sets disks back, which its summary leaves out. */
+  static Summary run(long seed, boolean onlySetBack) {
+    if (onlySetBack) {
+      return SetBack.run(seed);
+    }
+    Summary summary = Simulation.run(seed);
+    if (seed % 8 == 0) {
+      SetBack.run(seed);
+    }
+    return summary;
+  }
+
   private void work(AtomicLong next) {
     for (long seed; !hasEnough() && (seed = next.getAndIncrement()) < from + seeds; ) {
       try {
         if (!reshaping || Simulation.reshapes(seed)) {
-          onClean(Simulation.run(seed));
+          onClean(run(seed, setBacks));
         }
       } catch (RuntimeException | Error thrown) {
         onFailed(seed, thrown);

@@ -40,7 +40,7 @@ final class Simulation implements AutoCloseable {
     Management management = new Management(fleet, client);
     Transactions transactions = new Transactions(fleet, client);
     this.workload = new Workload(fleet, client, management, transactions, scenario);
-    this.operator = new Operator(fleet, workload);
+    this.operator = new Operator(fleet, workload::holdCreates);
     this.nemesis = new Nemesis(fleet, operator, scenario.faults());
     this.reshaper = new Reshaper(fleet, client, reshaping);
     this.audit = new Audit(fleet, management, transactions);

@@ -21,6 +21,17 @@ class SimulationTest {
     assertThat(Simulation.run(seed).successes()).isPositive();
   }
 
+  static LongStream setBackSeeds() {
+    return LongStream.rangeClosed(1, 30);
+  }
+
+  /** To look into a failure, add {@code --set-backs} to the replay. */
+  @ParameterizedTest
+  @MethodSource("setBackSeeds")
+  void aSetBackLosesNothingInSilence(long seed) {
+    assertThat(SetBack.run(seed).successes()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {101, 102, 103, 104, 105, 106, 107, 108})
   void aSeedReplaysExactly(long seed) {
