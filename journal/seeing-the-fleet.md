@@ -12,7 +12,7 @@ The figures are from throwaway programs, on 18 shared cores with a load average 
 | A row in the central store for each call | Reasoned only. It doubles the rows of a create, and cannot record a token minted in an outage. |
 | The catalog's feed | Reasoned only. It has no refusals and no mints, and it is trimmed. |
 | A log line for each call | Reasoned only. At 6,000 creates a second the 80 MB of logs would hold about a minute. |
-| Rings on each edge's own disk, read by asking every edge | Chosen. No message and no store operation. A lost disk loses its part. |
+| Rings on each edge's own disk, read by asking every edge | Chosen. No message and no store operation. A lost disk loses its part, so the list later [moved to the ledger](audit-in-the-ledger.md). |
 
 One edge took 5,100 creates a second, and the audit was 9% of its profile, or 14 µs a call. Only a ninth of that was
 RocksDB; half was a regular expression that keeps tokens out, and a second parse of the body. The expression has

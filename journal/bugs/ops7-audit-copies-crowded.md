@@ -2,7 +2,7 @@
 
 - **Promise:** S26, S27
 - **State:** fixed
-- **Test:** `AuditTest.aCallThatHadToWaitForItsCopyGetsIt`
+- **Test:** `AuditTest.callsWaitForTheLedgerInBoundedRoomAndRefusalsPushOutNoOthers`
 - **Cost:** An edge reads each entry back from its store once. After the upgrade it copies the entries that it already has.
 
 An independent test of the operator's tools paused the other edges, sent 21,000 calls with a bad token and then an operator's call, and later took that edge's disk. The call was gone.

@@ -5,7 +5,7 @@ import { describe, it } from "node:test";
 import type { AuditPage } from "../generated/openapi.js";
 import { flotilla } from "../support/cluster.js";
 import { call, ok } from "../support/http.js";
-import { times } from "../support/wait.js";
+import { eventually, times } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
 export async function audited(query: string, cursor = ""): Promise<AuditPage["entries"]> {
@@ -13,6 +13,12 @@ export async function audited(query: string, cursor = ""): Promise<AuditPage["en
     await cluster.admin<AuditPage>(`/audit?${query}${cursor && `&cursor=${cursor}`}`),
   );
   return [...page.entries, ...(page.next_cursor ? await audited(query, page.next_cursor) : [])];
+}
+
+/** The entries, once so many have reached the ledger. */
+export async function auditedOnce(count: number, query: string): Promise<AuditPage["entries"]> {
+  await eventually(async () => assert.ok((await audited(query)).length >= count));
+  return audited(query);
 }
 
 export async function logOf(node: string): Promise<Record<string, unknown>[]> {
@@ -38,7 +44,7 @@ describe("the audit list", () => {
     ];
     await account.names();
 
-    const entries = (await audited(`organization=${account.slug}`)).reverse();
+    const entries = (await auditedOnce(5, `organization=${account.slug}`)).reverse();
     const base = `/v1/organizations/${account.slug}/databases`;
     const create = { name: "app", group: "default" };
     assert.deepEqual(
@@ -70,7 +76,7 @@ describe("the audit list", () => {
   it("puts a call down to its token's account if the path names none", async () => {
     const { slug, token } = await cluster.newAccount();
     ok(await call(`${cluster.edge(0)}/v1/auth/api-tokens/deploy`, { method: "POST", token }));
-    const entries = await audited(`organization=${slug}&caller=account`);
+    const entries = await auditedOnce(1, `organization=${slug}&caller=account`);
     assert.deepEqual(
       entries.map((it) => it.path),
       ["/v1/auth/api-tokens/deploy"],
@@ -87,7 +93,10 @@ describe("the audit list", () => {
     ok(await account.call("/databases/shop", { method: "DELETE", token }, 1));
     ok(await account.tryDelete("other"));
 
-    const entries = await audited(`organization=${account.slug}&database=shop&method=DELETE`);
+    const entries = await auditedOnce(
+      2,
+      `organization=${account.slug}&database=shop&method=DELETE`,
+    );
     assert.deepEqual(
       entries.map((it) => [it.caller, it.api_token?.name]),
       [
@@ -97,10 +106,44 @@ describe("the audit list", () => {
     );
   });
 
+  it("tells a replayed delete from a real one, and shows a name that is a hash", async () => {
+    const account = await cluster.newAccount();
+    const name = "0123456789abcdef".repeat(4);
+    for (let round = 0; round < 2; round++) {
+      ok(await account.tryCreate(name));
+      ok(await account.tryDelete(name, "the-same-key"));
+    }
+    const entries = await auditedOnce(4, `organization=${account.slug}&database=${name}`);
+    assert.deepEqual(
+      entries.map((it) => [it.method, it.details.name, it.details.replayed]),
+      [
+        ["DELETE", undefined, "true"],
+        ["POST", name, undefined],
+        ["DELETE", undefined, undefined],
+        ["POST", name, undefined],
+      ],
+    );
+  });
+
+  it("has the expiry of a database", async () => {
+    const account = await cluster.newAccount();
+    const body = { name: "brief", group: "default", expiration: "1s" };
+    ok(await account.call("/databases", { method: "POST", body }));
+    const entries = await auditedOnce(
+      1,
+      `organization=${account.slug}&database=brief&method=DELETE`,
+    );
+    assert.deepEqual(
+      entries.map((it) => [it.caller, it.status]),
+      [["expiry", 200]],
+    );
+    assert.deepEqual(await audited(`organization=${account.slug}&caller=expiry`), entries);
+  });
+
   it("gives each entry once, however it is cut into pages", async () => {
     const account = await cluster.newAccount();
     await times(60, (n) => account.tryCreate(`db-${n}`, undefined, n));
-    const entries = await audited(`organization=${account.slug}&caller=account&limit=7`);
+    const entries = await auditedOnce(60, `organization=${account.slug}&caller=account&limit=7`);
     assert.equal(entries.length, 60);
     assert.equal(new Set(entries.map((it) => it.details.name)).size, 60);
   });
@@ -114,6 +157,7 @@ describe("the audit list", () => {
       });
       await cluster.admin(`/organizations/${secret}`, { method: "PATCH", body: { name: secret } });
     }
+    await auditedOnce(secrets.length, `organization=${account.slug}&caller=account`);
     const logs = await Promise.all(cluster.nodes.map((node) => logOf(node.name)));
     const kept = JSON.stringify([await audited("limit=200"), logs]);
     assert.ok(kept.includes("/admin/v1/organizations/*"));

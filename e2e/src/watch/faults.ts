@@ -5,8 +5,8 @@ import type { AuditPage } from "../generated/openapi.js";
 import { inConsole, signIn } from "../support/browser.js";
 import { assertError, call, ok } from "../support/http.js";
 import type { Node } from "../support/node.js";
-import { eventually, sleep } from "../support/wait.js";
-import { audited, logOf } from "./audit.js";
+import { eventually } from "../support/wait.js";
+import { audited, auditedOnce, logOf } from "./audit.js";
 import { cluster } from "./cluster.js";
 
 function assertAnswers(node: Node, path: string, expected: RegExp): Promise<void> {
@@ -19,23 +19,25 @@ function assertAnswers(node: Node, path: string, expected: RegExp): Promise<void
 describe("as nodes fail", () => {
   const [first, second, third] = cluster.withRole("edge") as [Node, Node, Node];
 
-  it("the console shows which, and the audit list misses an edge's calls only until it is back", () =>
+  it("the console shows which, and the audit list keeps an edge's calls while it is down", () =>
     inConsole(cluster, async (page) => {
       const account = await cluster.newAccount();
       ok(await account.tryCreate("app", undefined, 2));
-      await sleep(1_000); // An entry takes 100 ms to reach the disk.
+      const query = `organization=${account.slug}&caller=account`;
+      await auditedOnce(1, query);
       await signIn(page, cluster.file.admin_token);
       await third.kill();
 
       await page.getByText(`${third.name}: does not answer`).waitFor();
       await page.keyboard.press("3");
       await page.getByText("2 of 3 copies").first().waitFor();
-      assert.deepEqual(ok(await cluster.admin<AuditPage>("/audit")).unreachable, [third.name]);
+      assert.deepEqual(ok(await cluster.admin<AuditPage>("/audit")).unreachable, []);
+      assert.equal((await audited(query)).length, 1);
 
       await third.start();
       await cluster.healthy();
       ok(await account.tryCreate("later", undefined, 2));
-      const entries = await audited(`organization=${account.slug}&caller=account`);
+      const entries = await auditedOnce(2, query);
       assert.deepEqual(
         entries.map((it) => it.details.name),
         ["later", "app"],

@@ -511,7 +511,7 @@ paths:
         - { $ref: "#/components/parameters/organization" }
         - name: caller
           in: query
-          schema: { type: string, enum: [operator, account, denied] }
+          schema: { type: string, enum: [operator, account, denied, expiry] }
         - { name: database, in: query, schema: { type: string } }
         - { name: method, in: query, schema: { type: string, enum: [POST, PUT, PATCH, DELETE] } }
         - { $ref: "#/components/parameters/limit" }
@@ -2065,7 +2065,7 @@ components:
               time: { type: string, format: date-time }
               request_id: { type: string }
               edge: { type: string }
-              caller: { type: string, enum: [operator, account, denied] }
+              caller: { type: string, enum: [operator, account, denied, expiry] }
               api_token:
                 type: [object, "null"]
                 description: The API token that the call was made with. A revoked one has no name.
@@ -2079,7 +2079,7 @@ components:
               status: { type: integer }
         unreachable:
           type: array
-          items: { type: string, description: An edge whose entries are missing. }
+          items: { type: string, description: A ledger shard whose entries are missing. }
         next_cursor:
           type: [string, "null"]
           description: Null at the end. A page may be short, or empty, before that.

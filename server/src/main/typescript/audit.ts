@@ -35,7 +35,7 @@ const COLUMNS: Column<AuditPage["entries"][number]>[] = [
 export function audit(_: URLSearchParams, signal: AbortSignal) {
   const organization = searchField("organization", "Account, then Enter");
   const database = searchField("database", "Database, then Enter");
-  // Every edge may have to read its whole list, which is too much for each key press.
+  // Every ledger shard may have to read its whole list, which is too much for each key press.
   organization.dataset.appliesOn = database.dataset.appliesOn = "change";
   organization.size = database.size = 20;
   const caller = choice("caller", "Caller", {
@@ -43,6 +43,7 @@ export function audit(_: URLSearchParams, signal: AbortSignal) {
     operator: "Operators",
     account: "Accounts",
     denied: "Denied",
+    expiry: "Expiries",
   });
   const method = choice("method", "Method", {
     "": "Every method",
@@ -69,16 +70,13 @@ export function audit(_: URLSearchParams, signal: AbortSignal) {
     gaps.hidden = page.unreachable.length === 0;
     patch(
       gaps,
-      `The calls of these edges are missing, as they do not answer: ${page.unreachable.join(", ")}`,
+      `Some calls may be missing, as these ledger shards do not answer: ${page.unreachable.join(", ")}`,
     );
     return { rows: page.entries, cursor: page.next_cursor };
   }
 
   const list = pagedTable(COLUMNS, load, "No call matches.", signal, fields);
-  const expiry = note(
-    "A database that expires is deleted by no call, and so has no entry for that.",
-  );
-  return [heading("Audit", ...fields), gaps, box("panel", list, expiry)];
+  return [heading("Audit", ...fields), gaps, box("panel", list)];
 }
 
 function twoLines(first: Node | string, second: string) {

@@ -33,7 +33,7 @@ final class AuditCommand implements Callable<Integer> {
   @Option(
       names = "--caller",
       paramLabel = "KIND",
-      description = "Only those of one kind: operator, account or denied.")
+      description = "Only those of one kind: operator, account, denied or expiry.")
   private @Nullable String caller;
 
   @Option(names = "--db", paramLabel = "NAME", description = "Only those about this database.")
@@ -63,7 +63,7 @@ final class AuditCommand implements Callable<Integer> {
     JsonNode all = target.admin().at("audit").getPages("entries", query, limit);
     JsonNode unreachable = all.path("unreachable");
     String missing =
-        "\n\nThe calls of these edges are missing, as they do not answer: "
+        "\n\nSome calls may be missing, as these ledger shards do not answer: "
             + Table.list(unreachable);
     target.print(all, table(all.path("entries")) + (unreachable.isEmpty() ? "" : missing));
     return 0;

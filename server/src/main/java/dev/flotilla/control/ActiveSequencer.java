@@ -17,8 +17,10 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.status.NodeStatus;
+import java.util.function.BiConsumer;
 
 /** What a node runs while it is the active sequencer. */
 final class ActiveSequencer {
@@ -67,12 +69,12 @@ final class ActiveSequencer {
     this.scrubber = new StoreScrubber(epoch);
   }
 
-  void start(Horizon storeHorizon) {
+  void start(Horizon storeHorizon, BiConsumer<String, Database> onExpired) {
     sequencer.shardFeeder().start(databases::deleteUnborn);
     placer.start();
     scrubber.start();
     births.start();
-    new Expiries(epoch, sequencer.checkpoints(), admission, databases).start();
+    new Expiries(epoch, sequencer.checkpoints(), admission, databases, onExpired).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
   }
 

@@ -26,11 +26,14 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.protocol.OrderReceiver;
+import dev.flotilla.routing.MapDirectory;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.AgreedClock;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
@@ -84,6 +87,7 @@ public final class Control {
   private final int operationsPerSecond;
   private final Policy policy;
   private final NodeNames names;
+  private BiConsumer<String, Database> onExpired = (_, _) -> {};
   private @Nullable Standby standby;
   private @Nullable ActiveSequencer active;
   private @Nullable Epoch lastTerm;
@@ -160,6 +164,16 @@ public final class Control {
   /** See {@link Revocations}. */
   public void backUpRevocationsWith(Function<Duration, CompletableFuture<Boolean>> backUp) {
     revocations = new Revocations(context.loop(), backUp);
+  }
+
+  /** The listener hears of each database that this node expires, with its account's slug. */
+  public void onExpired(BiConsumer<String, Database> listener) {
+    this.onExpired = listener;
+  }
+
+  /** Where the shards are, by this node's own copy of the catalog. */
+  public ShardClient.Directory directory() {
+    return new MapDirectory(log.map());
   }
 
   /** Makes way for a standby, so that a planned stop goes unseen, and never takes over again. */
@@ -255,7 +269,7 @@ public final class Control {
       LOG.info("Now the sequencer of epoch {}", epoch.number);
       names.onInOffice();
       active = new ActiveSequencer(epoch, sequencer, operationsPerSecond, policy);
-      active.start(storeHorizon);
+      active.start(storeHorizon, onExpired);
     });
   }
 

@@ -253,6 +253,7 @@ public final class Node {
         new EdgeSettings(
             requireNonNullElse(fleet.secrets().adminToken(), ""),
             fleet.secrets().tokens(),
+            fleet.secrets().node(),
             publicUrl(),
             requireNonNullElse(fleet.domain(), "")));
   }

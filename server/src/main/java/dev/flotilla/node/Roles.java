@@ -7,6 +7,7 @@ import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.edge.audit.AuditLog;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
@@ -127,6 +128,8 @@ public final class Roles {
             services.catalog().get(),
             services.catalogOperationsPerSecond(),
             services.placement());
+    control.onExpired(
+        AuditLog.ofExpiries(context, new ShardClient(context, control.directory()))::addExpiry);
     control.start();
     handOvers.add(control::handOver);
     describers.add(control::describe);

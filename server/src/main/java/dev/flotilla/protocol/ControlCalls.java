@@ -12,6 +12,7 @@ import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.control.Drift;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
@@ -31,8 +32,9 @@ public final class ControlCalls {
   public static final OrderMethod<CreateDatabase, Database> CREATE_DATABASE =
       new OrderMethod<>(102, "control.create_database", CreateDatabase.parser(), Database.parser());
 
-  public static final OrderMethod<DeleteDatabase, Database> DELETE_DATABASE =
-      new OrderMethod<>(103, "control.delete_database", DeleteDatabase.parser(), Database.parser());
+  public static final OrderMethod<DeleteDatabase, DeletedDatabase> DELETE_DATABASE =
+      new OrderMethod<>(
+          103, "control.delete_database", DeleteDatabase.parser(), DeletedDatabase.parser());
 
   /** The sequencer chooses the id. */
   public static final OrderMethod<Group, Group> CREATE_GROUP =

@@ -2,6 +2,7 @@ package dev.flotilla.shard;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
@@ -31,6 +32,10 @@ public final class ShardClient {
           .mapToInt(Placement::getEra)
           .findAny()
           .orElse(0);
+    }
+
+    default List<Integer> ledgerShards() {
+      return known().stream().map(Placement::getShard).takeWhile(Shards::isLedger).toList();
     }
   }
 

@@ -12,7 +12,7 @@ public enum Space {
   ROUTING,
   /** A sequencer's own copy of the catalog. */
   CONTROL,
-  /** The management calls that an edge has answered. */
+  /** The entries of the audit list that no ledger shard has yet. */
   AUDIT,
   /** The databases whose SQL a host will not run. */
   QUARANTINE;

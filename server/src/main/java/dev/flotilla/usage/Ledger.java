@@ -34,6 +34,10 @@ public final class Ledger {
     network.serve(
         LedgerCalls.REPORT, (_, report) -> shards.apply(report.getLedgerShard()).report(report));
     network.serve(
+        LedgerCalls.KEEP_AUDIT, (_, block) -> shards.apply(block.getLedgerShard()).keep(block));
+    network.serve(
+        LedgerCalls.SEARCH_AUDIT, (_, query) -> shards.apply(query.getLedgerShard()).search(query));
+    network.serve(
         LedgerCalls.QUOTAS,
         (_, query) -> shards.apply(query.getLedgerShard()).quotas(query.getVersion()));
   }

@@ -3,6 +3,9 @@ package dev.flotilla.usage;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.audit.AuditBlock;
+import dev.flotilla.wire.audit.AuditPage;
+import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
@@ -33,6 +36,14 @@ public final class LedgerCalls {
 
   public static final Method<CountedQuery, Counted> COUNTED =
       new Method<>(686, "ledger.counted", Lane.BULK, CountedQuery.parser(), Counted.parser());
+
+  public static final Method<AuditQuery, AuditPage> SEARCH_AUDIT =
+      new Method<>(
+          690, "ledger.search_audit", Lane.REQUEST, AuditQuery.parser(), AuditPage.parser());
+
+  /** Answered once the block is committed. It can be repeated, at any ledger shard. */
+  public static final Method<AuditBlock, Empty> KEEP_AUDIT =
+      new Method<>(691, "ledger.keep_audit", Lane.BULK, AuditBlock.parser(), Empty.parser());
 
   /** Answered once these totals, or later ones, are committed. It can be repeated. */
   static final Method<Report, Empty> REPORT =

@@ -19,6 +19,9 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.audit.AuditBlock;
+import dev.flotilla.wire.audit.AuditPage;
+import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.routing.Recalled;
@@ -63,16 +66,21 @@ public final class LedgerShard extends Shard {
   /** A relay sends a few reports a second, so this is reached only when commits stall. */
   private static final int MAX_REPORTS_IN_FLIGHT = 1_024;
 
+  /** Audit entries can wait at their edges, and must not hold up the reports behind them. */
+  private static final int MAX_AUDIT_BYTES_IN_FLIGHT = 1 << 20;
+
   /** How long the data shards get to report again. One that is down cannot be waited for. */
   private static final Duration RECOUNT = Duration.ofSeconds(3);
 
   private final OverLimitSet overLimit;
   private final Hours hours;
   private final SizeAudit audit;
+  private final AuditBlocks auditBlocks;
   private final AgreedClock clock;
   private final Supplier<CommitTime> hostTime;
   private CompletableFuture<Void> clockCheck = completedFuture(null);
   private int reportsInFlight;
+  private int auditBytesInFlight;
 
   /** Until it is done, what this leader has may be from before a loss of entries. */
   private CompletableFuture<Void> recounted = completedFuture(null);
@@ -83,6 +91,7 @@ public final class LedgerShard extends Shard {
     this.clock = new AgreedClock(context, 0);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
+    this.auditBlocks = new AuditBlocks(context.store(), replica.shard());
     this.audit =
         new SizeAudit(
             context.store(),
@@ -188,6 +197,21 @@ public final class LedgerShard extends Shard {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
+  CompletableFuture<Empty> keep(AuditBlock block) {
+    if (auditBytesInFlight >= MAX_AUDIT_BYTES_IN_FLIGHT) {
+      return failedFuture(Code.OVERLOADED.because("the ledger is behind on the audit list"));
+    }
+    auditBytesInFlight += block.getSerializedSize();
+    return propose(Report.newBuilder().setAuditBlock(block).build())
+        .whenComplete((_, _) -> auditBytesInFlight -= block.getSerializedSize())
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  CompletableFuture<AuditPage> search(AuditQuery query) {
+    return readLatest(() -> query)
+        .thenCompose(_ -> context.offload(() -> AuditSearch.run(auditBlocks, query)));
+  }
+
   /** By one wrong clock, it would change an hour that is over. */
   private CompletableFuture<Void> log(Report.Builder report) {
     if (clockCheck.isDone() && clock.isDue()) {
@@ -257,6 +281,10 @@ public final class LedgerShard extends Shard {
   @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
     Report report = Records.parse(Report.parser(), command);
+    if (report.hasAuditBlock()) {
+      auditBlocks.add(report.getAuditBlock(), batch);
+      return;
+    }
     if (report.getAnew() || report.getRestored()) {
       overLimit.startAnew(index, batch);
     }

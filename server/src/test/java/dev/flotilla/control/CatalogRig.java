@@ -24,6 +24,7 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.routing.Candidates;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
@@ -214,7 +215,8 @@ final class CatalogRig {
   }
 
   CompletableFuture<Database> send(DeleteDatabase.Builder delete) {
-    return call(sequencer(), ControlCalls.DELETE_DATABASE, delete.build());
+    return call(sequencer(), ControlCalls.DELETE_DATABASE, delete.build())
+        .thenApply(DeletedDatabase::getDatabase);
   }
 
   Database create(String name) {

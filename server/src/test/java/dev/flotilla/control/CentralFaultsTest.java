@@ -58,7 +58,7 @@ class CentralFaultsTest {
     String old = rig.sequencer();
     world.machine(old).pause();
     Database app = rig.create("app");
-    CompletableFuture<Database> delete =
+    CompletableFuture<?> delete =
         rig.call(old, ControlCalls.DELETE_DATABASE, rig.deleting("app").build());
     CompletableFuture<Database> create =
         rig.call(old, ControlCalls.CREATE_DATABASE, rig.creating("app").build());

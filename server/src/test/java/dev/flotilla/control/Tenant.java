@@ -106,7 +106,7 @@ final class Tenant {
     then(
         rig.call(any(rig.controls), ControlCalls.DELETE_DATABASE, delete.build()),
         answer -> {
-          assertThat(answer).isEqualTo(database);
+          assertThat(answer.getDatabase()).isEqualTo(database);
           deleted.run();
         },
         failure -> {

@@ -70,7 +70,7 @@ public final class EdgeRig {
     edge =
         new Edge(
             context,
-            new EdgeSettings(ADMIN_TOKEN, SECRETS, "", domain),
+            new EdgeSettings(ADMIN_TOKEN, SECRETS, "node", "", domain),
             new RoutingClient(context),
             new ShardClient(context, new ThreeShards()),
             port,

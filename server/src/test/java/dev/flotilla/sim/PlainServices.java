@@ -25,6 +25,6 @@ public final class PlainServices {
         () -> catalog,
         3_000,
         Policy.DEFAULT,
-        new EdgeSettings("admin", List.of("secret"), "", ""));
+        new EdgeSettings("admin", List.of("secret"), "node", "", ""));
   }
 }

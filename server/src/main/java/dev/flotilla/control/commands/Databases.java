@@ -29,6 +29,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.control.DeletedDatabase;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -219,7 +220,7 @@ public final class Databases {
     }
   }
 
-  public void delete(Request<Database> request, DeleteDatabase delete) {
+  public void delete(Request<DeletedDatabase> request, DeleteDatabase delete) {
     String name = delete.getName();
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
@@ -229,7 +230,12 @@ public final class Databases {
     if (first != null && first.hasRefusal()) {
       refusals.repeat(request, first);
     } else if (first != null) {
-      request.onceSettled(first, () -> request.answer().complete(first.getDatabaseDeleted()));
+      DeletedDatabase replayed =
+          DeletedDatabase.newBuilder()
+              .setDatabase(first.getDatabaseDeleted())
+              .setReplayed(true)
+              .build();
+      request.onceSettled(first, () -> request.answer().complete(replayed));
     } else if (latest == null || latest.hasDatabaseDeleted()) {
       refuse.accept(noSuchDatabase(name));
     } else if (mayBeUnborn(latest)) {
@@ -241,7 +247,9 @@ public final class Databases {
     } else if (Moves.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
     } else {
-      request.carryOut(deleting(latest, key), Changes.database(latest));
+      request.carryOut(
+          deleting(latest, key),
+          DeletedDatabase.newBuilder().setDatabase(Changes.database(latest)).build());
     }
   }
 

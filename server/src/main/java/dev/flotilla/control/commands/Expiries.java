@@ -1,5 +1,6 @@
 package dev.flotilla.control.commands;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.control.sequencer.Admission;
@@ -8,10 +9,13 @@ import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.control.DeletedDatabase;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +35,19 @@ public final class Expiries {
   private final Checkpoints checkpoints;
   private final Admission admission;
   private final Databases databases;
+  private final BiConsumer<String, Database> onExpired;
 
-  public Expiries(Epoch epoch, Checkpoints checkpoints, Admission admission, Databases databases) {
+  public Expiries(
+      Epoch epoch,
+      Checkpoints checkpoints,
+      Admission admission,
+      Databases databases,
+      BiConsumer<String, Database> onExpired) {
     this.epoch = epoch;
     this.checkpoints = checkpoints;
     this.admission = admission;
     this.databases = databases;
+    this.onExpired = onExpired;
   }
 
   public void start() {
@@ -72,17 +83,23 @@ public final class Expiries {
             .build();
     return completedFuture(delete.getAccount())
         .thenCompose(account ->
-            admission.<Database>admit(
+            admission.<DeletedDatabase>admit(
                 account, Validity.UNLIMITED, request -> databases.delete(request, delete)))
         .handle((deleted, _) -> {
           if (deleted != null) {
-            LOG.atInfo()
-                .addKeyValue("account", deleted.getAccount())
-                .addKeyValue("database", deleted.getName())
-                .addKeyValue("id", deleted.getRoute().getId())
-                .log("A database has expired");
+            report(deleted.getDatabase());
           }
           return null;
         });
+  }
+
+  private void report(Database expired) {
+    LOG.atInfo()
+        .addKeyValue("account", expired.getAccount())
+        .addKeyValue("database", expired.getName())
+        .addKeyValue("id", expired.getRoute().getId())
+        .log("A database has expired");
+    Entry account = requireNonNull(epoch.log.map().accounts().account(expired.getAccount()));
+    onExpired.accept(account.getAccount().getSlug(), expired);
   }
 }

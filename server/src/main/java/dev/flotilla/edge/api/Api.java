@@ -25,9 +25,9 @@ public final class Api {
   public Api(Edge edge) {
     NodeContext context = edge.context();
     this.urls = new Urls(edge.settings());
-    this.routes = new Routes(new Callers(edge.management()), new Auditor(context));
+    this.routes = new Routes(new Callers(edge.management()), new Auditor(edge));
     new ConsoleFiles(context).addTo(routes);
-    new WatchApi(context, edge.management()).addTo(routes);
+    new WatchApi(context, edge.management(), edge.shards()).addTo(routes);
     new SearchApi(edge.management()).addTo(routes);
     new OperatorApi(edge.management()).addTo(routes);
     new MoveApi(edge.management()).addTo(routes);

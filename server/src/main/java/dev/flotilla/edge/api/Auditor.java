@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.audit.AuditLog;
 import dev.flotilla.edge.http.Json;
 import dev.flotilla.edge.http.Request;
@@ -45,13 +46,15 @@ final class Auditor {
 
   private static final List<String> PARAMETERS = List.of("authorization", "expiration");
 
+  private final Edge edge;
   private final NodeContext context;
   private final AuditLog log;
   private final Counter calls;
 
-  Auditor(NodeContext context) {
-    this.context = context;
-    this.log = new AuditLog(context);
+  Auditor(Edge edge) {
+    this.edge = edge;
+    this.context = edge.context();
+    this.log = AuditLog.ofCalls(context, edge.shards());
     this.calls = context.metrics().counter("flotilla.edge.management.calls");
   }
 
@@ -79,14 +82,14 @@ final class Auditor {
             .setRequestId(RequestLog.identify(context, request, response))
             .setAddress(request.address())
             .setMethod(request.method())
-            .setPath(request.safePath())
+            .setPath(request.safePath(this::isShown))
             .setStatus(response.status());
     addDetails(entry, request, body);
     String organization =
         entry.getOrganization().isEmpty()
             ? call.placeholders().getOrDefault("org", entry.getDetailsOrDefault("slug", ""))
             : entry.getOrganization();
-    log.add(entry.setOrganization(Request.isPlain(organization) ? organization : ""));
+    log.add(entry.setOrganization(isShown(organization) ? organization : ""));
     calls.increment();
     if (entry.getCaller() == Caller.OPERATOR) {
       LOG.atInfo()
@@ -99,7 +102,7 @@ final class Auditor {
     return response;
   }
 
-  private static void addDetails(AuditEntry.Builder entry, Request request, ByteString body) {
+  private void addDetails(AuditEntry.Builder entry, Request request, ByteString body) {
     try {
       for (String parameter : PARAMETERS) {
         request.parameter(parameter).ifPresent(value -> addDetail(entry, parameter, value));
@@ -114,8 +117,16 @@ final class Auditor {
     }
   }
 
-  private static void addDetail(AuditEntry.Builder entry, String name, String value) {
-    if (Request.isPlain(value)) {
+  /** A name may be a hash, and so look like one of the fleet's secrets. */
+  private boolean isShown(String text) {
+    return Request.isPlain(text)
+        || (Request.isLikeSecret(text)
+            && !edge.management().isOperator(text)
+            && !edge.settings().isSecret(text));
+  }
+
+  private void addDetail(AuditEntry.Builder entry, String name, String value) {
+    if (isShown(value)) {
       entry.putDetails(name, value);
     }
   }

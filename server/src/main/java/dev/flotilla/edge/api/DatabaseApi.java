@@ -228,7 +228,12 @@ final class DatabaseApi {
   private CompletableFuture<?> delete(Claims.Api account, Call call) {
     return databases
         .delete(account, call.get("name"), call.request().idempotencyKey(), call.deadline())
-        .thenApply(_ -> Json.object("database", call.get("name")));
+        .thenApply(deleted -> {
+          if (deleted.getReplayed()) {
+            call.audit().putDetails("replayed", "true");
+          }
+          return Json.object("database", call.get("name"));
+        });
   }
 
   private CompletableFuture<?> restore(Claims.Api account, Call call, Restore body) {

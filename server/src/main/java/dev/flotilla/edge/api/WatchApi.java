@@ -13,6 +13,7 @@ import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.audit.AuditEntry;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.audit.Caller;
@@ -24,8 +25,10 @@ import java.util.concurrent.CompletableFuture;
 final class WatchApi {
   private final NodeContext context;
   private final Management management;
+  private final ShardClient shards;
 
-  WatchApi(NodeContext context, Management management) {
+  WatchApi(NodeContext context, Management management, ShardClient shards) {
+    this.shards = shards;
     this.context = context;
     this.management = management;
   }
@@ -67,7 +70,7 @@ final class WatchApi {
             .setBeforeMicros(before)
             .setLimit(call.limit());
     call.parameter("caller").map(WatchApi::caller).ifPresent(query::addCallers);
-    return management.fleet().audit(query.build()).thenApply(WatchApi::view);
+    return AuditList.read(context.loop(), shards, query.build()).thenApply(WatchApi::view);
   }
 
   private static String method(String name) {
@@ -82,13 +85,15 @@ final class WatchApi {
       case "operator" -> Caller.OPERATOR;
       case "account" -> Caller.ACCOUNT;
       case "denied" -> Caller.DENIED;
-      default -> throw Code.BAD_REQUEST.because("caller must be operator, account or denied");
+      case "expiry" -> Caller.EXPIRY;
+      default ->
+          throw Code.BAD_REQUEST.because("caller must be operator, account, denied or expiry");
     };
   }
 
   private static ObjectNode view(AuditList list) {
     return Json.object("entries", list.entries().stream().map(WatchApi::view).toList())
-        .putPOJO("unreachable", list.unreachable())
+        .putPOJO("unreachable", list.unreachable().stream().map(it -> "shard " + it).toList())
         .put(
             "next_cursor",
             list.more() ? Long.toString(list.entries().getLast().getTimeMicros()) : null);

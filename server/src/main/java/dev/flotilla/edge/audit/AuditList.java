@@ -1,32 +1,67 @@
 package dev.flotilla.edge.audit;
 
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.wire.audit.AuditEntry;
 import dev.flotilla.wire.audit.AuditPage;
+import dev.flotilla.wire.audit.AuditQuery;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
- * The edges' pages as one, newest first.
+ * The ledger shards' pages as one, newest first.
  *
  * @param more there are older entries
- * @param unreachable the edges whose entries are missing
+ * @param unreachable the ledger shards whose entries are missing
  */
-public record AuditList(List<AuditEntry> entries, boolean more, List<String> unreachable) {
-  /** What to ask of each edge, so that their answers together stay small in a large fleet. */
-  public static int shareOf(int limit, int edges) {
-    return Math.min(limit, Math.max(5, 8 * limit / edges));
+public record AuditList(List<AuditEntry> entries, boolean more, List<Integer> unreachable) {
+  /** A shard may have to read its whole part to find one account's calls. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** People read the list right after a call, whose entry takes about this long to arrive. */
+  private static final Duration ARRIVAL = AuditLog.FLUSH_DELAY.multipliedBy(3);
+
+  /** Asks every ledger shard for its part. */
+  public static CompletableFuture<AuditList> read(Loop loop, ShardClient shards, AuditQuery query) {
+    List<Integer> ledger = shards.directory().ledgerShards();
+    if (ledger.isEmpty()) {
+      throw Code.UNAVAILABLE.because("this edge knows of no ledger shard yet");
+    }
+    boolean isFirstPage = query.getBeforeMicros() == Long.MAX_VALUE;
+    Map<Integer, AuditPage> pages = new TreeMap<>();
+    Function<Integer, CompletableFuture<?>> ask =
+        shard ->
+            shards
+                .read(
+                    shard,
+                    LedgerCalls.SEARCH_AUDIT,
+                    query.toBuilder().setLedgerShard(shard).build(),
+                    TIMEOUT)
+                .thenAccept(page -> pages.put(shard, page))
+                .exceptionally(_ -> null);
+    return Futures.delay(loop, isFirstPage ? ARRIVAL : Duration.ZERO)
+        .thenCompose(_ -> Futures.all(ledger.stream().map(ask).toList()))
+        .thenApply(_ -> merge(ledger, pages, query.getLimit()));
   }
 
   /**
-   * The list ends where the first edge's page gives out, since that edge's next entry could come
+   * The list ends where the first shard's page gives out, since that shard's next entry could come
    * before any later one. Entries of one time stay on one page, so that a time can be the cursor.
    */
-  public static AuditList merge(List<String> edges, Map<String, AuditPage> pages, int limit) {
+  static AuditList merge(List<Integer> ledger, Map<Integer, AuditPage> pages, int limit) {
     List<AuditEntry> all =
         pages.values().stream()
             .flatMap(page -> page.getEntriesList().stream())
             .distinct()
-            .sorted(AuditLog.NEWEST_FIRST)
+            .sorted(Comparator.comparingLong(AuditEntry::getTimeMicros).reversed())
             .toList();
     long knownMicros =
         pages.values().stream()
@@ -41,6 +76,6 @@ public record AuditList(List<AuditEntry> entries, boolean more, List<String> unr
     return new AuditList(
         entries,
         knownMicros > 0 || entries.size() < all.size(),
-        edges.stream().filter(edge -> !pages.containsKey(edge)).toList());
+        ledger.stream().filter(shard -> !pages.containsKey(shard)).toList());
   }
 }

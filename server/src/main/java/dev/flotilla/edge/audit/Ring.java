@@ -6,76 +6,88 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.audit.AuditEntry;
+import dev.flotilla.wire.audit.Caller;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 
 /**
- * The latest entries of one kind of caller at one edge. A key is a prefix and the complement of the
- * entry's number, so that a scan meets the newest first.
+ * The entries of one kind of caller that wait on this node's disk for the ledger. When it is full,
+ * the oldest go. A key is a prefix and the complement of the entry's number. Use it on the loop.
  */
 final class Ring {
-  private final View store;
-  private final byte[] prefix;
-  private final int capacity;
-  private volatile long last;
+  /** About 40 MB, before compression. */
+  private static final int ACCOUNT_ENTRIES = 250_000;
 
-  Ring(View store, byte[] prefix, int capacity) {
-    this.store = store;
-    this.prefix = prefix;
-    this.capacity = capacity;
-    try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), key(0))) {
-      if (scan.next()) {
-        last = ~Longs.fromByteArray(Arrays.copyOfRange(scan.key(), prefix.length, key(0).length));
-      }
-    }
-  }
+  static final int OTHER_ENTRIES = 20_000;
 
-  /** Call it on the loop. */
-  void add(AuditEntry entry, Batch batch) {
-    long number = last + 1;
-    batch.put(Space.AUDIT, key(number), entry.toByteArray());
-    if (number > capacity) {
-      batch.delete(Space.AUDIT, key(number - capacity));
-    }
-    last = number;
-  }
+  private static final int RUN_ENTRIES = 1_000;
+  private static final int RUN_BYTES = 256 << 10;
 
-  /** Any thread may call it. The scan stops short of the deleted keys. */
-  List<AuditEntry> newest(Predicate<AuditEntry> wanted, int limit) {
-    Set<AuditEntry> found = new LinkedHashSet<>(); // A copy may have come twice.
-    byte[] end = key(Math.max(0, last - capacity));
-    try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), end)) {
-      while (found.size() < limit && scan.next()) {
-        AuditEntry entry = Records.parse(AuditEntry.parser(), scan.value());
-        if (wanted.test(entry)) {
-          found.add(entry);
-        }
-      }
-    }
-    return List.copyOf(found);
-  }
+  /** Then a ring's prefix. The value is the number of the last entry that has been sent. */
+  private static final int SENT = 103;
 
-  /** Entries in their order, and the number of the last. */
+  /** Entries, oldest first, and the number of the last. */
   record Run(List<AuditEntry> entries, long through) {}
 
-  /** The first of those after a number that are in the store. */
-  Run after(long number, int limit) {
-    long from = Math.max(number, last - capacity);
-    List<AuditEntry> found = new ArrayList<>();
+  private final Store store;
+  private final byte[] prefix;
+  private final byte[] sentKey;
+  private final int capacity;
+  private long sent;
+  private long last;
+
+  Ring(Store store, Key start, Caller caller) {
+    this.store = store;
+    this.prefix = start.int32(caller.getNumber()).bytes();
+    this.sentKey = Bytes.concat(new Key().int32(SENT).bytes(), prefix);
+    this.capacity = caller == Caller.ACCOUNT ? ACCOUNT_ENTRIES : OTHER_ENTRIES;
+    byte[] saved = store.get(Space.AUDIT, sentKey);
+    this.sent = saved == null ? 0 : Longs.fromByteArray(saved);
+    try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), key(sent))) {
+      this.last = scan.next() ? ~ByteBuffer.wrap(scan.key()).getLong(prefix.length) : sent;
+    }
+  }
+
+  void add(AuditEntry entry, Batch batch) {
+    last++;
+    batch.put(Space.AUDIT, key(last), entry.toByteArray());
+    if (last - capacity > sent) {
+      batch.delete(Space.AUDIT, key(last - capacity));
+    }
+  }
+
+  /** The oldest of the entries that are in the store, as many as suit one entry of a log. */
+  Run oldest() {
+    long from = Math.max(sent, last - capacity);
+    Deque<byte[]> stored = new ArrayDeque<>();
     if (from < last) {
-      try (View.Scan scan = store.scan(Space.AUDIT, key(from + limit), key(from))) {
+      try (View.Scan scan = store.scan(Space.AUDIT, key(from + RUN_ENTRIES), key(from))) {
         while (scan.next()) {
-          found.add(Records.parse(AuditEntry.parser(), scan.value()));
+          stored.push(scan.value());
         }
       }
     }
-    return new Run(found.reversed(), from + found.size());
+    List<AuditEntry> entries = new ArrayList<>();
+    for (int bytes = 0; bytes < RUN_BYTES && !stored.isEmpty(); bytes += stored.pop().length) {
+      entries.add(Records.parse(AuditEntry.parser(), stored.element()));
+    }
+    return new Run(entries, from + entries.size());
+  }
+
+  /** It goes to the disk with the next sync. After a crash, the run is only sent again. */
+  void remove(Run run) {
+    sent = run.through();
+    Batch batch = new Batch().put(Space.AUDIT, sentKey, Longs.toByteArray(sent));
+    for (int back = 0; back < run.entries().size(); back++) {
+      batch.delete(Space.AUDIT, key(sent - back));
+    }
+    store.write(batch);
   }
 
   private byte[] key(long number) {

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -88,15 +89,23 @@ public final class Request {
     if (text.isEmpty() || text.length() > MAX_NAME_LENGTH) {
       return false;
     }
-    boolean likeSecret = text.length() == MAX_NAME_LENGTH && HEX.matchesAllOf(text);
-    return NAME.matchesAllOf(text) ? !likeSecret : SIZE.matcher(text).matches();
+    return NAME.matchesAllOf(text) ? !isLikeSecret(text) : SIZE.matcher(text).matches();
+  }
+
+  /** Whether {@code text} has the form of a generated secret, which a name may have too. */
+  public static boolean isLikeSecret(String text) {
+    return text.length() == MAX_NAME_LENGTH && HEX.matchesAllOf(text);
   }
 
   /** The path for a log, where a token that strayed into it must not show. */
   public String safePath() {
+    return safePath(Request::isPlain);
+  }
+
+  public String safePath(Predicate<String> isShown) {
     return path().stream()
         .limit(MAX_SHOWN_SEGMENTS)
-        .map(segment -> isPlain(segment) ? segment : "*")
+        .map(segment -> isShown.test(segment) ? segment : "*")
         .collect(Collectors.joining("/", "/", ""));
   }
 

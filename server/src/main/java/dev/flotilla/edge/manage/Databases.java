@@ -27,6 +27,7 @@ import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
+import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.move.MoveDatabase;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
@@ -195,7 +196,7 @@ public final class Databases {
         });
   }
 
-  public CompletableFuture<Database> delete(
+  public CompletableFuture<DeletedDatabase> delete(
       Claims.Api account, String name, String idempotencyKey, Deadline deadline) {
     DatabaseName key = new DatabaseName(account.account(), name);
     DeleteDatabase request =
@@ -206,9 +207,9 @@ public final class Databases {
             .build();
     return sequencer
         .call(ControlCalls.DELETE_DATABASE, request, deadline)
-        .thenApply(database -> {
-          locator.forget(key, database.getRoute());
-          return database;
+        .thenApply(deleted -> {
+          locator.forget(key, deleted.getDatabase().getRoute());
+          return deleted;
         });
   }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Empty;
 import dev.flotilla.control.placement.Copies;
-import dev.flotilla.edge.audit.AuditList;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -20,7 +19,6 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
-import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.catalog.NodeRecord;
@@ -42,9 +40,6 @@ import java.util.concurrent.CompletableFuture;
 /** What can be asked about the fleet as a whole. */
 public final class Fleet {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-  /** An edge may have to read its whole list to find one account's calls. */
-  private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(3);
 
   /** However many people watch, an edge asks no more than a thousand nodes a second. */
   private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(1);
@@ -96,21 +91,6 @@ public final class Fleet {
   /** Fails unless a routing replica of some site has the catalog, and answers this edge. */
   public CompletableFuture<?> reachRouting() {
     return probes.join();
-  }
-
-  /** Asks every edge for its part of the audit list. One that is drained still has its own. */
-  public CompletableFuture<AuditList> audit(AuditQuery query) {
-    List<String> edges =
-        context.topology().records().stream()
-            .filter(node -> node.getState() != NodeRecord.State.REMOVED)
-            .map(NodeRecord::getName)
-            .filter(name -> context.topology().node(name).has(Role.EDGE))
-            .toList();
-    AuditQuery share =
-        query.toBuilder().setLimit(AuditList.shareOf(query.getLimit(), edges.size())).build();
-    return nodePoll
-        .ask(edges, NodeCalls.AUDIT, share, AUDIT_TIMEOUT)
-        .thenApply(pages -> AuditList.merge(edges, pages, query.getLimit()));
   }
 
   /**

@@ -1,156 +1,208 @@
 package dev.flotilla.edge.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.known.ExpectedToFail;
-import dev.flotilla.protocol.NodeCalls;
-import dev.flotilla.sim.Topologies;
+import dev.flotilla.node.Roles;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.PlainServices;
 import dev.flotilla.sim.World;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.wire.audit.AuditEntry;
-import dev.flotilla.wire.audit.AuditPage;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.audit.Caller;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/**
+ * Three sites, each with a host that leads a ledger shard, and with one of the edges a, b and c.
+ */
 class AuditTest {
-  private static final List<String> EDGES = List.of("a", "b");
+  private static final List<String> EDGES = List.of("a", "b", "c");
+  private static final List<String> HOSTS = List.of("host-a", "host-b", "host-c");
 
-  @Test
-  void floodOfRefusalsTakesBoundedRoomAndPushesOutNothingElse() {
-    World world = new World(1, Topologies.of("a"));
-    NodeContext context = world.context("a");
-    AuditLog log = new AuditLog(context);
-    log.add(AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setOrganization("acme"));
-    for (int i = 0; i < 2 * AuditLog.OTHER_ENTRIES; i++) {
-      log.add(AuditEntry.newBuilder().setCaller(Caller.DENIED));
+  private final Map<String, ShardClient> clients = new HashMap<>();
+  private final Map<String, AuditLog> logs = new HashMap<>();
+  private World world;
+
+  @BeforeEach
+  void start(@TempDir Path temporary) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    nodes.add(new Topology.Node("control", "central", "central", Set.of(Role.CONTROL)));
+    for (String site : EDGES) {
+      nodes.add(new Topology.Node(site, site, "region", Set.of(Role.EDGE)));
+      nodes.add(new Topology.Node("host-" + site, site, "region", Set.of(Role.HOST, Role.ROUTING)));
     }
-
-    AuditQuery query =
-        AuditQuery.newBuilder()
-            .setOrganization("acme")
-            .setBeforeMicros(Long.MAX_VALUE)
-            .setLimit(5)
-            .build();
-    AuditPage page =
-        world.await(context.network().call("a", NodeCalls.AUDIT, query, Duration.ofSeconds(5)));
-
-    assertThat(page.getEntriesList())
-        .extracting(AuditEntry::getCaller)
-        .containsExactly(Caller.OPERATOR);
-    int stored = 0;
-    try (View.Scan scan = context.store().scanPrefix(Space.AUDIT, new byte[] {0})) {
-      while (scan.next()) {
-        stored++;
-      }
-    }
-    assertThat(stored).isEqualTo(AuditLog.OTHER_ENTRIES + 1);
+    world = new World(1, new Topology(nodes));
+    MemoryCatalogStore catalog = new MemoryCatalogStore(world);
+    world.boot(context ->
+        Roles.start(context, PlainServices.of(context, catalog, temporary, 16 << 20))
+            .edge()
+            .ifPresent(edge -> {
+              clients.put(context.name(), edge.shards());
+              logs.put(context.name(), AuditLog.ofCalls(context, edge.shards()));
+            }));
+    runSeconds(15);
   }
 
   @Test
-  void anEdgesCallsOutlastItAndAreListedOnce() {
-    World world = fleetWithACallAtA("b");
-    world.machine("c").restart();
-    assertThat(list(world, "a", "c")).containsExactly("/first");
+  void anEdgesCallsOutlastTheDisksOfAllEdgesAndOfEachHostInTurn() {
+    add("a", Caller.OPERATOR, "/first");
+    runSeconds(1);
+    EDGES.forEach(this::replaceDisk);
+    HOSTS.forEach(this::replaceDisk);
 
-    world.machine("a").crash();
-    assertThat(list(world, "c")).containsExactly("/first");
+    assertThat(list(Caller.OPERATOR)).containsExactly("/first");
+  }
+
+  @Test
+  void aCallIsListedAtOnceAtAnotherEdge() {
+    add("a", Caller.OPERATOR, "/first");
+
+    assertThat(list(Caller.OPERATOR)).containsExactly("/first");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCallThatHadToWaitForItsCopyGetsIt(boolean restarts) {
-    World world = fleetWithACallAtA("b", "c");
-    world.machine("a").restart();
-    AuditLog log = new AuditLog(world.context("a"));
-    for (int i = 0; i <= AuditLog.OTHER_ENTRIES; i++) {
-      log.add(AuditEntry.newBuilder().setCaller(Caller.DENIED));
+  void callsWaitForTheLedgerInBoundedRoomAndRefusalsPushOutNoOthers(boolean restarts) {
+    HOSTS.forEach(host -> world.machine(host).crash());
+    add("a", Caller.OPERATOR, "/first");
+    for (int i = 0; i < 2 * Ring.OTHER_ENTRIES; i++) {
+      add("a", Caller.DENIED, "/denied");
     }
-    log.add(AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setPath("/second"));
-    world.runFor(Duration.ofSeconds(1));
+    add("a", Caller.OPERATOR, "/second");
+    runSeconds(1);
+    assertThat(keysAt("a")).isEqualTo(Ring.OTHER_ENTRIES + 2);
+    assertThat(read(query(Caller.OPERATOR)).unreachable()).containsExactly(1, 2, 3);
     if (restarts) {
       world.machine("a").restart();
-      var _ = new AuditLog(world.context("a"));
     }
-    world.machine("c").restart();
-    world.runFor(Duration.ofSeconds(15));
-    world.machine("a").crash();
+    HOSTS.forEach(host -> world.machine(host).restart());
+    runSeconds(20);
 
-    assertThat(list(world, "c")).startsWith("/second");
+    assertThat(list(Caller.OPERATOR)).containsExactly("/second", "/first");
+    assertThat(list(Caller.DENIED)).hasSize(Ring.OTHER_ENTRIES);
+    assertThat(keysAt("a")).as("a cursor for each ring that was used").isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail("the calls")
-  void anEdgesCallsOutlastItAndThenItsKeeper() {
-    World world = fleetWithACallAtA();
-    world.machine("a").crash();
-    world.runFor(Duration.ofHours(1));
-    world.machine("b").crash();
+  void aCallAfterARestartWithAnEmptyRingIsSent() {
+    add("a", Caller.OPERATOR, "/first");
+    runSeconds(1);
+    world.await(world.context("a").store().sync());
+    world.machine("a").restart();
+    runSeconds(3);
+    add("a", Caller.OPERATOR, "/second");
 
-    assertThat(list(world, "c")).as("the calls").containsExactly("/first");
+    assertThat(list(Caller.OPERATOR)).containsExactly("/second", "/first");
   }
 
-  private static World fleetWithACallAtA(String... down) {
-    Stream<Topology.Node> edges =
-        Stream.of("a", "b", "c").map(it -> new Topology.Node(it, it, "region", Set.of(Role.EDGE)));
-    World world = new World(1, new Topology(edges.toList()));
-    Stream.of("b", "c").forEach(it -> world.machine(it).boot(AuditLog::new));
-    Stream.of(down).forEach(it -> world.machine(it).crash());
-    new AuditLog(world.context("a"))
-        .add(AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setPath("/first"));
-    world.runFor(Duration.ofSeconds(5));
-    return world;
-  }
+  @Test
+  void oneBusyEdgeSpreadsItsCallsOverTheLedger() {
+    for (int i = 0; i < 3_000; i++) {
+      add("a", Caller.ACCOUNT, "/create");
+    }
+    runSeconds(1);
 
-  private static List<String> list(World world, String... edges) {
-    AuditQuery query = AuditQuery.newBuilder().setBeforeMicros(Long.MAX_VALUE).setLimit(5).build();
-    Map<String, AuditPage> pages = new HashMap<>();
-    for (String edge : edges) {
+    for (int shard = 1; shard <= 3; shard++) {
+      AuditQuery query = query(Caller.ACCOUNT).setLedgerShard(shard).build();
       var page =
-          world.context("c").network().call(edge, NodeCalls.AUDIT, query, Duration.ofSeconds(5));
-      pages.put(edge, world.await(page));
+          clients.get("c").read(shard, LedgerCalls.SEARCH_AUDIT, query, Duration.ofSeconds(3));
+      assertThat(world.await(page).getEntriesCount()).isEqualTo(1_000);
     }
-    return AuditList.merge(List.of(edges), pages, 5).entries().stream()
-        .map(AuditEntry::getPath)
-        .toList();
   }
 
   @Test
-  void listEndsWhereBusyEdgesPageDoes() {
-    AuditList list =
-        AuditList.merge(EDGES, Map.of("a", page(true, 9, 7), "b", page(false, 8, 2)), 10);
+  void theRingsAndCopiesOfFormat3AreSentAndListedOnce() {
+    storeInFormat3("a", "a", 1);
+    storeInFormat3("b", "a", 1);
+    storeInFormat3("b", "forgotten", 2);
+    runSeconds(3);
+    EDGES.forEach(this::replaceDisk);
 
-    assertThat(list.entries()).extracting(AuditEntry::getTimeMicros).containsExactly(9L, 8L, 7L);
-    assertThat(list.more()).isTrue();
+    assertThat(list(Caller.OPERATOR)).containsExactly("/at-forgotten", "/at-a");
   }
 
-  @Test
-  void entriesOfOneTimeShareTheirPage() {
-    AuditList list =
-        AuditList.merge(EDGES, Map.of("a", page(false, 9, 7), "b", page(false, 7, 2)), 2);
-
-    assertThat(list.entries()).extracting(AuditEntry::getTimeMicros).containsExactly(9L, 7L, 7L);
-    assertThat(list.more()).isTrue();
+  private void storeInFormat3(String keeper, String origin, long timeMicros) {
+    AuditEntry.Builder entry = AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setEdge(origin);
+    entry.setPath("/at-" + origin).setTimeMicros(timeMicros);
+    Batch batch = new Batch();
+    Key key = new Key();
+    if (!keeper.equals(origin)) {
+      key = key.int32(100).text(origin + "/");
+      batch.put(Space.AUDIT, new Key().int32(101).text(origin).bytes(), origin.getBytes(UTF_8));
+    }
+    batch.put(Space.AUDIT, key.int32(1).int64(~1L).bytes(), entry.build().toByteArray());
+    world.context(keeper).store().write(batch);
+    world.await(world.context(keeper).store().sync());
+    world.machine(keeper).restart();
   }
 
-  private static AuditPage page(boolean more, long... times) {
-    AuditPage.Builder page = AuditPage.newBuilder().setMore(more);
-    String edge = Arrays.toString(times);
-    Arrays.stream(times)
-        .forEach(time -> page.addEntriesBuilder().setTimeMicros(time).setEdge(edge));
-    return page.build();
+  private void add(String edge, Caller caller, String path) {
+    logs.get(edge).add(AuditEntry.newBuilder().setCaller(caller).setPath(path));
+  }
+
+  /** The paths on all pages. */
+  private List<String> list(Caller caller) {
+    AuditQuery.Builder query = query(caller);
+    List<String> paths = new ArrayList<>();
+    while (true) {
+      AuditList page = read(query);
+      assertThat(page.unreachable()).isEmpty();
+      page.entries().forEach(entry -> paths.add(entry.getPath()));
+      if (!page.more()) {
+        return paths;
+      }
+      query.setBeforeMicros(page.entries().getLast().getTimeMicros());
+    }
+  }
+
+  private AuditList read(AuditQuery.Builder query) {
+    return world.await(AuditList.read(world.context("c").loop(), clients.get("c"), query.build()));
+  }
+
+  private static AuditQuery.Builder query(Caller caller) {
+    return AuditQuery.newBuilder()
+        .addCallers(caller)
+        .setBeforeMicros(Long.MAX_VALUE)
+        .setLimit(3_000);
+  }
+
+  private int keysAt(String edge) {
+    int keys = 0;
+    try (View.Scan scan = world.context(edge).store().scanPrefix(Space.AUDIT, new byte[] {0})) {
+      while (scan.next()) {
+        keys++;
+      }
+    }
+    return keys;
+  }
+
+  private void replaceDisk(String node) {
+    world.machine(node).crash();
+    world.machine(node).disk().wipe();
+    world.machine(node).restart();
+    runSeconds(15);
+  }
+
+  private void runSeconds(int seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
   }
 }

@@ -4,6 +4,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.DeletedDatabase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -26,7 +27,8 @@ public final class NewDatabases {
       Edge edge, Claims.Api account, String name, String idempotencyKey) {
     return edge.management()
         .databases()
-        .delete(account, name, idempotencyKey, new Deadline(edge.context().loop()));
+        .delete(account, name, idempotencyKey, new Deadline(edge.context().loop()))
+        .thenApply(DeletedDatabase::getDatabase);
   }
 
   public static NewDatabase empty(String name) {

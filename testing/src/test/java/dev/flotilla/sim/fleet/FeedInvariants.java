@@ -10,6 +10,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.order.Receipt;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
@@ -48,7 +49,10 @@ final class FeedInvariants {
   private void onAnswer(int method, Receipt receipt) {
     boolean isCreate = method == ControlCalls.CREATE_DATABASE.carrier().number();
     if (isCreate || method == ControlCalls.DELETE_DATABASE.carrier().number()) {
-      Database database = Records.parse(Database.parser(), receipt.getAnswer());
+      Database database =
+          isCreate
+              ? Records.parse(Database.parser(), receipt.getAnswer())
+              : Records.parse(DeletedDatabase.parser(), receipt.getAnswer()).getDatabase();
       ONE_FEED.require(
           (isCreate ? created : deleted).contains(database.getRoute()),
           "no shard was given the %s of %s",

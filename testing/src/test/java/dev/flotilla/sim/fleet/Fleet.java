@@ -48,7 +48,8 @@ final class Fleet implements AutoCloseable {
   private static final Duration SCRUB_PATIENCE = Duration.ofMinutes(5);
 
   private static final Sqlite SQLITE = Sqlite.load();
-  private static final EdgeSettings EDGE = new EdgeSettings("admin", List.of("secret"), "", "");
+  private static final EdgeSettings EDGE =
+      new EdgeSettings("admin", List.of("secret"), "node", "", "");
 
   /** Never made, since no statement of the workload needs a temporary file. */
   private static final Path TEMPORARY = Path.of("target", "simulation");

@@ -13,6 +13,7 @@ import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
@@ -92,7 +93,8 @@ final class Management {
             (it, deadline) ->
                 it.management()
                     .databases()
-                    .delete(name.tenant.claims, name.text, change.key, deadline))
+                    .delete(name.tenant.claims, name.text, change.key, deadline)
+                    .thenApply(DeletedDatabase::getDatabase))
         .thenApply(reply -> {
           name.onDelete(change, reply);
           return reply;
