@@ -39,3 +39,22 @@ So system calls and wake-ups are nearly the whole cost, and flushing once a turn
 **Authentication.** The challenge on the fleet's secret stays under TLS. It is the only check on
 loopback, and it carries the protocol version. The JDK's own TLS engine was not measured; BoringSSL
 was taken because handshakes run on the loop, where a cold interpreter's would stall it.
+
+## Keeping a slow peer's connections
+
+**Problem.** With 322 nodes on seven cores, 82,000 connections were closed as silent and the fleet never became ready. Each close cost both ends new TLS
+handshakes, for up to five lanes, on loops that were already late. In a profile of a start with 162 nodes, handshakes were about a quarter of the loops' time.
+
+| Option | Verdict |
+|---|---|
+| Wait 5 s before giving up, and not 0.7 | That fleet became ready, but a paused leader's calls would fail 4 s later. |
+| Fail the calls at 0.7 s, and never close | Only reasoned about. After a long partition the kernel waits up to two minutes between resends, and a proxy may swallow bytes for ever. |
+| Keep the old connection, and race a new dial against it | Only reasoned about. It needs no help from the kernel, but still costs a busy peer a handshake, and a link would have two dials. |
+| Fail the calls at 0.7 s. Close when `TCP_INFO` shows three resends, or after 5 s. | Chosen. The kernel's acknowledgements, useless for finding a paused process, are just what tells one from a broken network. |
+
+Only the answer to a ping, and not any byte, brings a peer back: old answers can still arrive over a link that is broken one way.
+Behind a proxy that acknowledges what it cannot deliver, a dead connection is now replaced after up to 5.7 s, and not 0.7, unless the peer dials in first.
+A call that failed as unknown can also arrive up to 5 s later than before, which the network's contract has always allowed.
+
+**Idle peers.** Every peer was visited every 50 ms, which took 12% of the CPU of 322 idle nodes. `Watch` now gives ticks only to peers from which something is
+awaited, and visits the others once a second.

@@ -9,6 +9,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -40,6 +42,9 @@ final class Connection extends ByteToMessageDecoder {
 
   static final int HEADER_BYTES = 15;
   private static final int MAX_HANDSHAKE_BYTES = 1024;
+
+  /** By then the kernel waits over a second between tries, and a new dial would be quicker. */
+  private static final int MAX_UNANSWERED_RESENDS = 3;
 
   /** One end of the protocol. */
   interface Owner {
@@ -124,6 +129,15 @@ final class Connection extends ByteToMessageDecoder {
 
   boolean isOpen() {
     return !closed;
+  }
+
+  /** Whether the kernel keeps resending, and the peer's kernel acknowledges nothing. */
+  boolean isCutOff() {
+    if (!channel.isOpen()) {
+      return true;
+    }
+    EpollTcpInfo tcp = ((EpollSocketChannel) channel).tcpInfo();
+    return tcp.retransmits() + tcp.probes() >= MAX_UNANSWERED_RESENDS;
   }
 
   /** Closes with a reset, so that the kernel stops resending what the peer never took. */

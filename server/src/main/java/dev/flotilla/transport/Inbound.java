@@ -147,6 +147,10 @@ final class Inbound implements Connection.Owner {
     connection.write(Connection.MESSAGE, 0, method.number(), message);
   }
 
+  boolean isWaiting() {
+    return calls.size() > 0;
+  }
+
   void tick(long nowNanos) {
     calls.failOverdue(nowNanos);
     if (calls.size() > 0 && ++silentTicks >= SILENT_TICKS) {

@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  * tick however long it was. Any byte from the peer ends a silence. While the link is connecting or
  * in doubt, messages are held back: if the peer then proves to be gone, they are known not to have
  * been sent, and their callers can safely go elsewhere.
+ *
+ * <p>A silent peer's calls fail, but its connections stay open. It may only be busy, and new
+ * handshakes would make it busier still.
  */
 final class Link {
+  private static final String SILENT = "it has fallen silent";
+
   private static final int PING_TICKS = 2;
   private static final int DOUBT_TICKS = 5;
   static final int SILENT_TICKS = 14;
@@ -26,8 +31,14 @@ final class Link {
   private static final int MAX_FAILED_HANDSHAKES = 3;
   private static final int REDIAL_TICKS = 2;
 
-  /** One-way messages call for a sign of life only once the last one is this old. */
-  private static final int ONE_WAY_TICKS = 6;
+  /** One-way messages call for a sign of life only once the last one is older than this. */
+  private static final int ONE_WAY_TICKS = 5;
+
+  /** How often the open link of a peer that is down is pinged. */
+  private static final int PROBE_TICKS = 10;
+
+  /** It is closed after this long, since a proxy may acknowledge bytes that it cannot deliver. */
+  private static final int MAX_SUSPENDED_TICKS = 100;
 
   private static final int MAX_MESSAGES = 1 << 16;
 
@@ -38,6 +49,7 @@ final class Link {
   private record HeldMessage(Method<?, ?> method, MessageLite message) implements Held {}
 
   private final Endpoint endpoint;
+  private final Watch watch;
   private final Peer peer;
   private final Method.Lane lane;
   private final OpenCalls calls;
@@ -51,10 +63,13 @@ final class Link {
   /** Something has been written since the peer was last heard. */
   private boolean unacknowledged;
 
-  /** Ticks since the peer was last heard, and those of them in which it was expected to speak. */
-  private int quietTicks;
+  private long lastHeardTick;
 
+  /** The ticks since then in which the peer was expected to speak. */
   private int silentTicks;
+
+  /** The ticks since then in which the peer was down, and the connection was kept. */
+  private int suspendedTicks;
 
   /** A distant peer is allowed its round trip on top of each limit. */
   private int roundTripTicks;
@@ -64,8 +79,9 @@ final class Link {
 
   private int failedHandshakes;
 
-  Link(Endpoint endpoint, Peer peer, Method.Lane lane) {
+  Link(Endpoint endpoint, Watch watch, Peer peer, Method.Lane lane) {
     this.endpoint = endpoint;
+    this.watch = watch;
     this.peer = peer;
     this.lane = lane;
     this.calls = new OpenCalls(peer.name());
@@ -79,7 +95,31 @@ final class Link {
   }
 
   boolean wasHeardLately() {
-    return connection != null && quietTicks < SILENT_TICKS / 2;
+    return connection != null && quietTicks() < SILENT_TICKS / 2;
+  }
+
+  boolean hasSocket() {
+    return connection != null || shakingHands;
+  }
+
+  /** Whether the link expects anything from the peer, and so needs ticks. */
+  boolean isWaiting() {
+    return connection == null ? dial != null : unacknowledged || calls.size() > 0;
+  }
+
+  private long quietTicks() {
+    return watch.ticks() - lastHeardTick;
+  }
+
+  /**
+   * Calls for a sign of life if the last is older than that, so that a call seldom finds a dead
+   * link.
+   */
+  void checkIfQuietFor(int ticks) {
+    if (connection != null && quietTicks() > ticks) {
+      unacknowledged = true;
+      peer.watch();
+    }
   }
 
   void send(Call call) {
@@ -95,7 +135,7 @@ final class Link {
     if (connection == null || isInDoubt()) {
       hold(new HeldMessage(method, message), message.getSerializedSize());
     } else {
-      unacknowledged |= quietTicks >= ONE_WAY_TICKS;
+      checkIfQuietFor(ONE_WAY_TICKS);
       connection.write(Connection.MESSAGE, 0, method.number(), message);
     }
   }
@@ -123,6 +163,7 @@ final class Link {
       silentTicks = 0;
       dial = new Dial(endpoint, this, endpoint.handshake().hello(peer.name(), lane));
       dial.start(peer.address());
+      peer.watch();
     }
   }
 
@@ -131,30 +172,67 @@ final class Link {
     return REDIAL_TICKS << failedHandshakes;
   }
 
-  /** An unused link pings after {@code idleTicks}, so that a dead one is seldom found by a call. */
-  void tick(long nowNanos, int idleTicks) {
+  void tick(long nowNanos) {
     calls.failOverdue(nowNanos);
     refuseOverdue(nowNanos);
-    quietTicks++;
-    if (connection != null) {
-      watch(connection, idleTicks);
+    if (connection != null && peer.isDown()) {
+      probe(connection);
+    } else if (connection != null) {
+      watch(connection);
     } else if (dial != null && ++silentTicks >= HANDSHAKE_TICKS * (1 + failedHandshakes)) {
       onLost("it does not answer");
     } else if (!held.isEmpty() && silentTicks >= SILENT_TICKS + roundTripTicks) {
-      peer.onTrouble(this, "it does not answer");
+      peer.onTrouble("it does not answer");
       refuseHeld("it does not answer");
     }
   }
 
-  private void watch(Connection open, int idleTicks) {
-    if (unacknowledged || calls.size() > 0 || quietTicks >= idleTicks) {
+  private void watch(Connection open) {
+    if (isWaiting()) {
       silentTicks++;
     }
     if (silentTicks >= SILENT_TICKS + roundTripTicks) {
-      onLost("it has fallen silent");
+      onSilence();
     } else if (silentTicks == PING_TICKS) {
       unacknowledged = true;
       open.signal(Connection.PING);
+    }
+  }
+
+  /** If the peer has answered on another connection meanwhile, the fault lies with this one. */
+  private void onSilence() {
+    if (peer.wasHeardLately() || suspendedTicks > 0) {
+      onLost(SILENT);
+    } else {
+      peer.onTrouble(SILENT);
+    }
+  }
+
+  /** A busy process's kernel still acknowledges the pings, and a broken network does not. */
+  private void probe(Connection open) {
+    if (suspendedTicks >= MAX_SUSPENDED_TICKS || open.isCutOff()) {
+      onLost(SILENT);
+    } else if (suspendedTicks++ % PROBE_TICKS == 0) {
+      open.signal(Connection.PING);
+    }
+  }
+
+  /** The peer is down. The link stays in doubt until it is heard, even if the peer comes back. */
+  void suspend(String reason) {
+    stopConnecting();
+    if (connection != null) {
+      unacknowledged = true;
+      silentTicks = DOUBT_TICKS + roundTripTicks;
+      suspendedTicks++;
+      connection.signal(Connection.PING);
+    }
+    failWaiting(reason);
+  }
+
+  /** Gives up a dial that has no socket yet. */
+  void stopConnecting() {
+    if (!hasSocket()) {
+      hangUp();
     }
   }
 
@@ -173,9 +251,14 @@ final class Link {
     onHeard();
   }
 
+  /** A peer that is down must do more than speak: it must show that it hears this node. */
   void onHeard() {
+    if (peer.isDown()) {
+      return;
+    }
     unacknowledged = false;
-    quietTicks = 0;
+    lastHeardTick = watch.ticks();
+    suspendedTicks = 0;
     silentTicks = 0;
     if (!held.isEmpty()) {
       takeHeld().forEach(this::release);
@@ -187,15 +270,22 @@ final class Link {
       case Connection.CALL ->
           endpoint.handlers().handle(peer.name(), method, body, new Answers(endpoint, from), tag);
       case Connection.MESSAGE -> endpoint.handlers().receive(peer.name(), method, body);
+      case Connection.ALIVE -> {
+        peer.onReached();
+        onHeard();
+      }
       default -> calls.onFrame(kind, tag, body);
     }
   }
 
   void onLost(String reason) {
     failedHandshakes = shakingHands ? Math.min(failedHandshakes + 1, MAX_FAILED_HANDSHAKES) : 0;
+    if (connection != null) {
+      peer.redialSoon();
+    }
     // The peer is judged before any call fails, so that a caller who tries again is told at once.
     hangUp();
-    peer.onTrouble(this, reason);
+    peer.onTrouble(reason);
     close(reason);
   }
 
@@ -206,6 +296,10 @@ final class Link {
   /** Drops the connection, and fails all that waited on it. */
   void close(String reason) {
     hangUp();
+    failWaiting(reason);
+  }
+
+  private void failWaiting(String reason) {
     refuseHeld(reason);
     calls.failAll(reason);
   }

@@ -31,11 +31,6 @@ public final class NettyNetwork implements Network {
   /** How often time-outs and silence are looked for. */
   static final Duration TICK = Duration.ofMillis(50);
 
-  /** Unused links ping every 2 s, or as much more seldom as keeps a node to 40 pings a second. */
-  private static final int MIN_IDLE_TICKS = 40;
-
-  private static final int IDLE_PINGS_PER_TICK = 2;
-
   /** The room for messages that have come in part, in messages of the largest size. */
   private static final int ARRIVING_MESSAGES = 4;
 
@@ -49,9 +44,9 @@ public final class NettyNetwork implements Network {
   private final int maxStrangers = Descriptors.percent(10);
   private final Handlers handlers;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Watch watch = new Watch(peers.values());
   private final OpenCalls ownCalls;
   private Consumer<NodeRecord> onIntroduced = _ -> {};
-  private int linkCount;
 
   /** Makes no connection until one is needed. */
   public NettyNetwork(
@@ -84,7 +79,7 @@ public final class NettyNetwork implements Network {
   /** Lets a node connect and be called. Its address may be unresolved. */
   public void admit(String node, InetSocketAddress address) {
     if (!node.equals(self)) {
-      peers.computeIfAbsent(node, _ -> new Peer(endpoint, node, address)).moveTo(address);
+      peers.computeIfAbsent(node, _ -> new Peer(endpoint, watch, node, address)).moveTo(address);
     }
   }
 
@@ -222,11 +217,6 @@ public final class NettyNetwork implements Network {
   private void tick() {
     long now = loop.nanoTime();
     ownCalls.failOverdue(now);
-    int idleTicks = Math.max(MIN_IDLE_TICKS, linkCount / IDLE_PINGS_PER_TICK);
-    linkCount = 0;
-    for (Peer peer : peers.values()) {
-      peer.tick(now, idleTicks);
-      linkCount += peer.linkCount();
-    }
+    watch.tick(now);
   }
 }

@@ -28,7 +28,7 @@ final class OpenCalls {
   void onFrame(byte kind, long tag, Buffer body) throws IOException {
     Call call = calls.get(tag);
     if (call == null) {
-      return; // A sign of life, or an answer that came too late.
+      return; // The answer came too late.
     }
     switch (kind) {
       case Connection.ANSWER -> call.onAnswer(body);

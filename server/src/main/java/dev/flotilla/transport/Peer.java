@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -15,12 +16,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Another node: the links to it, and whether it is known to be down. While it is, messages to it
- * are refused at once, and its urgent link keeps dialling.
+ * are refused at once. Its open links are then only pinged, and once it has none, its urgent link
+ * keeps dialling.
  */
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
   private final Endpoint endpoint;
+  private final Watch watch;
   private final String name;
 
   private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
@@ -34,10 +37,13 @@ final class Peer {
   /** It has been reached since it was last said to be gone. */
   private boolean known;
 
-  private long ticks;
+  private boolean isWatched;
+  private boolean hasLeft;
+  private long downTicks;
 
-  Peer(Endpoint endpoint, String name, InetSocketAddress address) {
+  Peer(Endpoint endpoint, Watch watch, String name, InetSocketAddress address) {
     this.endpoint = endpoint;
+    this.watch = watch;
     this.name = name;
     this.address = address;
   }
@@ -56,6 +62,7 @@ final class Peer {
   }
 
   void close() {
+    hasLeft = true;
     trouble = "it has left the fleet";
     links.values().forEach(link -> link.close("it has left the fleet"));
     acceptedByLane.values().forEach(inbound -> inbound.close("it has left the fleet"));
@@ -66,6 +73,7 @@ final class Peer {
   }
 
   void send(Call call) {
+    watch();
     if (call.method().lane() == Lane.BACK) {
       wayBack(call.requestBytes())
           .ifPresentOrElse(way -> way.send(call), () -> refuse(call, "it is not connected"));
@@ -105,28 +113,58 @@ final class Peer {
     return links.size();
   }
 
-  void tick(long nowNanos, int idleTicks) {
-    if (isDown() && ++ticks % link(Lane.URGENT).redialTicks() == 0) {
+  /** Asks for ticks, which end once nothing more is awaited from the peer. */
+  void watch() {
+    if (!isWatched) {
+      isWatched = true;
+      watch.add(this);
+    }
+  }
+
+  void checkLinksQuietFor(int ticks) {
+    links.values().forEach(link -> link.checkIfQuietFor(ticks));
+  }
+
+  /** Returns whether the peer needs the next tick too. */
+  boolean tick(long nowNanos) {
+    if (isDown() && ++downTicks % link(Lane.URGENT).redialTicks() == 0) {
       redial();
     }
     for (Link link : links.values()) {
-      link.tick(nowNanos, idleTicks);
+      link.tick(nowNanos);
     }
     for (Inbound inbound : acceptedByLane.values()) {
       inbound.tick(nowNanos);
     }
+    isWatched = !hasLeft && (isDown() || isAwaited());
+    return isWatched;
+  }
+
+  private boolean isAwaited() {
+    return Iterables.any(links.values(), Link::isWaiting)
+        || Iterables.any(acceptedByLane.values(), Inbound::isWaiting);
+  }
+
+  boolean wasHeardLately() {
+    return Iterables.any(links.values(), Link::wasHeardLately);
   }
 
   /** One link has failed. Unless another shows that the peer is alive, so has the peer. */
-  void onTrouble(Link failed, String reason) {
+  void onTrouble(String reason) {
     if (isDown()) {
       trouble = reason;
-    } else if (links.values().stream().noneMatch(Link::wasHeardLately)) {
+    } else if (!wasHeardLately()) {
       LOG.warn("Cannot reach node {}: {}", name, reason);
       trouble = reason;
-      links.values().stream().filter(link -> link != failed).forEach(link -> link.close(reason));
-      endpoint.loop().execute(this::redial);
+      watch();
+      links.values().forEach(link -> link.suspend(reason));
+      redialSoon();
     }
+  }
+
+  /** A dial that is refused is the quickest sign that the peer's process has died. */
+  void redialSoon() {
+    endpoint.loop().execute(this::redial);
   }
 
   void onRefused() {
@@ -152,13 +190,13 @@ final class Peer {
     }
     if (isDown()) {
       // An attempt from before the peer came back may yet fail, and would then condemn it again.
-      link(Lane.URGENT).close("it is being dialled again");
+      link(Lane.URGENT).stopConnecting();
       onReached();
     }
   }
 
   private void redial() {
-    if (isDown()) {
+    if (isDown() && !hasLeft && !Iterables.any(links.values(), Link::hasSocket)) {
       link(Lane.URGENT).dial();
     }
   }
@@ -166,7 +204,7 @@ final class Peer {
   private Link link(Lane lane) {
     Link link = links.get(lane);
     if (link == null) {
-      link = new Link(endpoint, this, lane);
+      link = new Link(endpoint, watch, this, lane);
       links.put(lane, link);
     }
     return link;
