@@ -259,6 +259,9 @@ final class Follower implements Role {
   /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */
   private void onHeartbeat(Heartbeat heartbeat) {
     raft.holdVotes();
+    if (heartbeat.getListsLives()) {
+      raft.isInLatestLife = heartbeat.getLivesOrDefault(raft.node.name(), 0) <= raft.life();
+    }
     if (log.has(heartbeat.getCommit())) {
       log.commitTo(heartbeat.getCommit().getIndex());
     }

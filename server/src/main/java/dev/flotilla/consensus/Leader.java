@@ -63,6 +63,7 @@ final class Leader implements Role {
     Leader leader = new Leader(raft);
     raft.become(leader);
     raft.onElected();
+    raft.isInLatestLife = true;
     leader.trackMembers();
     leader.append(LogEntry.newBuilder().setOpening(TermOpening.newBuilder().setId(leader.termId)));
     leader.sendHeartbeats();
@@ -313,12 +314,14 @@ final class Leader implements Role {
       keepAfter = Math.min(keepAfter, progress.keepAfter());
     }
     log.truncate(keepAfter);
-    Heartbeat heartbeat =
+    Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setRound(startRound())
             .setCommit(log.positionAt(log.commit()))
-            .setKeepAfter(keepAfter)
-            .build();
+            .setKeepAfter(keepAfter);
+    if (log.membership().getHealable()) {
+      heartbeat.setListsLives(true).putAllLives(raft.hardState.lives.all());
+    }
     for (String follower : followers.keySet()) {
       raft.send(follower, raft.message().setHeartbeat(heartbeat));
     }
@@ -361,7 +364,10 @@ final class Leader implements Role {
     append(
         LogEntry.newBuilder()
             .setMembership(
-                next.toBuilder().setPosition(position).putAllLives(raft.hardState.lives.all())));
+                next.toBuilder()
+                    .setPosition(position)
+                    .setHealable(raft.node.healing().isPossible(next))
+                    .putAllLives(raft.hardState.lives.all())));
     trackMembers();
   }
 

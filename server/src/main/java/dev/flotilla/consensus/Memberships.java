@@ -200,7 +200,7 @@ final class Memberships {
         .map(node -> without(now, node));
   }
 
-  private static Stream<String> learners(Membership membership) {
+  static Stream<String> learners(Membership membership) {
     return membership.getTargetList().stream().filter(node -> !isVoter(membership, node));
   }
 

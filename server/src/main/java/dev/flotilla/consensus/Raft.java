@@ -44,6 +44,7 @@ final class Raft {
       Tuning tuning,
       RandomGenerator random,
       Supplier<Optional<List<String>>> hosts,
+      Healing healing,
       BiPredicate<String, String> sharesSite) {}
 
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
@@ -59,6 +60,12 @@ final class Raft {
 
   /** See {@link Replicas#keepLogsUntilReleased}. */
   boolean keepsLogUntilReleased;
+
+  /**
+   * Since this process started, the replica has recovered, been elected, or had a leader's word
+   * that its life is the latest. Otherwise it may be on a disk that its node has left behind.
+   */
+  boolean isInLatestLife;
 
   private final List<Outgoing> outgoing = new ArrayList<>();
 
@@ -234,6 +241,7 @@ final class Raft {
   /** From here on it makes promises, and only this disk holds them. */
   void trustDisk(long term, Position floor) {
     node.outdateEarlierDisks().accept(shard);
+    isInLatestLife = true;
     hardState.restore(node.incarnation(), term, node.name(), floor);
   }
 

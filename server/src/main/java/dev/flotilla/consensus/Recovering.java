@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
  *
  * <p>It does so even if its machine's mark vouches for the disk, since the shard may have grown
  * while the node ran on another machine. But silence is then no reason to wait any longer.
+ *
+ * <p>One of two voters must also learn the shard's era. See {@link Healing}.
  */
 final class Recovering implements Role {
   private static final int PROBE_TICKS = 2;
@@ -90,6 +93,11 @@ final class Recovering implements Role {
     if (ticks <= Timing.STUCK_TICKS) {
       return Optional.empty();
     }
+    if (committed.hasPosition() && awaited().isEmpty() && !eraWitnesses().isEmpty()) {
+      return Optional.of(
+          "waits to hear from %s, or from enough routing replicas, because this node's disk %s"
+              .formatted(String.join(" or ", eraWitnesses()), describeDisk()));
+    }
     return Optional.of(
         "waits to hear from %s, because this node's disk %s"
             .formatted(
@@ -140,6 +148,7 @@ final class Recovering implements Role {
   private void probeAll() {
     Set<String> asked = recoveryPeers();
     asked.addAll(informants);
+    asked.addAll(eraWitnesses());
     asked.forEach(this::probe);
   }
 
@@ -176,10 +185,30 @@ final class Recovering implements Role {
 
   private void finishIfAllAnswered() {
     boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
-    boolean hasAll = !awaitsSequencer() && committed.hasPosition() && awaited().isEmpty();
+    boolean hasAll =
+        !awaitsSequencer() && committed.hasPosition() && awaited().isEmpty() && tryLearnEra();
     if (!isListening && (hasAll || mayTrustMark())) {
       finish();
     }
+  }
+
+  private boolean tryLearnEra() {
+    List<String> witnesses = eraWitnesses();
+    if (witnesses.isEmpty() || witnesses.stream().anyMatch(answers::containsKey)) {
+      return true;
+    }
+    OptionalInt era = raft.node.healing().catalogEra(raft.shard);
+    era.ifPresent(raft::enterEra);
+    return era.isPresent();
+  }
+
+  /** The learners, each of which has taken part if the shard was healed from this node. */
+  private List<String> eraWitnesses() {
+    return memberships()
+        .filter(each -> each.getHealable() && Memberships.isVoter(each, raft.node.name()))
+        .flatMap(Memberships::learners)
+        .distinct()
+        .toList();
   }
 
   private boolean mayTrustMark() {

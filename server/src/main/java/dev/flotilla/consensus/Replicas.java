@@ -43,11 +43,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,6 +90,7 @@ public final class Replicas {
             tuning,
             context.random(),
             new FleetHosts(context),
+            new Healing(context::topology),
             (one, other) -> context.topology().sharesSite(one, other));
     this.cache = new Entries.Budget(tuning.cacheBytes());
     this.driver = new RaftDriver(context, tuning);
@@ -223,6 +226,22 @@ public final class Replicas {
   /** The same, for every replica. {@code eras} gives the catalog's era for a shard. */
   public void enterEras(IntUnaryOperator eras) {
     members.keySet().forEach(shard -> enterEra(shard, eras.applyAsInt(shard)));
+  }
+
+  /** See {@link Healing#catalogEra}. */
+  public void askForErasWith(IntFunction<OptionalInt> source) {
+    node.healing().askForErasWith(source);
+  }
+
+  /**
+   * The shards that the sequencer might heal, since this voter has long lacked the other's vote.
+   */
+  public List<Integer> stranded() {
+    return members.values().stream()
+        .filter(member -> member.raft.role() instanceof Candidate && member.isAdrift())
+        .filter(member -> member.raft.log.membership().getHealable())
+        .map(Member::shard)
+        .toList();
   }
 
   /** The eras of the shards that it leads, if they have ever been overridden or restored. */

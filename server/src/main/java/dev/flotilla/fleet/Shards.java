@@ -25,6 +25,11 @@ public final class Shards {
     return Math.max(lastKnown + 1, Math.toIntExact(wallMillis / ERA_MILLIS));
   }
 
+  /** The last era in which the shard has had a leader. */
+  public static int ledEra(Placement shard) {
+    return shard.hasPending() ? shard.getPending().getLedEra() : shard.getEra();
+  }
+
   /** The members, and then those that are joining, which may have the best copy or the only one. */
   public static List<String> holders(Placement shard) {
     return Stream.concat(shard.getMembersList().stream(), shard.getWantedMembersList().stream())

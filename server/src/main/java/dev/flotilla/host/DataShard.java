@@ -189,7 +189,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (state.summary().getEra() == replica.era()) {
       serve();
     } else {
-      eraStart = new EraStart(context, this, this::serve);
+      eraStart = new EraStart(context, this, state.summary().getEra(), this::serve);
       eraStart.start();
     }
   }

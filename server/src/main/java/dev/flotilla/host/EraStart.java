@@ -30,6 +30,7 @@ final class EraStart {
 
   private final NodeContext context;
   private final Shard shard;
+  private final long caughtUpEra;
   private final Runnable onCaughtUp;
   private boolean ended;
 
@@ -38,7 +39,8 @@ final class EraStart {
 
   private boolean catchingUp;
 
-  EraStart(NodeContext context, Shard shard, Runnable onCaughtUp) {
+  EraStart(NodeContext context, Shard shard, long caughtUpEra, Runnable onCaughtUp) {
+    this.caughtUpEra = caughtUpEra;
     this.context = context;
     this.shard = shard;
     this.onCaughtUp = onCaughtUp;
@@ -52,6 +54,7 @@ final class EraStart {
         FeedQuery.newBuilder()
             .setShard(shard.replica().shard())
             .setAfter(shard.cursor())
+            .setCaughtUpEra(Math.toIntExact(caughtUpEra))
             .setEra(Math.toIntExact(shard.replica().era()))
             .build();
     for (Topology.Node control : context.topology().with(Role.CONTROL)) {

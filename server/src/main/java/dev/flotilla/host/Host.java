@@ -105,6 +105,7 @@ public final class Host {
 
   public void start() {
     services.quarantine().start();
+    replicas.askForErasWith(new AnnouncedEras(context.loop(), services.routing())::of);
     replicas.start();
     services.hourClock().start();
     services.commitClock().start();
@@ -294,6 +295,7 @@ public final class Host {
       throw Code.UNAVAILABLE.because("the disk of " + context.name() + " hangs");
     }
     return HostSummary.newBuilder()
+        .addAllStranded(replicas.stranded())
         .setShortOfDisk(services.disks().isShort())
         .setSpareBytes(services.disks().spareBytes())
         .addAllLedEras(replicas.ledEras())

@@ -253,9 +253,9 @@ final class Listings {
 
   CompletableFuture<Placements> placements(PlacementsQuery query) {
     return query.getAfterRound()
-        ? rounds
-            .join()
-            .thenCompose(shardRounds::after)
+        ? (query.getForEras()
+                ? rounds.joinToLearnPublished()
+                : rounds.join().thenCompose(shardRounds::after))
             .thenApply(
                 complete -> placementsSince(query.getKnownVersion()).setComplete(complete).build())
         : completedFuture(placementsSince(query.getKnownVersion()).build());

@@ -3,6 +3,7 @@ package dev.flotilla.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sim.MemoryStore;
+import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
@@ -167,6 +168,7 @@ final class RaftTest {
             Tuning.DEFAULT,
             new SplittableRandom(1),
             () -> Optional.of(VOTERS),
+            new Healing(() -> Topologies.of("a", "b", "c")),
             String::equals);
     raft = new Raft(1, node, record, log, now);
   }

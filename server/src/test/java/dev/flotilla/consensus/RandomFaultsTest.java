@@ -57,6 +57,15 @@ final class RandomFaultsTest {
     play(run);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void staysSafeWhileASequencerHealsSecondFaults(long seed) {
+    // Only odd seeds have the nodes for a catalog outside the shard.
+    Run run = new Run(2 * seed + 1, /* movesNodes= */ true);
+    run.hasHealer = true;
+    play(run);
+  }
+
   private static void play(Run run) {
     try {
       run.play();
@@ -86,6 +95,7 @@ final class RandomFaultsTest {
     private boolean hasAbsences;
 
     private boolean hasBackup;
+    private boolean hasHealer;
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -111,7 +121,13 @@ final class RandomFaultsTest {
       rig.found(2, "b", "c", "a");
       CompletableFuture<Void> end = new CompletableFuture<>();
       rig.repeat(Duration.ofMillis(random.nextInt(10, 80)), end, this::load);
+      if (hasHealer) {
+        rig.repeat(Duration.ofMillis(1_500), end, this::attemptHealing);
+      }
       for (int i = 0; i < FAULTS; i++) {
+        if (hasHealer && i % 15 == 0) {
+          failOneOfTwoVoters();
+        }
         world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2_500)));
         strike(world.machine(nodes.get(random.nextInt(nodes.size()))));
       }
@@ -147,7 +163,7 @@ final class RandomFaultsTest {
     }
 
     private void load(Tally tally) {
-      if (tally.isLeading()) {
+      if (tally.isLeading() && new Healer(rig, tally.member.shard()).admits(tally.member.era())) {
         tally.read();
         if (hasBackup && random.nextInt(40) == 0 && tally.member.leader() != null) {
           tally.member.leader().release(tally.member.raft.log.applied());
@@ -156,6 +172,35 @@ final class RandomFaultsTest {
           tally.write(rig.command());
         }
       }
+    }
+
+    private void attemptHealing() {
+      Machine sequencer = world.machine(nodes.get(random.nextInt(nodes.size())));
+      if (sequencer.isUp() && !sequencer.isPaused()) {
+        SHARDS.forEach(shard -> new Healer(rig, shard).attemptFrom(sequencer.name()));
+      }
+    }
+
+    private void failOneOfTwoVoters() {
+      heal();
+      List<String> members =
+          new ArrayList<>(
+              rig.leader(1)
+                  .flatMap(node -> rig.tally(node, 1))
+                  .map(it -> it.member.members())
+                  .orElse(nodes));
+      Collections.shuffle(members, random);
+      Machine away = world.machine(members.getFirst());
+      away.crash();
+      rig.runSeconds(17);
+      for (int i = random.nextInt(4); i > 0; i--) {
+        strike(world.machine(members.getLast()));
+        world.runFor(Duration.ofMillis(random.nextInt(1_500)));
+      }
+      revive(away);
+      world.runFor(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(800)));
+      world.machine(members.get(1)).crash();
+      world.runFor(Duration.ofMillis(random.nextInt(4_000)));
     }
 
     private void strike(Machine machine) {

@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -332,7 +333,7 @@ final class Rig {
     return new OverrideSteps(world.context(sequencer).network());
   }
 
-  private Placement.Builder placement(int shard) {
+  Placement.Builder placement(int shard) {
     return placements.computeIfAbsent(shard, Placement.newBuilder()::setShard);
   }
 
@@ -354,6 +355,7 @@ final class Rig {
           }
         };
     drivers.put(context.name(), new Replicas(context, factory, tuning));
+    driver(context.name()).askForErasWith(shard -> OptionalInt.of(placement(shard).getEra()));
     driver(context.name()).start();
   }
 

@@ -27,6 +27,18 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
         .anyMatch(copy -> copy.getKnowsLeader() && copy.getEra() >= placement.getEra());
   }
 
+  /**
+   * Whether an override would lose nothing, and yet these nodes can elect no leader without one.
+   */
+  public boolean needHealing() {
+    Copies able = withoutHungDisks();
+    return !haveLeader()
+        && able.best()
+            .map(node -> new NoLoss(able, of(node)))
+            .filter(proof -> proof.isProven() && !proof.wouldWinElection())
+            .isPresent();
+  }
+
   /** An era above all that the catalog, these nodes and a backup that they have loaded know of. */
   public int nextEra(long wallMillis) {
     int last =
@@ -58,6 +70,7 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     requireEnough();
     return withoutHungDisks()
         .best()
+        .filter(node -> !accepted.getHeals() || new NoLoss(this, of(node)).isProven())
         .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
         .filter(node -> of(node).hasFound() || !accepted.hasSought())
         .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));

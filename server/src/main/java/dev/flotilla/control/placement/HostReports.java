@@ -1,5 +1,7 @@
 package dev.flotilla.control.placement;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,13 @@ public final class HostReports {
   /** What the leaders of shards that may have lost entries said in the last host poll. */
   List<LedEra> ledEras() {
     return summaries.values().stream().flatMap(it -> it.getLedErasList().stream()).toList();
+  }
+
+  /** The shards that a host has asked to have healed in the last host poll. */
+  Set<Integer> stranded() {
+    return summaries.values().stream()
+        .flatMap(it -> it.getStrandedList().stream())
+        .collect(toSet());
   }
 
   boolean isPresent(String host) {

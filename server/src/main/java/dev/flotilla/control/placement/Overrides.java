@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import dev.flotilla.consensus.Positions;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -21,9 +22,11 @@ import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>If no member has a copy, a {@link Refounding} takes the place of steps 3 and 4. An override
  * that stays open, because a member or the sequencer has failed, starts over in a later era.
+ *
+ * <p>An operator orders an override. The sequencer also begins one by itself, to <i>heal</i> a
+ * shard that has lost one of its two voters, if {@link NoLoss} proves that this loses nothing.
  */
 public final class Overrides {
   private static final Logger LOG = LoggerFactory.getLogger(Overrides.class);
@@ -121,17 +127,20 @@ public final class Overrides {
           if (query.getEra() != 0 && (now.getEra() != query.getEra() || now.hasPending())) {
             throw Code.UNAVAILABLE.because("shard " + shard + " may not serve in that era now");
           }
-          return refounding.feed(query, ledEra(now));
+          return refounding.feed(query, now);
         });
   }
 
   /** Call it after a host poll. */
   void review() {
     hostReports.ledEras().forEach(led -> close(led.getShard(), led.getEra()));
-    open.keySet().removeIf(shard -> !placement(shard).hasPending());
+    open.keySet().removeIf(shard -> !placement(shard).hasPending() && attempts(shard).running == 0);
+    Set<Integer> stranded = hostReports.stranded();
     for (Placement placement : epoch.log.map().placements()) {
       if (placement.hasPending()) {
         resumeIfDue(placement);
+      } else if (stranded.contains(placement.getShard())) {
+        heal(placement);
       }
     }
   }
@@ -180,7 +189,7 @@ public final class Overrides {
     Found founding = refounding.plan(copies, fromBackup);
     PendingOverride accepted =
         PendingOverride.newBuilder()
-            .setLeast(Positions.startOfEra(ledEra(copies.placement()) + 1L))
+            .setLeast(Positions.startOfEra(Shards.ledEra(copies.placement()) + 1L))
             .setFoundsEmpty(!fromBackup)
             .build();
     return publish(copies, accepted)
@@ -197,8 +206,17 @@ public final class Overrides {
     Placement.Builder decided =
         copies.placement().toBuilder()
             .setEra(copies.nextEra(epoch.context.loop().wallMillis()))
-            .setPending(accepted.toBuilder().setLedEra(ledEra(copies.placement())));
-    return inOffice(relocations.publish(decided));
+            .setPending(accepted.toBuilder().setLedEra(Shards.ledEra(copies.placement())));
+    if (!accepted.getHeals()) {
+      decided.clearWholeSince();
+    } else if (!decided.hasWholeSince()) {
+      decided.setWholeSince(Shards.ledEra(copies.placement()));
+    }
+    // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.
+    return inOffice(
+        relocations
+            .publish(decided)
+            .thenCompose(entry -> sequencer.publisher().announce().thenApply(_ -> entry)));
   }
 
   /**
@@ -210,16 +228,28 @@ public final class Overrides {
     if (placed == null
         || !relocations.mayBegin(shard)
         || era < placed.getPlacement().getEra()
-        || era == ledEra(placed.getPlacement())) {
+        || era == Shards.ledEra(placed.getPlacement())) {
       return completedFuture(null);
     }
     if (placed.getPlacement().getPending().getFoundsEmpty()) {
       onFoundedEmpty.accept(shard);
     }
-    return relocations.publish(placed.getPlacement().toBuilder().setEra(era).clearPending());
+    Placement.Builder closed = placed.getPlacement().toBuilder().clearPending();
+    return relocations.publish(
+        era == closed.getEra() ? closed : closed.setEra(era).clearWholeSince());
   }
 
   private void resumeIfDue(Placement placement) {
+    attemptIfDue(placement, placement.getPending(), copies -> !copies.haveLeader());
+  }
+
+  private void heal(Placement placement) {
+    attemptIfDue(
+        placement, PendingOverride.newBuilder().setHeals(true).build(), Copies::needHealing);
+  }
+
+  private void attemptIfDue(
+      Placement placement, PendingOverride accepted, Predicate<Copies> isNeeded) {
     Attempts attempts = attempts(placement.getShard());
     if (attempts.running > 0 || epoch.nanoTime() - attempts.dueNanos < 0) {
       return;
@@ -228,9 +258,9 @@ public final class Overrides {
         attempts,
         inOffice(steps.survey(placement))
             .thenCompose(copies ->
-                copies.haveLeader() || !isUnchanged(placement)
-                    ? completedFuture(placement)
-                    : goOnFromBest(copies, placement.getPending())));
+                isNeeded.test(copies) && isUnchanged(placement)
+                    ? goOnFromBest(copies, accepted)
+                    : completedFuture(placement)));
   }
 
   /** Puts the next attempt off until this one has ended, and has had the time for an election. */
@@ -273,10 +303,6 @@ public final class Overrides {
       throw Code.NOT_FOUND.because("there is no shard " + shard);
     }
     return placed.getPlacement();
-  }
-
-  private static int ledEra(Placement placement) {
-    return placement.hasPending() ? placement.getPending().getLedEra() : placement.getEra();
   }
 
   /** The outcome of {@code step}, which never comes if the epoch ends first. */

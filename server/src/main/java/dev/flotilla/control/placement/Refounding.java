@@ -14,6 +14,7 @@ import dev.flotilla.transport.Network;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Found;
@@ -46,9 +47,14 @@ final class Refounding {
   }
 
   /** What a shard that may have lost entries needs to know of the catalog. */
-  CompletableFuture<ShardFeed> feed(FeedQuery query, int ledEra) {
+  CompletableFuture<ShardFeed> feed(FeedQuery query, Placement placement) {
     long last = epoch.log.tallies().of(query.getShard()).getLast();
-    long committed = sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
+    boolean lostNothing =
+        placement.hasWholeSince() && query.getCaughtUpEra() >= placement.getWholeSince();
+    long committed =
+        lostNothing
+            ? query.getAfter()
+            : sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
     CatalogSnapshot snapshot = epoch.log.snapshot();
     return epoch.context.offload(() -> {
       try (snapshot) {
@@ -58,7 +64,7 @@ final class Refounding {
             .addAllEntries(Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
             .setLast(last)
             .setCommitted(committed)
-            .setLedEra(ledEra)
+            .setLedEra(Shards.ledEra(placement))
             .addAllLeaving(snapshot.leaving(entries))
             .build();
       }

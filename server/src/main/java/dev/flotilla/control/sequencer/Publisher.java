@@ -70,7 +70,7 @@ public final class Publisher {
   }
 
   /** Completes once the sites know what has been published so far, and so need no centre for it. */
-  CompletableFuture<Void> announce() {
+  public CompletableFuture<Void> announce() {
     scheduleRound();
     return announced.reaching(epoch.log.published().getSequence());
   }

@@ -29,6 +29,7 @@ final class OneShard implements AutoCloseable {
   final Machine b;
   final Machine c;
   final Machine client;
+  final Claims.Api account;
   private final Database database;
 
   OneShard() {
@@ -39,7 +40,7 @@ final class OneShard implements AutoCloseable {
             edge.management()
                 .accounts()
                 .create("org", OptionalLong.empty(), OptionalLong.empty(), now));
-    Claims.Api account = new Claims.Api(made.getId(), "org", made.getLedgerShard());
+    account = new Claims.Api(made.getId(), "org", made.getLedgerShard());
     database = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
     number = database.getRoute().getShard();
     List<Machine> members = fleet.edges().stream().filter(it -> replica(it).isPresent()).toList();

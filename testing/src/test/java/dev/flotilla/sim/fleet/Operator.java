@@ -9,6 +9,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Stretch;
+import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -50,7 +51,7 @@ final class Operator {
   private final Map<Integer, List<String>> holders = new TreeMap<>();
 
   private long version;
-  private boolean hasOrdered;
+  private boolean mayBeOverriding;
 
   Operator(Fleet fleet, Consumer<Boolean> holdCreates) {
     this.fleet = fleet;
@@ -96,8 +97,8 @@ final class Operator {
 
   /** An override needs the centre until it is finished, so a storm lasts until then. */
   void awaitOverrides() {
-    if (hasOrdered) {
-      hasOrdered = false;
+    if (mayBeOverriding) {
+      mayBeOverriding = false;
       fleet.world().runFor(ORDER_LIFE);
       fleet.awaitHealth();
     }
@@ -108,6 +109,8 @@ final class Operator {
     if (message.body() instanceof Placements placements && placements.getVersion() >= version) {
       version = placements.getVersion();
       placements.getShardsList().forEach(it -> holders.put(it.getShard(), Shards.holders(it)));
+    } else if (message.body() instanceof CopyQuery) {
+      mayBeOverriding = true; // The sequencer may be healing a shard.
     } else if (message.body() instanceof Append append) {
       Records.parse(Stretch.parser(), append.getStretch()).getEntriesList().stream()
           .filter(Entry::hasDatabaseCreated)
@@ -121,7 +124,7 @@ final class Operator {
     if (!machine.isUp()) {
       return;
     }
-    hasOrdered = true;
+    mayBeOverriding = true;
     Loop loop = machine.context().loop();
     var api = fleet.edge(machine).management().fleet();
     List<String> expected = needsAll ? holders.getOrDefault(shard, List.of()) : List.of();

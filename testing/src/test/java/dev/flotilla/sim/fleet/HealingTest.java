@@ -1,0 +1,179 @@
+package dev.flotilla.sim.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.shard.Follow;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One of the two voters fails while c, which has been away, has no vote. */
+class HealingTest {
+  private final OneShard shard = new OneShard();
+  private final World world = shard.world;
+  private final Machine a = shard.a;
+  private final Machine b = shard.b;
+  private final Machine c = shard.c;
+  private final List<Machine> centre =
+      world.machines().stream().filter(it -> it.node().has(Role.CONTROL)).toList();
+
+  @BeforeEach
+  void takeTheVoteOfC() {
+    shard.write(3);
+    c.crash();
+    shard.runSeconds(20);
+    shard.write(5);
+    assertThat(shard.replica(b).orElseThrow().getMembersList()).doesNotContain(c.name());
+  }
+
+  @AfterEach
+  void close() {
+    shard.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theShardGoesOnWithEveryWrite(boolean leaderFails) {
+    Machine failed = leaderFails ? a : b;
+    failed.crash();
+    c.restart();
+    shard.runSeconds(8);
+
+    shard.write(1);
+    failed.restart();
+    shard.awaitThreeCopies();
+    assertThat(shard.count()).isEqualTo(9);
+  }
+
+  @Test
+  void alsoIfCReturnsEmpty() {
+    a.crash();
+    OneShard.restartEmpty(c);
+    shard.runSeconds(8);
+
+    assertThat(shard.count()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsIfTheVoterThatIsLeftHasAnOldDisk(boolean withItsMark) {
+    b.crash();
+    Image old = b.disk().copy();
+    Runnable goBack = withItsMark ? b.disk().moveElsewhere() : () -> b.disk().restore(old);
+    b.restart();
+    shard.runSeconds(3);
+    shard.write(5);
+    a.crash();
+    b.crash();
+    goBack.run();
+    b.restart();
+    c.restart();
+    shard.runSeconds(15);
+    assertThat(world.awaitFailure(shard.countAt(shard.client))).hasMessageContaining("no leader");
+
+    a.restart();
+    shard.awaitThreeCopies();
+    assertThat(shard.count()).isEqualTo(13);
+  }
+
+  @Test
+  void theTwoVotersDoNotTakeTheOldEraUpAgain() {
+    Image old = b.disk().copy();
+    a.crash();
+    c.restart();
+    shard.runSeconds(8);
+    shard.write(1);
+    b.crash();
+    b.disk().restore(old);
+    world.network().isolate(a.name(), b.name());
+    a.restart();
+    b.restart();
+    shard.runSeconds(15);
+    assertThat(world.awaitFailure(shard.countAt(a))).hasMessageContaining("no leader");
+
+    world.network().heal();
+    shard.awaitThreeCopies();
+    assertThat(shard.count()).isEqualTo(9);
+  }
+
+  @Test
+  void theyStillOutlastAPowerCutWithoutCAndTheCentre() {
+    centre.forEach(Machine::crash);
+    Stream.of(a, b).forEach(Machine::powerLoss);
+    Stream.of(a, b).forEach(Machine::restart);
+    shard.runSeconds(5);
+
+    assertThat(shard.count()).isEqualTo(8);
+  }
+
+  @Test
+  void createsThatAnEarlierSequencerCouldNotDeliverAreNotTakenForLost() {
+    long cursor = shard.replica(b).orElseThrow().getFeedCursor();
+    for (int i = 0; i < 100; i++) {
+      NewDatabases.create(shard.fleet.edge(a), shard.account, NewDatabases.empty("db-" + i));
+    }
+    world
+        .network()
+        .observe(it -> {
+          if (it.body() instanceof Follow follow && follow.getShard() == shard.number) {
+            world.after(Duration.ZERO, a::crash);
+          }
+        });
+    shard.runSeconds(3);
+    shard.sequencer().restart();
+    c.restart();
+    shard.runSeconds(12);
+
+    assertThat(shard.replica(b).orElseThrow().getFeedCursor()).isGreaterThan(cursor);
+    assertThat(shard.fleet.reports().get(b.name()).getStuckList())
+        .noneMatch(line -> line.contains("has lost the data"));
+  }
+
+  static Stream<Arguments> faults() {
+    return Stream.of("sequencer", "b", "c")
+        .flatMap(victim ->
+            Stream.of(ReplicaCalls.FENCE, ReplicaCalls.APPOINT)
+                .flatMap(step ->
+                    Stream.of(
+                        Arguments.of(victim, step.name(), false),
+                        Arguments.of(victim, step.name(), true))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("faults")
+  void aHealingThatIsCutShortEndsOnceAllAreBack(String victim, String step, boolean atAnswer) {
+    Machine machine = victim.equals("b") ? b : victim.equals("c") ? c : shard.sequencer();
+    AtomicInteger messages = new AtomicInteger();
+    world
+        .network()
+        .observe(it -> {
+          if (it.method().name().equals(step)
+              && it.isAnswer() == atAnswer
+              && messages.incrementAndGet() == 1) {
+            world.after(Duration.ZERO, machine::powerLoss);
+          }
+        });
+    a.crash();
+    c.restart();
+    world.runUntil(() -> !machine.isUp());
+    machine.restart();
+    a.restart();
+
+    shard.fleet.awaitHealth();
+    assertThat(shard.count()).isEqualTo(8);
+  }
+}
