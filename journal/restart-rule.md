@@ -91,6 +91,7 @@ nobody reaches has exactly the inputs of a true fleet of one, which must serve. 
 It moves the term up by 2^32. That puts the new history above any term that an absent member can
 have reached, and lets that member tell, when it returns, why a leader contradicts an entry that it
 has committed. Within one such era, a contradiction is a bug and stops the node.
+The members once chose the era and the copy themselves. Now [the sequencer does](overrides.md).
 
 ## How strong the tests are
 

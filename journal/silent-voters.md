@@ -35,6 +35,7 @@ With the 15 s cut to 1.6 s, so that nearly every fault sets it off, 600 seeds of
 
 If a second member fails while the first has no vote, and the first returns, the two that are up are no majority. With three voters
 they would have gone on, unless the first had rebooted. Nothing is lost, and the shard waits for the second, with its disk or without.
+Where the catalog still has a quorum, the sequencer now [heals](overrides.md#healing-a-second-fault) such a shard.
 
 A power cut within 15 s of the loss still waits for the lost site, or an operator.
 

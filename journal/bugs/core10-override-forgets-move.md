@@ -11,3 +11,5 @@ never took in its successor, and stopped at the next single failure.
 **Cause.** The members went back with the log. The placer told a shard its members only during a move, and never compared a placement at rest with the shard's own.
 
 **Fix.** The leader of such a shard reports the members that it aims for in the host poll. If they are not the placement's, the placer begins that move again (`Relocations.reconcile`).
+
+That code has since been deleted. Now [the sequencer decides each override](../overrides.md), and the heir's first entry takes the members from the catalog.

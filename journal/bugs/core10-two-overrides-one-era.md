@@ -1,9 +1,9 @@
 # Two overrides of one shard shared an era, and a returning member undid acknowledged writes
 
 - **Promise:** O24, B5, B8, B9
-- **State:** partly fixed
-- **Test:** `OverrideErasTest`, `OverrideReachTest.aSecondOverrideIsInALaterEraThoughTheClocksHaveGoneBack`. `OverrideErasTest.itGivesWayWithNoCatalogThoughTheClocksHaveGoneBack` is expected to fail
-- **Cost:** a shard's term after an override is near 2^62, as after a restore; one catalog entry for each new era
+- **State:** fixed
+- **Test:** `OverrideErasTest`, `OverrideReachTest.aSecondOverrideIsInALaterEraThoughTheClocksHaveGoneBack`
+- **Cost:** an override needs a sequencer, and two catalog entries
 
 An independent test of the core overrode a shard from one member's copy, and later from another's that had been away. When the first member returned,
 reads went back to its history under a clean status. If that history had had more elections, the two other hosts stopped instead.
@@ -16,5 +16,7 @@ The backup orders histories by term, and needed no change. Eras that 923f892 sto
 
 Clocks may go back, so the placer also notes each leader's era in the shard's placement, at the next host poll. An override or a founding anew goes above that.
 
-**Open.** If the catalog has not heard of the first era, or the edge has only an older placement, the order rests on the clocks alone.
+**What that left open.** If the catalog has not heard of the first era, or the edge has only an older placement, the order rests on the clocks alone.
 To close that, the sequencer would have to give out each era, and no override could then be made while the centre is down.
+
+**Closed.** Now [the sequencer decides each override](../overrides.md), and publishes its era before any member acts.

@@ -1,8 +1,8 @@
 # An override that is called off leaves a sound replica distrusting its disk
 
 - **Promise:** O9, B7
-- **State:** open
-- **Test:** `OverrideLimitsTest.twoSoundMembersElectALeaderAfterAnOverrideIsCalledOff`, expected to fail
+- **State:** fixed
+- **Test:** `OverrideStepsTest.twoSoundMembersElectALeaderAfterAnOverrideIsCalledOff`
 - **Cost:** none
 
 An independent test of the core overrode a shard with one hung disk and one dead process. After 30 s the override was called off. The dead member returned with its disk,
@@ -17,3 +17,5 @@ By reading, a restart of the process after the order makes such a disk a followe
 
 **Not tried.** Taking the new life back would not help, by reading: the hung member has noted it, and would send the replica back to recovery.
 A trusted replica could begin its life only when the override settles. That changes every override that succeeds, and there was no time for an independent test of it.
+
+**Fix.** Now [the sequencer decides each override](../overrides.md). It can be called off only in its survey, which changes nothing. The restart was run later, and [did lose a write](override-called-off-then-restart.md).

@@ -1,8 +1,8 @@
 # The override cannot go on from a copy of before two members were replaced
 
 - **Promise:** O24
-- **State:** open
-- **Test:** `OverrideLimitsTest.itGoesOnFromACopyOfBeforeTwoMembersWereReplaced`, expected to fail
+- **State:** fixed
+- **Test:** `OverrideStepsTest.itGoesOnFromACopyOfBeforeTwoMembersWereReplaced`
 - **Cost:** none
 
 An independent test of the core copied a host's folder, drained the shard's two other members, lost the three disks of the new members, and started that host on the copy.
@@ -12,3 +12,5 @@ Each override got 409, with every node up. With one member replaced it works.
 [The placer's reminder](core10-override-forgets-move.md) acts only on a leader's report.
 
 There was no time to try a fix. The README's way out gives up the copy for the backup, and was not run for this case.
+
+**Fix.** Now [the sequencer decides each override](../overrides.md), and the heir's first entry takes the voters from the catalog.

@@ -1,9 +1,9 @@
 # A second fault stops a shard while a member has no vote
 
 - **Promise:** B7
-- **State:** open
-- **Test:** `e2e/known/history-second-fault-no-vote.mjs`, expected to fail
-- **Cost:** none
+- **State:** partly fixed
+- **Test:** `HealingTest`, `RandomFaultsTest.staysSafeWhileASequencerHealsSecondFaults`; for a fleet of three nodes, `e2e/known/history-second-fault-no-vote.mjs`, expected to fail
+- **Cost:** one of two voters that reboots also needs the third member, or a quorum of routing replicas
 
 An independent test of the fault history showed known bug 4.3: A is down for 25 s and loses its vote, B is killed, and A returns. A and C wait for B. Known bugs 4.5 and 5.9 are the same kind.
 
@@ -18,3 +18,6 @@ Three ways round it were thought through again.
 
 **The default stays.** This wait needs two failures in a set order, and ends when the second node starts, even on an empty disk. Without the rule, any reboot during a site's
 outage would stop its shards until that site returned, or an operator risked the override.
+
+**Fix, where the catalog has a quorum.** The proof above holds only with no witness outside the shard. The routing replicas are one. The sequencer now [heals](../overrides.md#healing-a-second-fault) the shard, and a recovery among two voters asks for the era.
+The wait is left in a fleet of three nodes, whose catalog has stopped too, and when the remaining voter has also restarted since the other failed.

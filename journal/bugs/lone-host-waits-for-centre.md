@@ -23,7 +23,7 @@ A control node that was itself added later is named in the same way, and then as
 2. In another, that disk and fleet file are copied at the same moment. The fleet grows to three hosts and acknowledges a write. All stop, and only the first comes back, on the copy. That is one old disk (F3), so B9 says that it does not answer from it.
 3. Until T the host has the same disk, the same file and the same requests in both, and no message. Its wall clock may be the same too: the growth takes under a minute, and so can the power cut. So it does the same in both.
 
-We keep B9, since a fault may cost time and never a right answer. The judge has no excuse for it, so such seeds fail. An operator who knows that the fleet has not grown can [override](../../docs/operate/runbook.md#the-override).
+We keep B9, since a fault may cost time and never a right answer. The judge has no excuse for it, so such seeds fail. The only way out is to bring the centre back. We once advised the override too, which was wrong: it answered 200, and the shard still waited for a sequencer. It now gets 503 (`LoneHostTest.withNoCentreAnOverrideIsRefusedAndChangesNothing`).
 A control node that has restarted is in the host's position: with no store it cannot tell its own disk from an old one.
 
 | Other ways, on paper | Why not |

@@ -16,3 +16,5 @@ A file of 0.2.0 gets the note when this release first writes it, so a change of 
 **A try that failed.** The error first named the noted place. An independent test of the fix followed that advice after two changes of place, and got a state without 20 of 22 rows. After a typo it demanded the typo back, and in a second restore it led in a circle. Only the operator knows which place was last used.
 
 **Set aside.** Dropping the ancestor at a change of place leaves no way back. Looking in each earlier place would serve a stale state of any age from one that was left long ago.
+
+**Replaced.** `successor_place` is now ignored. A restore refuses any backup that ends before [the shard's last era in the catalog](../overrides.md), unless it is given `--accept-older`.

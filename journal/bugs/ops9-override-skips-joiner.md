@@ -24,3 +24,5 @@ Until a leading learner has its vote, a voter that recovers does not wait for it
 
 13 of the first 16 cases of `OverrideInMoveTest` failed before the fix, and the other three guard what worked. With the disks lost at a random step of the move, 400 seeds pass, of which the test keeps 50.
 The script failed before the fix, and holds with it.
+
+That code has since been deleted. Now [the sequencer decides each override](../overrides.md), and the heir makes itself a voter in an entry of its log.

@@ -92,6 +92,13 @@ final class Nemesis {
     LOG.debug("Fault: {} is exiled", exile.name());
     meanGapMillis *= 3;
     timetable.undoAfter(duration, cutOff(machine -> machine == exile));
+    if (faults.contains(Fault.OVERRIDE)) {
+      // A second node goes before the exile has its votes back, so the sequencer heals shards.
+      Machine second = any(machine -> !isCentral(machine));
+      timetable.step(
+          duration.minusSeconds(4),
+          () -> timetable.undoAfter(late().plusSeconds(4), cutOff(machine -> machine == second)));
+    }
   }
 
   /** Ends every fault. */
