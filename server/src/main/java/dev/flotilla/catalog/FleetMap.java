@@ -52,7 +52,7 @@ public final class FleetMap {
     Entry latest = voters();
     return latest == null
         || latest.getVoters().getNomineesList().contains(replica)
-        || quorums().all().stream().anyMatch(each -> each.getVotersList().contains(replica));
+        || quorums().isVoter(replica);
   }
 
   void remember(Entry published) {

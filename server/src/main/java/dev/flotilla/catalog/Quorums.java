@@ -31,6 +31,8 @@ public record Quorums(List<Quorum> all) {
    * The rule is about sites, but counting replicas keeps it true when only one of a site's replicas
    * has an entry: so many replicas span W sites, whichever they are. In one site or two, that could
    * need every replica for a write or for a read, so there it yields to sparing any one.
+   *
+   * <p>A log that names no voters yet was written by this rule, so the rule must never change.
    */
   public static Quorum among(List<Node> replicas) {
     Map<String, Long> perSite = replicas.stream().collect(groupingBy(Node::site, counting()));
@@ -108,6 +110,10 @@ public record Quorums(List<Quorum> all) {
 
   public static long count(Quorum quorum, Predicate<String> takesPart) {
     return quorum.getVotersList().stream().filter(takesPart).count();
+  }
+
+  public boolean isVoter(String replica) {
+    return all.stream().anyMatch(each -> each.getVotersList().contains(replica));
   }
 
   public boolean canWrite(Predicate<String> takesPart) {

@@ -28,16 +28,16 @@ import java.util.function.Predicate;
  *   <li>This replica acknowledges an entry, and loses its disk.
  *   <li>It recovers from peers that the entry has not reached yet.
  *   <li>The sequencer adds the old acknowledgement to a new one, and publishes an entry that fewer
- *       than W sites hold.
+ *       voters than a write quorum hold.
  * </ol>
  *
  * <p>A fence would end the sequencer's term with calls open. It is therefore warned first, answers
  * those calls, and begins that epoch itself.
  *
  * <p>When too few peers count, as in a new fleet or after a power cut everywhere, it waits for all
- * of them. That is safe while fewer than W sites have really lost data. A replica may have been
- * destroyed, so after a while it goes on without a few. They then count among the lost, and never
- * take up half of that margin.
+ * of them. That is safe while fewer than a write quorum have really lost data. A replica may have
+ * been destroyed, so after a while it goes on without a few. They then count among the lost, and
+ * never take up half of that margin.
  *
  * <p>A newcomer fences nobody. A replica is nominated in one published entry before another makes
  * it a voter, so if the best log has not nominated it, nothing that it said before can ever count.

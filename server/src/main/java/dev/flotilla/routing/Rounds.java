@@ -8,7 +8,6 @@ import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -80,8 +79,16 @@ final class Rounds {
         .toList();
   }
 
+  /** Only voters' answers count, but a replica that is not fed may not know who votes by now. */
+  private List<Node> peersToAsk() {
+    Quorums quorums = quorums();
+    return voter.isFed()
+        ? peers().stream().filter(peer -> quorums.isVoter(peer.name())).toList()
+        : peers();
+  }
+
   private Duration pause() {
-    return PAUSE_PER_PEER.multipliedBy(context.topology().with(Role.ROUTING).size() - 1);
+    return PAUSE_PER_PEER.multipliedBy(peersToAsk().size());
   }
 
   private CompletableFuture<Round> run() {
@@ -92,7 +99,7 @@ final class Rounds {
     boolean alone = before.canRead(counted::equals) && voter.isFed();
     return QuorumPoll.take(
             context,
-            alone ? List.of() : peers(),
+            alone ? List.of() : peersToAsk(),
             /* fence= */ 0,
             poll -> isEnough(before, poll, counted),
             this::offerUnlessFedSoon)

@@ -34,6 +34,13 @@ class CatalogFaultsTest {
           Topologies.fleet(3, 2, 2),
           Topologies.fleet(4, 1, 2),
           Topologies.fleet(5, 1, 2));
+  private static final List<Topology> FLEETS_OF_REGIONS =
+      List.of(
+          Topologies.regions(1, 4, 1, 1),
+          Topologies.regions(2, 3, 1, 2, 1),
+          Topologies.regions(1, 1, 1, 1, 1, 1),
+          Topologies.regions(2, 2, 3, 1, 2, 2),
+          Topologies.regions(1, 5, 12, 8, 6, 4, 3, 1, 1));
 
   private final Map<String, Image> backups = new HashMap<>();
   private CatalogRig rig;
@@ -49,10 +56,24 @@ class CatalogFaultsTest {
     return LongStream.range(from, from + Long.getLong("catalog.seeds", 15));
   }
 
+  static LongStream fewerSeeds() {
+    return seeds().limit(Math.ceilDiv(seeds().count(), 3));
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void noAnswerIsWrongAndTheFleetHeals(long seed) {
-    rig = new CatalogRig(seed, FLEETS.get((int) (seed % FLEETS.size())), 3_000).withAccount();
+    run(seed, FLEETS, this::injectFault);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void theSameHoldsWhileWholeRegionsFail(long seed) {
+    run(seed, FLEETS_OF_REGIONS, this::injectFaultOfAnySize);
+  }
+
+  private void run(long seed, List<Topology> fleets, Runnable fault) {
+    rig = new CatalogRig(seed, fleets.get((int) (seed % fleets.size())), 3_000).withAccount();
     world = rig.world;
     random = world.random();
     storeBackup = rig.store.copy();
@@ -61,7 +82,7 @@ class CatalogFaultsTest {
     tenants.forEach(Tenant::start);
 
     for (int step = 0; step < 50; step++) {
-      injectFault();
+      fault.run();
       world.runFor(Duration.ofMillis(random.nextInt(30) == 0 ? 40_000 : random.nextInt(2_500)));
       if (random.nextInt(3) == 0) {
         heal();
@@ -102,6 +123,19 @@ class CatalogFaultsTest {
     assertThat(certain)
         .containsExactlyInAnyOrderElementsOf(
             tenants.stream().flatMap(it -> it.alive.stream()).toList());
+  }
+
+  private void injectFaultOfAnySize() {
+    String region = world.machine(any(rig.replicas)).node().region();
+    List<String> replicas =
+        rig.replicas.stream()
+            .filter(it -> world.machine(it).node().region().equals(region))
+            .toList();
+    switch (random.nextInt(6)) {
+      case 0 -> world.network().partition(replicas);
+      case 1 -> replicas.forEach(replica -> world.machine(replica).powerLoss());
+      default -> injectFault();
+    }
   }
 
   private void injectFault() {

@@ -35,6 +35,21 @@ public final class Topologies {
     return new Topology(nodes);
   }
 
+  /** As {@link #fleet}, with two control nodes, and the sites dealt into region-1 and so on. */
+  public static Topology regions(int nodesPerSite, int... sitesPerRegion) {
+    List<Node> nodes =
+        new ArrayList<>(fleet(Arrays.stream(sitesPerRegion).sum(), nodesPerSite, 2).nodes());
+    int next = 0;
+    for (int region = 0; region < sitesPerRegion.length; region++) {
+      for (int i = 0; i < sitesPerRegion[region] * nodesPerSite; i++) {
+        Node node = nodes.get(next);
+        nodes.set(
+            next++, new Node(node.name(), node.site(), "region-" + (region + 1), node.roles()));
+      }
+    }
+    return new Topology(nodes);
+  }
+
   private static Node siteNode(String name, String site) {
     return new Node(name, site, "region-1", Set.of(EDGE, ROUTING, HOST));
   }

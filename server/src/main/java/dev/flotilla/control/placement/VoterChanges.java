@@ -1,10 +1,13 @@
 package dev.flotilla.control.placement;
 
+import static dev.flotilla.catalog.RegionalQuorum.REGIONS_TO_SPARE_ONE;
+import static dev.flotilla.catalog.RegionalQuorum.REGIONS_TO_SPARE_TWO;
 import static dev.flotilla.control.placement.Spread.sites;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.catalog.Quorums;
+import dev.flotilla.catalog.RegionalQuorum;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Publisher;
 import dev.flotilla.control.sequencer.Sequencer;
@@ -15,6 +18,7 @@ import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.catalog.Voters;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +29,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the voters equal to the active routing replicas that are not long away, but for any that
- * would make their site indispensable. A newcomer is nominated once it has caught up, and votes
- * from the next entry on. One that loses its vote stays a nominee, so a single entry gives it back.
- * See {@link Quorums} for why a change is safe.
+ * would make their site indispensable. With three or more regions, {@link RegionalQuorum} chooses a
+ * few in each. A newcomer is nominated once it has caught up, and votes from the next entry on. One
+ * that loses its vote stays a nominee, so a single entry gives it back. See {@link Quorums} for why
+ * a change is safe.
  */
 final class VoterChanges {
   private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
@@ -73,7 +78,7 @@ final class VoterChanges {
     Voters now = latest == null ? Voters.getDefaultInstance() : latest.getVoters();
     List<Node> active = epoch.context.topology().active(Role.ROUTING);
     List<String> wanted = choose(now, active).getVotersList();
-    if (!quorums.stream().allMatch(this::outlastsAnySite)) {
+    if (!quorums.stream().allMatch(each -> each.equals(choose(now, nodes(each))))) {
       status.addChanges("the catalog's voters are being spread over the sites");
     }
     for (Node replica : active) {
@@ -94,10 +99,8 @@ final class VoterChanges {
     }
   }
 
-  private boolean outlastsAnySite(Quorum quorum) {
-    List<Node> voters =
-        quorum.getVotersList().stream().map(epoch.context.topology()::node).toList();
-    return Quorums.outlastingAnySite(voters).size() == voters.size();
+  private List<Node> nodes(Quorum quorum) {
+    return quorum.getVotersList().stream().map(epoch.context.topology()::node).toList();
   }
 
   /** A replica has caught up if it holds the entry {@code recent}. */
@@ -135,17 +138,49 @@ final class VoterChanges {
                 isVoter(now, node.name())
                     || (isNominee(now, node.name()) && publisher.isFit(node.name())))
             .toList();
-    if (sites(wanted) < Math.min(ENOUGH, sites(active))) {
+    int leastRegions = Math.min(leastRegions(active), regions(nodes(now.getCurrent())));
+    if (sites(wanted) < Math.min(ENOUGH, sites(active)) || regions(wanted) < leastRegions) {
       return now.getCurrent();
     }
+    List<Node> staying = withoutThoseAway(wanted, leastRegions);
     // With more away, the fault is likelier in the centre's own links.
-    List<Node> present = wanted.stream().filter(node -> !isAway(node.name())).toList();
-    boolean fewAway = present.size() >= Quorums.fence(choose(now, active)) && sites(present) > 1;
+    Quorum ideal = choose(now, active);
+    boolean fewAway =
+        nodes(ideal).stream().filter(staying::contains).count() >= Quorums.fence(ideal)
+            && sites(staying) > 1;
     Quorum all = choose(now, wanted);
     // An unpublished change binds every later sequencer, so the new voters must be able to act.
     Quorum next =
-        fewAway && isBetterWithout(all, choose(now, present)) ? choose(now, present) : all;
+        fewAway && isBetterWithout(all, choose(now, staying)) ? choose(now, staying) : all;
     return Quorums.count(next, ready) >= Quorums.fence(next) ? next : now.getCurrent();
+  }
+
+  /**
+   * How many regions the voters must go on spanning. With five, any two may be away even if others
+   * have only just returned. With two, no entry is published within one region.
+   */
+  private static int leastRegions(List<Node> active) {
+    if (regions(active) >= REGIONS_TO_SPARE_TWO) {
+      return REGIONS_TO_SPARE_TWO;
+    }
+    return regions(active) >= REGIONS_TO_SPARE_ONE ? 2 : 1;
+  }
+
+  /** A region that is away as a whole stays if there would be too few regions without it. */
+  private List<Node> withoutThoseAway(List<Node> replicas, int leastRegions) {
+    List<Node> staying = new ArrayList<>(replicas);
+    staying.removeIf(node -> isAway(node.name()));
+    for (Node replica : replicas) {
+      Predicate<Node> inRegion = it -> it.region().equals(replica.region());
+      if (staying.stream().noneMatch(inRegion) && regions(staying) < leastRegions) {
+        replicas.stream().filter(inRegion).forEach(staying::add);
+      }
+    }
+    return staying;
+  }
+
+  private static int regions(List<Node> nodes) {
+    return Math.toIntExact(nodes.stream().map(Node::region).distinct().count());
   }
 
   /**
@@ -156,15 +191,22 @@ final class VoterChanges {
     return Quorums.hasSpare(present) || Quorums.count(all, this::isAway) > Quorums.mayBeAbsent(all);
   }
 
-  /** Where a site has too many, those that vote keep their votes unless they are away. */
+  /**
+   * Where a site or a region has too many, those that vote keep their votes unless they are away.
+   */
   private Quorum choose(Voters now, List<Node> replicas) {
-    return Quorums.among(
-        Quorums.outlastingAnySite(
-            replicas.stream()
-                .sorted(
-                    comparing((Node it) -> isAway(it.name()))
-                        .thenComparing(it -> !isVoter(now, it.name())))
-                .toList()));
+    List<Node> bestFirst =
+        replicas.stream()
+            .sorted(
+                comparing((Node it) -> isAway(it.name()))
+                    .thenComparing(it -> !isVoter(now, it.name())))
+            .toList();
+    boolean byRegions =
+        regions(epoch.context.topology().active(Role.ROUTING)) >= REGIONS_TO_SPARE_ONE
+            && regions(replicas) > 1;
+    return byRegions
+        ? RegionalQuorum.choose(bestFirst, this::isAway)
+        : Quorums.among(Quorums.outlastingAnySite(bestFirst));
   }
 
   private static boolean isVoter(Voters voters, String replica) {

@@ -34,7 +34,7 @@ final class FeedTree {
     Map<String, List<FeedStream>> othersByRegion = new LinkedHashMap<>();
     int spares = SPARE_VOTERS;
     for (FeedStream stream : quickestFirst) {
-      if (spares > 0) {
+      if (spares > 0 && quorums.isVoter(stream.replica())) {
         spares -= quorums.canWrite(core::contains) ? 1 : 0;
         core.add(stream.replica());
         stream.feed(Feeding.AT_ONCE, List.of());

@@ -48,6 +48,8 @@ enum Check {
   VOTES_ARE_HELD,
   /** A replica's move among three sites never makes its shard depend on one of them. */
   OUTLASTS_A_SITE,
+  /** The catalog's voters can spare any one of three regions, and any two of five. */
+  OUTLASTS_REGIONS,
   /** Every replica makes the same changes for the same log index. */
   APPLIED_ENTRIES_AGREE,
   /** A sequence number always means one entry, and the sequencer acknowledges no other. */

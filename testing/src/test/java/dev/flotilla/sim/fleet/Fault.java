@@ -14,6 +14,8 @@ enum Fault {
   PAUSE,
   ISOLATE_NODE,
   ISOLATE_SITE,
+  /** One region or two are cut off together. Only fleets of three or more regions have this. */
+  ISOLATE_REGIONS,
   /** Some single directions between nodes are cut, so partitions are one-way and not transitive. */
   CUT_LINKS,
   /** Two nodes are cut off from each other, and a third that both can reach restarts at once. */

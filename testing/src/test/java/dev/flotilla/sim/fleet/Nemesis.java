@@ -159,6 +159,10 @@ final class Nemesis {
       case PAUSE -> pause(target);
       case ISOLATE_NODE -> isolate(machine -> machine == target);
       case ISOLATE_SITE -> isolate(machine -> machine.node().distanceTo(target.node()) <= 1);
+      case ISOLATE_REGIONS -> {
+        List<String> regions = List.of(target.node().region(), any(_ -> true).node().region());
+        isolate(machine -> regions.contains(machine.node().region()));
+      }
       case CUT_LINKS -> cutLinks(target);
       case BRIDGE_RESTART -> restartBridge();
       case LOSS ->

@@ -133,6 +133,12 @@ enum PlantedBug {
       "return log.map().fleet().quorums();",
       "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
   VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
+  LARGE_REGION_KEEPS_ALL_VOTES("catalog/RegionalQuorum", "most == 1 ||", "true ||"),
+  ROUND_COUNTS_REPLICAS_WITH_NO_VOTE(
+      "routing/Rounds",
+      "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
+      "quorums.all().stream().allMatch(it -> Quorums.read(it) <= (counted.isEmpty() ? 0 : 1)"
+          + " + poll.statuses().keySet().stream().filter(poll::counts).count())"),
   DRAINED_TOO_SOON(
       "control/placement/Drains",
       "Stream.concat(placement.getMembersList().stream(),"

@@ -1,6 +1,8 @@
 package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.DURABLE_PROMISES;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
@@ -16,6 +18,7 @@ import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Promise;
 import dev.flotilla.wire.feed.Stretch;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -24,6 +27,7 @@ import java.util.Set;
 /**
  * Watches the catalog's feed for two breaches that a caller could tell only after further faults at
  * that very moment: a promise that is not on disk, and a change of voters that the old ones lack.
+ * It also checks that new voters can do without whole regions.
  */
 final class RoutingPromises {
   private static final byte[] PROMISE = new Key().tag('P').bytes();
@@ -91,6 +95,25 @@ final class RoutingPromises {
         change.getSequence(),
         holders,
         old.getVotersList());
+    if (!change.getVoters().getCurrent().equals(old)) {
+      checkRegions(change.getVoters().getCurrent());
+    }
+  }
+
+  private void checkRegions(Quorum quorum) {
+    Map<String, Long> votes =
+        quorum.getVotersList().stream()
+            .collect(groupingBy(voter -> world.machine(voter).node().region(), counting()));
+    long away =
+        votes.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .limit(Math.min(2, (votes.size() - 1) / 2))
+            .reduce(0L, Long::sum);
+    Check.OUTLASTS_REGIONS.require(
+        away < quorum.getWrite() && quorum.getWrite() <= quorum.getVotersCount() - away,
+        "the regions have the votes %s, and publishing takes %s",
+        votes,
+        quorum.getWrite());
   }
 
   /** Many messages leave from a future's callback, which would swallow the violation. */

@@ -43,6 +43,10 @@ record Scenario(
     if (!scenario.sparesSites() && random.nextInt(4) == 0) {
       scenario.faults.add(Fault.OVERRIDE);
     }
+    if (!scenario.sparesSites()
+        && scenario.topology.with(ROUTING).stream().map(Node::region).distinct().count() >= 3) {
+      scenario.faults.add(Fault.ISOLATE_REGIONS);
+    }
     return scenario;
   }
 
@@ -54,6 +58,7 @@ record Scenario(
       allowed.removeAll(Fault.NEED_THREE_SITES);
     }
     allowed.remove(Fault.OVERRIDE);
+    allowed.remove(Fault.ISOLATE_REGIONS);
     List<Fault> choices = List.copyOf(allowed);
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     for (int i = random.nextInt(2, 14); i > 0; i--) {
@@ -94,6 +99,9 @@ record Scenario(
       case 6 -> addSites(nodes, 6, 2, List.of(all));
       // Large enough for gateways, and for the feed to be passed on.
       case 7 -> addSites(nodes, 5, 1, List.of(all, EnumSet.of(ROUTING, HOST)));
+      // Uneven regions, in which some routing replicas have no vote.
+      case 8 -> addSites(nodes, random.nextInt(4, 8), 3, List.of(all));
+      case 9 -> addSites(nodes, random.nextInt(6, 9), 5, List.of(all));
       default -> addSites(nodes, 3, 1, List.of(all));
     }
     for (int i = random.nextInt(4) == 0 ? 1 : 2; i > 0; i--) {
