@@ -36,3 +36,6 @@ Nor has the catalog, after a million entries, or if its control nodes have been 
 | A random number for each term, kept in the shard's state with the index at which the term ended, and in the archive | It would close the rest, but changes the state, the objects and the restores. It was not built then. |
 
 **The fix that stands** is the last of those: [an identity for each history](../history-identity.md). It replaced both earlier fixes.
+
+On a real cluster of one host, the host was set back past 20 rows, and the same database took 700 MB of updates while the folder was away. With 0.3.0 the backup's last state then had none of the rows.
+With the ids it has all 20, and every shard notes the fork, the ledger's too. With no set-back, the backup begins anew and no fork is noted. A catalog that was set back and then ran for 45 s noted its fork as well. Each case was run once, but for 0.3.0's: its first run looked after only 20 s, when the backup was still whole.
