@@ -111,6 +111,8 @@ describe("vector indexes", () => {
     await cli("export", "from-file", file);
     const theirs = openInLibsql(file);
     await assertIndexesWork(theirs);
+    await theirs.execute("VACUUM");
+    await assertIndexesWork(theirs);
     await theirs.execute("UPDATE t0 SET e = vector(?) WHERE n = 2", [JSON.stringify(embed())]);
     await assertIndexesWork(await importAs("returned", file));
   });
@@ -130,6 +132,18 @@ describe("vector indexes", () => {
       await theirs.executeMultiple(`DROP INDEX ${name as string}; ${sql as string}`);
     }
     await assertIndexesWork(theirs);
+  });
+
+  it("keep their length through a file, even if their column has been altered", async () => {
+    await account.create(
+      "altered",
+      `CREATE TABLE t (e F32_BLOB(2)); CREATE INDEX i ON t (libsql_vector_idx(e));
+       INSERT INTO t VALUES ('[1,2]'); ALTER TABLE t ALTER COLUMN e TO e F32_BLOB(3);`,
+    );
+    const file = scratch(".db");
+    await cli("export", "altered", file);
+    const client = await importAs("altered-again", file);
+    assert.deepEqual(await outcome(client, "SELECT id FROM vector_top_k('i', '[1,1]', 1)"), [1]);
   });
 
   it("refuse an import that has a vector of the wrong length, and name the index", async () => {

@@ -38,7 +38,9 @@ public record VectorIndexText(
    */
   static Optional<VectorIndexText> parse(String sql, String defaultSchema) {
     SqlTokens tokens = SqlTokens.ofStatement(sql);
-    if (!tokens.skip("CREATE") || !(tokens.skip("INDEX") || tokens.skip("UNIQUE", "INDEX"))) {
+    boolean creates = tokens.skip("CREATE");
+    boolean isUnique = tokens.skip("UNIQUE");
+    if (!creates || !tokens.skip("INDEX")) {
       return Optional.empty();
     }
     String schema = defaultSchema;
@@ -50,6 +52,9 @@ public record VectorIndexText(
     String table = unquote(tokens.next());
     if (!skipToArguments(tokens)) {
       return Optional.empty();
+    }
+    if (isUnique) {
+      throw error("vector index: it cannot be UNIQUE");
     }
     String column = unquote(tokens.next());
     int shapeStart = tokens.previousEnd();

@@ -49,7 +49,7 @@ final class VectorImport {
     Connection connection = index.connection();
     String name = index.text().name();
     try {
-      String definition = index.checkedDefinition();
+      String definition = index.text().shape().map(index.text()::withShape).orElseGet(index::checkedDefinition);
       if (hasGraph) {
         connection.execute("DROP TABLE IF EXISTS " + graphTable(name));
       }

@@ -80,6 +80,13 @@ class VectorSearchTest extends SessionFixture {
     client.run("DROP INDEX \"on\"", "INSERT INTO t VALUES ('w', 1, '[1,2,3]')");
   }
 
+  /** Different vectors may have the same sketch. libSQL accepts it, and then fails each insert. */
+  @Test
+  void uniqueIndexIsRefused() {
+    assertThat(connect(SCHEMA).error("CREATE UNIQUE INDEX u ON t (libsql_vector_idx(e))"))
+        .isEqualTo("SQLITE_ERROR: vector index: it cannot be UNIQUE");
+  }
+
   @Test
   void temporaryTableMayHaveAnIndex() {
     Client client = connect(SCHEMA.replace("CREATE TABLE", "CREATE TEMP TABLE"));
