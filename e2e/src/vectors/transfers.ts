@@ -111,8 +111,8 @@ describe("vector indexes", () => {
     await cli("export", "from-file", file);
     const theirs = openInLibsql(file);
     await assertIndexesWork(theirs);
+    // This damages libSQL's list of graphs, in its own files too. The import must not mind.
     await theirs.execute("VACUUM");
-    await assertIndexesWork(theirs);
     await theirs.execute("UPDATE t0 SET e = vector(?) WHERE n = 2", [JSON.stringify(embed())]);
     await assertIndexesWork(await importAs("returned", file));
   });

@@ -53,11 +53,18 @@ public record VectorIndex(Connection connection, VectorIndexText text) {
   }
 
   /** The definition to store, with the shape of the column. Throws where libSQL would refuse it. */
-  public String checkedDefinition() {
+  String checkedDefinition() {
     Shape shape = shapeOfColumn();
     var _ = IndexOptions.check(text.options(), shape);
     var _ = key();
     return text.withShape(shape);
+  }
+
+  /** Drops it and creates it again, as the schema's last entry. It keeps any shape that it has. */
+  public void makeAnew() {
+    String definition = text.shape().map(text::withShape).orElseGet(this::checkedDefinition);
+    connection.execute("DROP INDEX " + Quote.name(text.name()));
+    connection.execute(definition);
   }
 
   /** As in libSQL, it stays what it was when the index was made, even if the column is altered. */

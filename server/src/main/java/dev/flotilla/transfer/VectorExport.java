@@ -62,6 +62,8 @@ public final class VectorExport {
     String name = index.text().name();
     String table = VectorImport.graphTable(name);
     createTables(name, table);
+    // libSQL's VACUUM replays the schema in order, and fails unless the graph comes first.
+    index.makeAnew();
     connection.execute(
         "INSERT INTO %s (index_key, data) SELECT %s, iif(typeof(%s) = 'text', vector(%<s), %<s) %s"
             .formatted(table, index.key(), index.vector(), index.rows()));

@@ -49,12 +49,10 @@ final class VectorImport {
     Connection connection = index.connection();
     String name = index.text().name();
     try {
-      String definition = index.text().shape().map(index.text()::withShape).orElseGet(index::checkedDefinition);
       if (hasGraph) {
         connection.execute("DROP TABLE IF EXISTS " + graphTable(name));
       }
-      connection.execute("DROP INDEX " + Quote.name(name));
-      connection.execute(definition);
+      index.makeAnew();
     } catch (SqliteException e) {
       throw LocalDatabase.explain("the vector index " + name + " cannot be rebuilt", e);
     }

@@ -1,0 +1,78 @@
+# Vector search
+
+Mastra's and LangChain's libSQL stores failed on Flotilla, and a Turso file with a vector index was refused. The goal was libSQL's
+whole interface on stock SQLite, with an exact search. On 10,000 vectors of 768 dimensions, it was to take half the time of
+libSQL's index, with 100 times its inserts and a tenth of its size.
+
+**The size is met, the inserts about are, and the time is missed.** In the one run beside libSQL's index on an idle machine, a search took
+9.4 ms against 14.4, which is 0.65 of it. Inserts were 81 times its, and two more runs gave 111 and 97 times. The size was a 32nd.
+[The manual](../docs/use/vectors.md#cost-and-speed) has every figure. Those below are from four cores of a busy machine, and only compare designs.
+
+## Vector instructions
+
+| Option | Result |
+|---|---|
+| `jdk.incubator.vector` | Rejected after a trial with a tiny program on JDK 25.0.3. Each start prints `WARNING: Using incubator modules`. The AOT cache is made with an error, and then reports `full module graph: disabled` and `Using AOT-linked classes: false`. |
+| A plain loop with one sum | Java may not reorder the additions, so each waits for the last. Float64 vectors still use this. |
+| A running sum that is stored 32 places ahead: `s[i + 32] = s[i] + a[i] * b[i]` | Chosen. The order is fixed by the language, and the JIT may still compute 16 steps at once. By the profile, a pass over 768 components takes about 110 ns. |
+
+`DistancesTest` pins a hash of 48,000 distances, and gets it from C1 and from C2 at two vector widths. No Arm machine was at hand.
+The machine code was not read: that the loops use vector instructions is inferred from their time.
+
+## The search
+
+`vector_top_k` is a table function that runs `SELECT key FROM t ORDER BY distance LIMIT k` on its caller's connection. SQLite's sorter then
+holds the keys, and the connection's limits on time and memory apply with no new code.
+
+| Design | Least and median time, ms | Inserts a second | Notes |
+|---|---|---|---|
+| Scan the table | 16.7, 21.5 | 5,600 to 8,300 | 1,200 ms for 200,000 vectors, which do not fit the cache of pages |
+| Only read the rows, with no distance | 9.3, 12.6 | | The floor for any scan through SQLite |
+| Sketches in the index | 6.7, 12.8 | 3,600 | Chosen |
+| The same, with SQLite's cache at 32 pages | 7.3, 10.7, against 8.6, 12.4 just before | | Not kept. It saves 500 allocations a search, but the size would have to be put back after every kind of failure. It may suit all long scans. |
+
+The first guess was that arithmetic is the cost, and that a scan with vector instructions would do. It was wrong: a 3 KB row fills a page,
+and copying pages took 36% of the time, against 16% for the sums. So the search has to read fewer pages.
+
+The index's b-tree now holds a sketch of each vector: rotated, rounded to 8 or 4 bits, with its length and the length of its
+rounding error. That gives certain bounds on the distance, and a row is read only if it may be among the nearest. SQLite maintains the index, so
+transactions, branches and failovers need nothing new. A cache of vectors in memory was not built: each write of a chat's memory would
+end it, and most of millions of databases would be cold.
+
+- A sketch must stay under about 1,000 bytes, or SQLite gives it an overflow page. So 1,536 dimensions get only 4 bits. Clustered vectors then took
+  22 ms against a scan's 49, but nearly uniform ones took 63 against 47. Real embeddings were not tried. Four bits for all lengths would halve the pages
+  for this benchmark, and was rejected as tuning to it.
+- The index is ordered by the sketches' bytes, so a batch of inserts changes pages all over it. That is the likely cause of the slower inserts.
+  An index's expression cannot name the rowid, and libSQL refuses a collation there.
+- A search's time is now about 30% copying pages, 10% products of codes, and mostly otherwise SQLite's steps and its calls into Java.
+  Reading the index's leaves in place, in the cache of pages, is the next lever.
+
+## How the index knows its column
+
+A function cannot tell for which index SQLite calls it, and yet it must refuse a vector of the wrong length. Triggers would show in the
+schema, and the pre-update hook cannot fail one statement. So `CREATE INDEX` is rewritten to pass the shape as an option. It is spelled
+`'search_l=200 for F32_BLOB(3)'`, because libSQL reads that as a default. Any tool can therefore replay our schema there.
+
+## Back to libSQL
+
+libSQL needs a graph in a shadow table. An empty graph would answer wrongly with no error, and no graph fails loudly. So the CLI builds
+one when it exports a file. An edge should not: it takes memory for all vectors, and seconds for each thousand at worst. libSQL starts each search at a random node,
+so each node has four edges along a random ring besides its near ones. In libSQL, that graph had a recall of 1 on 10,000 vectors in 50 clusters and in
+1,000, and answered in 3 and 8 ms.
+
+libSQL's `VACUUM` failed on the first such file. It replays indexes in the schema's order, and needs the graph's own index to come first. Its `VACUUM` also
+leaves its list of graphs out of order, in its own files too, so an import drops that list before the integrity check.
+
+## What the comparison with libSQL found
+
+- It converts a float64 to a half by way of float32, and drops low bits before it rounds a small half. Ours does the same now.
+- Its float8 padding is uninitialized memory, and the sign of a NaN that it computes follows the processor. Ours are fixed.
+- It accepts a `UNIQUE` vector index, and then fails each insert as corruption. Ours refuses the index.
+
+Testing bad vectors also found [a bug that loses a row](bugs/replace-fails-in-index-expression.md).
+
+## Open
+
+- The search's inner query is not part of its caller's program. A check of what a statement opens, as for a token of one table, must
+  treat `vector_top_k` as reading the index and its table.
+- Each connection now defines 13 more functions. What that adds to opening one was not measured.
