@@ -59,3 +59,29 @@ and would spare only an operator who is already overriding the busy shards of th
 ## Tests
 
 The simulator's usual judges cannot hold once writes are lost, so set-backs have a run of their own. Its judge knows of forks from the messages and disk writes, and asks the witness nothing.
+
+At f9e43891, 4,000 set-back runs were clean. So were 1,498 of 1,500 ordinary seeds, and no shard halted in any. The other two met the known wait of a fleet's only host after a reboot in a central outage.
+
+| Planted bug | First caught |
+|---|---|
+| The witness sees entries that are not committed | Set-back seed 9: a sound shard halts |
+| A leader judges a sighting without logging it | Ordinary seed 359: a sound shard halts |
+| The witness compares indexes alone | Set-back seed 2: a silent loss |
+| The witness forgets at a restart | Set-back seed 7: a silent loss |
+| A sighting of an earlier era counts | Set-back seed 5: the override does not end the halt |
+| A follower ignores the term's id | Set-back seed 34: replicas differ |
+
+The second of these escaped 1,000 set-back runs. It needs a deposed leader that has not noticed, just after a witness has seen its successor, so `WitnessTest` also stages it.
+
+## What it costs
+
+These are counts from `bin/simulate census` for an idle fleet of 40 sites and 122 nodes, with and without the witness. Each is for the busiest node of its kind.
+
+| Node | Packets a second without | With | KB a second without | With |
+|---|---|---|---|---|
+| A host | 134 | 138 | 7 | 7 |
+| The sequencer | 602 | 677 | 29 | 42 |
+| A standby | 270 | 352 | 4 | 17 |
+
+A control node's packets follow the number of sites, and its bytes the number of shards. A fleet of 1,000 nodes was not run. At about 25 bytes a shard, its 4,000 shards would send each control node about 100 KB a second.
+A control node writes one small key for each shard that has moved on, and syncs at most ten times a second. A sound shard's log gets no entry, and nothing is added to a query's way but the id in each append.
