@@ -217,11 +217,21 @@ final class Leader implements Role {
               leader(),
               node -> progressOf(node).fitTicks() > 0,
               node -> !node.equals(leader()) && progressOf(node).isSilent(),
-              node -> !node.equals(leader()) && progressOf(node).isAway(),
+              node -> !node.equals(leader()) && progressOf(node).isAway() && canCommitWithout(node),
               raft.node.sharesSite())
           .ifPresent(this::takeStep);
     }
     handover.tick();
+  }
+
+  /**
+   * A voter that is behind the log waits for a snapshot, which a damaged leader does not send. The
+   * absent voter could then never get its vote back, though it has the only sound copy.
+   */
+  private boolean canCommitWithout(String absent) {
+    return log.membership().getVotersList().stream()
+        .filter(voter -> !voter.equals(absent) && !voter.equals(leader()))
+        .noneMatch(voter -> progressOf(voter).isBehindLog());
   }
 
   private void noteWhoIsNeeded() {

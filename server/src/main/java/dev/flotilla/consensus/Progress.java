@@ -364,7 +364,7 @@ final class Progress {
     }
   }
 
-  private boolean isBehindLog() {
+  boolean isBehindLog() {
     return next <= log.base().getIndex();
   }
 

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Overlapping faults from a seed, under writes and reads at every node that thinks it leads. {@link
@@ -59,6 +60,7 @@ final class RandomFaultsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(longs = 1_493) // A damaged leader once took the vote of the only sound copy.
   void staysSafeWhileASequencerHealsSecondFaults(long seed) {
     // Only odd seeds have the nodes for a catalog outside the shard.
     Run run = new Run(2 * seed + 1, /* movesNodes= */ true);
