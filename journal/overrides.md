@@ -51,6 +51,9 @@ A fifth of the fleet simulator's seeds now override shards at random, with anoth
 | An overridden shard served nothing for a minute | Its call to the sequencer never ended if the epoch did. This was in 0.3.0 too. | The sequencer gives up after 3 s. |
 | A database was marked as lost, though nothing was | A new sequencer cannot tell an undelivered create from one that was acknowledged and then lost. | That is the safe answer after an operator's override, and it stays. Such storms now stop creating. Healing has to do better; see below. |
 
+Two planted bugs were caught: choosing the worst copy at seed 56, and forgetting an open override at seed 122. A third let any copy begin an era, and escaped 500 seeds.
+The simulator's overrides lose nothing, so an ordinary election there probably picks a good copy too. It is not in the list; `OverrideStepsTest` tests that rule.
+
 ## Healing a second fault
 
 [Taking a silent voter's vote](silent-voters.md) has a price: if one of the other two then fails, the returning member is of no use. That entry proves that no rule inside the shard avoids this.
@@ -67,6 +70,10 @@ The proof allows just one node in doubt among the voters and nominees of both th
 **"Every recovery among two voters asks the catalog."** It must ask if the shard may have been healed, or the absent voter and an old disk would take up the old era.
 But in a fleet of three nodes that has lost a site and the centre, the routing replicas have no quorum after a reboot. Shards that recover today would stop, in a fleet that could hardly ever be healed.
 So the leader notes in the membership whether the fleet has a routing replica outside the shard, and both healing and the question depend on that note.
+
+`RandomFaultsTest` ran 1,500 seeds with a sequencer that heals whenever it may, which made 2,013 appointments and lost no write. One seed stalled, with no healing involved:
+a damaged leader took an absent member's vote while the other voter waited for a snapshot. A leader now takes no vote then.
+On five sites of real processes, the shard took a write again 3.4 s after the second fault, in one run on a busy machine.
 
 What healing costs:
 

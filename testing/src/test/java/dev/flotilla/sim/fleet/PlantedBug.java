@@ -32,8 +32,6 @@ enum PlantedBug {
   RECOVERY_FORGETS_FLOOR("consensus/Recovering", "floor = bestReach();", "floor = Positions.NONE;"),
   OVERRIDE_TAKES_THE_WORST_COPY(
       "control/placement/Copies", ".max( comparing( this::of", ".min(comparing(this::of"),
-  ANY_COPY_BEGINS_AN_ERA(
-      "consensus/HardState", "return Positions.startOfEra(era(term));", "return Positions.NONE;"),
   OPEN_OVERRIDE_IS_FORGOTTEN("control/placement/Overrides", "resumeIfDue(placement);", ""),
   WITNESS_SEES_UNCOMMITTED_ENTRIES(
       "consensus/Sightings", "member.appliedStamp()", "member.stampOf(member.raft.log.last())"),
