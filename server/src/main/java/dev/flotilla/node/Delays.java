@@ -3,7 +3,6 @@ package dev.flotilla.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.flotilla.wire.catalog.NodeRecord;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +33,12 @@ public record Delays(@Nullable Double regionMillis, @Nullable Double siteMillis)
         MAX_MILLIS);
   }
 
-  Duration roundTrip(NodeEntry from, NodeRecord to) {
-    if (from.site().equals(to.getSite())) {
+  public Duration roundTrip(NodeEntry from, String toSite, String toRegion) {
+    if (from.site().equals(toSite)) {
       return Duration.ZERO;
     }
     double near = requireNonNullElse(siteMillis, 0.0);
     double far = requireNonNullElse(regionMillis, near);
-    return Duration.ofNanos(Math.round(1e6 * (from.region().equals(to.getRegion()) ? near : far)));
+    return Duration.ofNanos(Math.round(1e6 * (from.region().equals(toRegion) ? near : far)));
   }
 }

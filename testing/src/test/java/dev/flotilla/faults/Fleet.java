@@ -53,14 +53,18 @@ final class Fleet implements AutoCloseable {
   private final FleetFile file;
   private final Path run;
 
+  /** The share of the packets between sites that is lost all the time. */
+  private final double lossPercent;
+
   /** Its view of the founders' addresses is the catalog's. */
   private Machine firstSequencer;
 
-  Fleet(Layout layout, int firstPort, Path run, Preparation preparation)
+  Fleet(Layout layout, int firstPort, double lossPercent, Path run, Preparation preparation)
       throws IOException, InterruptedException {
     List<NodeEntry> nodes = layout.nodes(firstPort);
     store = new CentralStore(firstPort + 3 * nodes.size(), run.resolve("store.log"));
     this.run = run;
+    this.lossPercent = lossPercent;
     FleetFile plain =
         FleetFile.generate(nodes)
             .with("object_memory_bytes", OBJECT_MEMORY_BYTES)
@@ -68,7 +72,7 @@ final class Fleet implements AutoCloseable {
     file = preparation.complete(plain, store.url(store.port()));
     file.write(run.resolve(FleetFile.NAME));
     for (NodeEntry node : nodes) {
-      String catalogUrl = store.url(network.connect(node.name(), STORE, store.port()));
+      String catalogUrl = store.url(network.connect(node.name(), STORE, store.port(), PacketLoss.NONE));
       FleetFile view = file.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
       machines.add(new Machine(node, view, run));
     }
@@ -89,8 +93,9 @@ final class Fleet implements AutoCloseable {
   private List<NodeEntry> seenFrom(NodeEntry self, List<NodeEntry> nodes) throws IOException {
     List<NodeEntry> seen = new ArrayList<>();
     for (NodeEntry node : nodes) {
+      PacketLoss loss = new PacketLoss(lossPercent, file.effectiveDelays().roundTrip(self, node.site(), node.region()));
       int port =
-          node.equals(self) ? node.port() : network.connect(self.name(), node.name(), node.port());
+          node.equals(self) ? node.port() : network.connect(self.name(), node.name(), node.port(), node.site().equals(self.site()) ? PacketLoss.NONE : loss);
       seen.add(
           new NodeEntry(
               node.name(),

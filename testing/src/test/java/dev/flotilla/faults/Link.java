@@ -9,9 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The bytes that go from one machine to another, whichever of them dialled. Faults add up. */
 final class Link {
-  /** What a lost packet costs a TCP stream. */
-  private static final int RETRANSMISSION_MILLIS = 200;
-
   private static final int LOSS_PERCENT = 5;
   private static final int LOSSES_PER_RESET = 10;
 
@@ -22,7 +19,7 @@ final class Link {
   private final Set<Socket> sources = ConcurrentHashMap.newKeySet();
 
   /** Copies until either end closes. A cut holds bytes back, and the news of a close too. */
-  void carry(Socket from, Socket to) {
+  void carry(Socket from, Socket to, PacketLoss steadyLoss) {
     sources.add(from);
     try (from;
         to) {
@@ -31,6 +28,7 @@ final class Link {
         if (from.isClosed()) {
           break;
         }
+        steadyLoss.await(count, from.getInputStream(), ThreadLocalRandom.current());
         to.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException | InterruptedException _) {
@@ -59,7 +57,7 @@ final class Link {
       if (random.nextInt(LOSSES_PER_RESET) == 0) {
         return false;
       }
-      Thread.sleep(RETRANSMISSION_MILLIS);
+      Thread.sleep(PacketLoss.RETRANSMISSION_MILLIS);
     }
     while (cuts.get() > 0) {
       Thread.sleep(20);

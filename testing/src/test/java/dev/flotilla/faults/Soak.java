@@ -1,11 +1,14 @@
 package dev.flotilla.faults;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.judge.Report;
 import dev.flotilla.check.workload.Workload;
+import dev.flotilla.node.Delays;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +56,15 @@ final class Soak implements Callable<Integer> {
   @Option(names = "--faults", split = ",", description = "Any of the default.")
   private List<Kind> kinds = List.of(Kind.values());
 
+  @Option(names = "--site-delay", paramLabel = "MS", description = "The round trip between the sites of a region.")
+  private Double siteDelay;
+
+  @Option(names = "--region-delay", paramLabel = "MS", description = "The round trip between regions, and to the centre, if it is another.")
+  private Double regionDelay;
+
+  @Option(names = "--loss", paramLabel = "PERCENT", description = "The share of the packets between sites that is lost, each way.")
+  private double lossPercent;
+
   @Option(names = "--overlap", description = "The most faults at a time.")
   private int overlap = 3;
 
@@ -77,14 +89,16 @@ final class Soak implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    checkArgument(lossPercent >= 0 && lossPercent <= 50, "--loss must be from 0 to 50 percent");
+    Delays delays = new Delays(regionDelay, siteDelay);
     System.out.printf("Seed %d, layout %s, records and logs in %s%n", seed, layout, run);
     Path history = run.resolve("history.jsonl");
     Path faults = run.resolve("faults.jsonl");
     boolean survived;
     BackupAudit backup = null;
     Fleet.Preparation preparation =
-        (plain, _) -> backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain;
-    try (Fleet fleet = new Fleet(layout, port, run, preparation);
+        (plain, _) -> (backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain).with("delays", delays);
+    try (Fleet fleet = new Fleet(layout, port, lossPercent, run, preparation);
         JsonLines<Fault> windows = new JsonLines<>(faults)) {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
       long start = Micros.now();

@@ -21,14 +21,14 @@ final class Switchboard implements AutoCloseable {
   private final List<ServerSocket> listeners = new ArrayList<>();
 
   /** Gives the port at which {@code from} reaches what {@code to} serves on {@code port}. */
-  int connect(String from, String to, int port) throws IOException {
+  int connect(String from, String to, int port, PacketLoss loss) throws IOException {
     ServerSocket listener = new ServerSocket(0, BACKLOG, LOOPBACK);
     listeners.add(listener);
     Thread.startVirtualThread(() -> {
       try {
         while (true) {
           Socket dialler = listener.accept();
-          Thread.startVirtualThread(() -> relay(dialler, port, link(from, to), link(to, from)));
+          Thread.startVirtualThread(() -> relay(dialler, port, link(from, to), link(to, from), loss));
         }
       } catch (IOException _) {
         // The switchboard was closed.
@@ -37,13 +37,13 @@ final class Switchboard implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  private static void relay(Socket dialler, int port, Link there, Link back) {
+  private static void relay(Socket dialler, int port, Link there, Link back, PacketLoss loss) {
     try (dialler;
         Socket acceptor = new Socket(LOOPBACK, port)) {
       dialler.setTcpNoDelay(true);
       acceptor.setTcpNoDelay(true);
-      Thread answers = Thread.startVirtualThread(() -> back.carry(acceptor, dialler));
-      there.carry(dialler, acceptor);
+      Thread answers = Thread.startVirtualThread(() -> back.carry(acceptor, dialler, loss));
+      there.carry(dialler, acceptor, loss);
       answers.join();
     } catch (IOException | InterruptedException _) {
       // The acceptor is down, and the dialler sees its connection close.
