@@ -23,7 +23,15 @@ We expected a read at the leader's own edge to take no round trip, and wrote the
 ## Many nodes in a JVM
 
 One JVM for the whole fleet would share the most. But a region's loss should be a real `SIGKILL`, a node that halts ends its process, and the limit on open
-files is for each process. So `LargeFleet` has a JVM for each region. The only switch that this needed in the product is the size of the disk's reserve.
+files is for each process. So `LargeFleet` puts whole regions in JVMs of about 20 nodes, and gives the one that is lost its own. The only switch that this needed in the product is the size of the disk's reserve.
 
 In a profile of such a start, two thirds of the time of starting a node went into PBKDF2. Netty passes the node's key through a PKCS #12 store in memory,
 four times, with 10,000 rounds each. Nodes now run with one round.
+
+The checker's full workload asks every edge after each change, and needed nearly three cores with 40 edges. On two, the sequencer was lost and the judge of availability failed, with no wrong answer.
+We did not excuse that. A light workload, and three JVMs in place of eight, took the whole run from 514 to 240 s of CPU.
+
+## Loss in the fault harness
+
+The harness needs no privileges, so it cannot drop packets. Its proxies stall a stream by one round trip when a later packet would reveal the gap, and by up to 200 ms more when none follows.
+The steady delay is the nodes' own, and not the proxies', because a proxy cannot delay connecting, from which a link learns its round trip.

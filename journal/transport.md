@@ -58,3 +58,12 @@ A call that failed as unknown can also arrive up to 5 s later than before, which
 
 **Idle peers.** Every peer was visited every 50 ms, which took 12% of the CPU of 322 idle nodes. `Watch` now gives ticks only to peers from which something is
 awaited, and visits the others once a second.
+
+**Measured** on real processes in network namespaces, on two cores each of a busy machine, old and new side by side. The figures are seconds until a write at a far edge succeeds.
+
+| | Before | After |
+|---|---|---|
+| The leader is killed | 0.25, 0.24, 0.32 | 0.24, 0.24, 0.34 |
+| It is paused | 0.80, 0.71, 0.67 | 0.76, 0.69, 0.70 |
+| Its packets are dropped | 0.70, 0.67, 0.74 | 0.74, 0.71, 0.72 |
+| From the healing of a partition of 1, 1.5, 2, 2.5, 3.5 and 8.3 s | 0.81, 0.32, 0.43, 0.44, 0.48, 0.14 | 0.54, 0.39, 0.98, 0.43, 0.45, 0.39 |

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.LogStart;
 import dev.flotilla.wire.raft.SnapshotChunk;
@@ -33,7 +34,7 @@ final class SnapshotSender {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   /** A chunk's answer takes a round trip, a sync, and several turns of two busy loops. */
-  private static final int WINDOW_CHUNKS = 4;
+  private static final int LEAST_WINDOW_CHUNKS = 4;
 
   /** A transfer holds one of a few places, so it waits only this long for a silent follower. */
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -42,11 +43,13 @@ final class SnapshotSender {
 
   private final NodeContext context;
   private final int chunkBytes;
+  private final Window.Budget windows;
   private final Set<Destination> busy = new HashSet<>();
 
   SnapshotSender(NodeContext context, Tuning tuning) {
     this.context = context;
     this.chunkBytes = tuning.chunkBytes();
+    this.windows = new Window.Budget(context.loop(), LEAST_WINDOW_CHUNKS);
   }
 
   /** Starts the transfers that the member's followers need, as far as there is room. */
@@ -84,6 +87,7 @@ final class SnapshotSender {
     private final boolean isForVoter;
     private final boolean isLastResort;
     private final long id = context.random().nextLong();
+    private final Window window = windows.open();
     private long messages;
     private int unanswered;
     private boolean followerHoldsMore = true;
@@ -162,7 +166,7 @@ final class SnapshotSender {
     private void advance() {
       Piece piece = waiting;
       if (piece == null
-          || unanswered >= (followerHoldsMore || piece.step.isLast() ? 1 : WINDOW_CHUNKS)) {
+          || ((followerHoldsMore || piece.step.isLast()) ? unanswered > 0 : window.room() == 0)) {
         return;
       }
       if (piece.step.isLast() && awaitsBackup()) {
@@ -222,7 +226,9 @@ final class SnapshotSender {
     }
 
     private void sendKeys(Piece piece) {
-      send(describe(piece).mergeFrom(piece.keys), _ -> {});
+      CompletableFuture<SnapshotReply> taken = new CompletableFuture<>();
+      window.add(1, taken).thenRun(() -> window.release(1));
+      send(describe(piece).mergeFrom(piece.keys), taken::complete);
     }
 
     private SnapshotChunk.Builder describe(Piece piece) {
@@ -293,6 +299,7 @@ final class SnapshotSender {
         return;
       }
       ended = true;
+      window.releaseAll();
       Futures.on(context.loop(), reading, _ -> reader.close());
       busy.remove(new Destination(member.shard(), follower));
       if (member.raft.role() == leader) {

@@ -34,7 +34,7 @@ public record Tuning(
   public static final Tuning DEFAULT =
       new Tuning(
           /* appendBytes= */ 256 * KIB,
-          /* windowBytes= */ 2 * MIB,
+          /* windowBytes= */ 4 * MIB,
           /* cacheBytes= */ 32 * MIB,
           /* applyBytes= */ 256 * KIB,
           /* segmentBytes= */ 4 * MIB,

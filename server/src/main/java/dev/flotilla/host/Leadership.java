@@ -22,7 +22,6 @@ import dev.flotilla.object.ShardPort;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
-import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -144,16 +143,8 @@ final class Leadership implements ShardPort, ShardLeader {
     return catchUp.join().handle((_, _) -> true);
   }
 
-  /** A leader that has been deposed may not know the database, so a refusal is confirmed first. */
   CompletableFuture<Void> upload(UploadPart part) {
-    return confirmLeadership().thenRun(this::checkLeading).thenCompose(_ -> uploads.take(part));
-  }
-
-  @Override
-  public CompletableFuture<Void> append(FileCommit commit, ByteString pages) {
-    return settled(commitTime())
-        .thenCompose(now -> services.context().offload(() -> commit.next(pages, now)))
-        .thenCompose(part -> replicate(part.command()));
+    return uploads.take(part);
   }
 
   @Override

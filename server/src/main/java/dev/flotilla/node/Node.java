@@ -201,7 +201,9 @@ public final class Node {
     } else if (node.getName().equals(self.name()) && node.getSequence() != 0) {
       network.introduceAs(node);
     } else {
-      network.addRoundTrip(node.getName(), fleet.effectiveDelays().roundTrip(self, node.getSite(), node.getRegion()));
+      network.addRoundTrip(
+          node.getName(),
+          fleet.effectiveDelays().roundTrip(self, node.getSite(), node.getRegion()));
       network.admit(
           node.getName(), InetSocketAddress.createUnresolved(node.getHost(), node.getPort()));
     }

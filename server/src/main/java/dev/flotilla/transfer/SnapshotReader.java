@@ -4,8 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Pieces;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** A snapshot's pages in order, which is a SQLite file. */
@@ -15,10 +18,16 @@ final class SnapshotReader implements Pieces {
   private final Snapshot snapshot;
   private final SnapshotLease lease;
   private final int pageCount;
+  private final Window window;
+
+  /** The pieces that have been asked of the leader, and not yet given out. */
+  private final Queue<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
+
   private int pagesRead;
 
-  SnapshotReader(Leaders leaders, Whereabouts database, Snapshot snapshot, long id) {
+  SnapshotReader(Leaders leaders, Window window, Whereabouts database, Snapshot snapshot, long id) {
     this.leaders = leaders;
+    this.window = window;
     this.database = database;
     this.snapshot = snapshot;
     this.lease = new SnapshotLease(leaders, database, snapshot, id);
@@ -27,7 +36,7 @@ final class SnapshotReader implements Pieces {
 
   @Override
   public boolean hasNext() {
-    return pagesRead < Math.max(pageCount, 1);
+    return !ahead.isEmpty() || pagesRead < Math.max(pageCount, 1);
   }
 
   @Override
@@ -37,10 +46,12 @@ final class SnapshotReader implements Pieces {
       pagesRead = 1;
       return completedFuture(FileHeader.emptyDatabase());
     }
-    int count = Math.min(CopyCalls.MAX_PAGES, pageCount - pagesRead);
-    int first = pagesRead + 1;
-    pagesRead += count;
-    return read(first, count);
+    while (pagesRead < pageCount && window.room() > 0) {
+      int count = Math.min(CopyCalls.MAX_PAGES, pageCount - pagesRead);
+      ahead.add(window.add(1, read(pagesRead + 1, count)));
+      pagesRead += count;
+    }
+    return ahead.remove().whenComplete((_, _) -> window.release(1));
   }
 
   /** Any run of pages, until it is closed. */
@@ -60,6 +71,8 @@ final class SnapshotReader implements Pieces {
 
   @Override
   public void close() {
+    window.release(ahead.size());
+    ahead.clear();
     lease.end();
   }
 }

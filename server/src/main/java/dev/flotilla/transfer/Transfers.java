@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.catalog.Placement;
@@ -34,6 +35,8 @@ public final class Transfers {
 
   private final NodeContext context;
   private final Leaders leaders;
+  private final Window.Budget uploadWindows;
+  private final Window.Budget exportWindows;
   private final Sqlite library;
   private final Executor threads;
   private final Path tempDir;
@@ -51,6 +54,8 @@ public final class Transfers {
     this.sqlMemory = sqlMemory;
     this.context = context;
     this.leaders = new Leaders(context.loop(), shards);
+    this.uploadWindows = new Window.Budget(context.loop(), /* leastParts= */ 1);
+    this.exportWindows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     this.library = library;
     this.threads = threads;
     this.tempDir = tempDir;
@@ -77,6 +82,7 @@ public final class Transfers {
     return new Upload(
         startJob(target.getRoute(), name, grant),
         leaders,
+        uploadWindows,
         context.random(),
         target.getRoute().getId(),
         database,
@@ -84,7 +90,8 @@ public final class Transfers {
   }
 
   public Pieces file(Snapshot snapshot, Whereabouts database) {
-    return new SnapshotReader(leaders, database, snapshot, context.random().nextLong());
+    return new SnapshotReader(
+        leaders, exportWindows.open(), database, snapshot, context.random().nextLong());
   }
 
   /**
@@ -95,7 +102,8 @@ public final class Transfers {
       Snapshot snapshot, String name, Grant grant, Whereabouts database) {
     Job job = startJob(snapshot.getRoute(), name, grant);
     SnapshotReader pages =
-        new SnapshotReader(leaders, database, snapshot, context.random().nextLong());
+        new SnapshotReader(
+            leaders, exportWindows.open(), database, snapshot, context.random().nextLong());
     AtomicBoolean fits = new AtomicBoolean(true);
     return Futures.whileTrue(
             () -> fits.get() && pages.hasNext(),

@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
@@ -30,6 +31,7 @@ public final class Upload {
 
   private final Job job;
   private final Leaders leaders;
+  private final Window.Budget windows;
   private final RandomGenerator random;
   private final String databaseId;
   private final Whereabouts database;
@@ -38,12 +40,14 @@ public final class Upload {
   Upload(
       Job job,
       Leaders leaders,
+      Window.Budget windows,
       RandomGenerator random,
       String databaseId,
       Whereabouts database,
       Grant grant) {
     this.job = job;
     this.leaders = leaders;
+    this.windows = windows;
     this.random = random;
     this.databaseId = databaseId;
     this.database = database;
@@ -98,7 +102,8 @@ public final class Upload {
         .call(route -> leaders.read(route, CopyCalls.SNAPSHOT, take.setRoute(route).build()))
         .thenCompose(snapshot -> {
           requireSame(snapshot.getRevision().getPageCount() == checked.pageCount());
-          Pieces stored = new SnapshotReader(leaders, database, snapshot, random.nextLong());
+          Pieces stored =
+              new SnapshotReader(leaders, windows.open(), database, snapshot, random.nextLong());
           AtomicLong offset = new AtomicLong();
           return Futures.whileTrue(
                   stored::hasNext,
@@ -126,32 +131,36 @@ public final class Upload {
       this.checked = checked;
     }
 
+    /** The last part commits, so it goes alone: until then, any failure has changed nothing. */
     CompletableFuture<Void> run() {
-      return Futures.whileTrue(this::hasMore, () -> readPart().thenCompose(this::send));
+      return windows
+          .open()
+          .whileTrue(
+              () -> pagesLeft() > CopyCalls.MAX_PAGES, () -> Futures.unavailableIfLost(sendNext()))
+          .thenCompose(_ -> Futures.whileTrue(() -> pagesLeft() > 0, this::sendNext));
     }
 
-    private boolean hasMore() {
-      return pagesSent < checked.pageCount();
+    private int pagesLeft() {
+      return checked.pageCount() - pagesSent;
     }
 
-    private CompletableFuture<byte[]> readPart() {
-      long offset = (long) pagesSent * PAGE_BYTES;
-      return job.run(_ -> checked.file().read(offset, PART_BYTES));
+    private CompletableFuture<?> sendNext() {
+      int first = pagesSent + 1;
+      pagesSent += CopyCalls.MAX_PAGES;
+      return job.run(_ -> checked.file().read((first - 1L) * PAGE_BYTES, PART_BYTES))
+          .thenCompose(pages -> send(first, pages));
     }
 
-    private CompletableFuture<?> send(byte[] pages) {
+    private CompletableFuture<?> send(int first, byte[] pages) {
       UploadPart.Builder part =
           UploadPart.newBuilder()
               .setGrant(grant)
               .setUpload(id)
-              .setFirst(pagesSent + 1)
+              .setFirst(first)
               .setPages(UnsafeByteOperations.unsafeWrap(pages))
               .setPageCount(checked.pageCount());
-      pagesSent += pages.length / PAGE_BYTES;
-      var sent =
-          database.call(
-              route -> leaders.call(route, CopyCalls.UPLOAD, part.setRoute(route).build()));
-      return hasMore() ? Futures.unavailableIfLost(sent) : sent;
+      return database.call(
+          route -> leaders.call(route, CopyCalls.UPLOAD, part.setRoute(route).build()));
     }
   }
 }

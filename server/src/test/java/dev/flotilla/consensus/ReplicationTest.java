@@ -190,6 +190,26 @@ final class ReplicationTest {
   }
 
   @Test
+  void aSnapshotFillsALongLink() {
+    Rig rig = Rig.ofThree(1, new Tuning(600, 2_000, 5_000, 800, 3_000, 3, 40, 1, ofHours(1)));
+    rig.write(50);
+    rig.restartEmpty("c");
+    rig.world.network().setLatency((_, _) -> Duration.ofMillis(50).toNanos());
+    List<Integer> underWay = new ArrayList<>(List.of(0));
+    rig.world
+        .network()
+        .observe(message -> {
+          if (message.method().equals(PeerCalls.SNAPSHOT)) {
+            underWay.add(underWay.getLast() + (message.isAnswer() ? -1 : 1));
+          }
+        });
+
+    rig.awaitAgreement("a", "b", "c");
+
+    assertThat(underWay).contains(16);
+  }
+
+  @Test
   void aSnapshotGoesOnAfterALostChunk() {
     Rig rig = Rig.ofThree();
     rig.write(50);

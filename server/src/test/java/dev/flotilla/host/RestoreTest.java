@@ -296,6 +296,7 @@ class RestoreTest extends OneDatabase {
     world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
     CompletableFuture<?> restore = restore(before);
     world.runUntil(() -> rig.pageRecords("a", SHARD) > records + 200);
+    world.machine("a").setBackgroundTime(Duration.ofMillis(250));
     return restore;
   }
 

@@ -36,7 +36,9 @@ record BackupRestores(Path run, BackupAudit audit) {
     for (String shared : List.of("program", "node-jvm.options", "faults.so")) {
       Files.createSymbolicLink(home.resolve(shared), run.resolve(shared));
     }
-    try (Fleet fleet = new Fleet(layout, port, /* lossPercent= */ 0, home, (plain, url) -> prepare(plain, url, home))) {
+    try (Fleet fleet =
+        new Fleet(
+            layout, port, /* lossPercent= */ 0, home, (plain, url) -> prepare(plain, url, home))) {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));
       Fleet.start(fleet.machines());
       restoreShards(fleet, home, "the restored fleet");

@@ -72,7 +72,8 @@ final class Fleet implements AutoCloseable {
     file = preparation.complete(plain, store.url(store.port()));
     file.write(run.resolve(FleetFile.NAME));
     for (NodeEntry node : nodes) {
-      String catalogUrl = store.url(network.connect(node.name(), STORE, store.port(), PacketLoss.NONE));
+      String catalogUrl =
+          store.url(network.connect(node.name(), STORE, store.port(), PacketLoss.NONE));
       FleetFile view = file.with("catalog_url", catalogUrl).withNodes(seenFrom(node, nodes));
       machines.add(new Machine(node, view, run));
     }
@@ -93,9 +94,17 @@ final class Fleet implements AutoCloseable {
   private List<NodeEntry> seenFrom(NodeEntry self, List<NodeEntry> nodes) throws IOException {
     List<NodeEntry> seen = new ArrayList<>();
     for (NodeEntry node : nodes) {
-      PacketLoss loss = new PacketLoss(lossPercent, file.effectiveDelays().roundTrip(self, node.site(), node.region()));
+      PacketLoss loss =
+          new PacketLoss(
+              lossPercent, file.effectiveDelays().roundTrip(self, node.site(), node.region()));
       int port =
-          node.equals(self) ? node.port() : network.connect(self.name(), node.name(), node.port(), node.site().equals(self.site()) ? PacketLoss.NONE : loss);
+          node.equals(self)
+              ? node.port()
+              : network.connect(
+                  self.name(),
+                  node.name(),
+                  node.port(),
+                  node.site().equals(self.site()) ? PacketLoss.NONE : loss);
       seen.add(
           new NodeEntry(
               node.name(),

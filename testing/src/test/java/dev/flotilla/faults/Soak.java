@@ -56,13 +56,22 @@ final class Soak implements Callable<Integer> {
   @Option(names = "--faults", split = ",", description = "Any of the default.")
   private List<Kind> kinds = List.of(Kind.values());
 
-  @Option(names = "--site-delay", paramLabel = "MS", description = "The round trip between the sites of a region.")
+  @Option(
+      names = "--site-delay",
+      paramLabel = "MS",
+      description = "The round trip between the sites of a region.")
   private Double siteDelay;
 
-  @Option(names = "--region-delay", paramLabel = "MS", description = "The round trip between regions, and to the centre, if it is another.")
+  @Option(
+      names = "--region-delay",
+      paramLabel = "MS",
+      description = "The round trip between regions, and to the centre, if it is another.")
   private Double regionDelay;
 
-  @Option(names = "--loss", paramLabel = "PERCENT", description = "The share of the packets between sites that is lost, each way.")
+  @Option(
+      names = "--loss",
+      paramLabel = "PERCENT",
+      description = "The share of the packets between sites that is lost, each way.")
   private double lossPercent;
 
   @Option(names = "--overlap", description = "The most faults at a time.")
@@ -97,7 +106,9 @@ final class Soak implements Callable<Integer> {
     boolean survived;
     BackupAudit backup = null;
     Fleet.Preparation preparation =
-        (plain, _) -> (backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain).with("delays", delays);
+        (plain, _) ->
+            (backsUp ? plain.with("backup", BackupAudit.settings(run)) : plain)
+                .with("delays", delays);
     try (Fleet fleet = new Fleet(layout, port, lossPercent, run, preparation);
         JsonLines<Fault> windows = new JsonLines<>(faults)) {
       Runtime.getRuntime().addShutdownHook(new Thread(fleet::close));

@@ -28,7 +28,8 @@ final class Switchboard implements AutoCloseable {
       try {
         while (true) {
           Socket dialler = listener.accept();
-          Thread.startVirtualThread(() -> relay(dialler, port, link(from, to), link(to, from), loss));
+          Thread.startVirtualThread(
+              () -> relay(dialler, port, link(from, to), link(to, from), loss));
         }
       } catch (IOException _) {
         // The switchboard was closed.

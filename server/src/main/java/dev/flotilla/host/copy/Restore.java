@@ -19,6 +19,7 @@ import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
@@ -30,7 +31,6 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +61,7 @@ final class Restore {
   private final Snapshots snapshots;
   private final CutOverGate moveGate;
   private final CutOverGate gate;
+  private final Window.Budget windows;
   private final RestoreDatabase request;
   private final long sequence;
   private final int pageCount;
@@ -70,6 +71,7 @@ final class Restore {
   private final BitSet differing = new BitSet();
 
   private final CommitWriter writer = new CommitWriter();
+  private CompletableFuture<?> lastProposed = completedFuture(null);
   private boolean holding;
   private boolean queriesWait;
   private long closedNanos;
@@ -81,6 +83,7 @@ final class Restore {
       Snapshots snapshots,
       CutOverGate moveGate,
       CutOverGate gate,
+      Window.Budget windows,
       RestoreDatabase request) {
     this.context = context;
     this.shards = shards;
@@ -88,6 +91,7 @@ final class Restore {
     this.snapshots = snapshots;
     this.moveGate = moveGate;
     this.gate = gate;
+    this.windows = windows;
     this.request = request;
     this.sequence = request.getRoute().getSequence();
     this.pageCount = request.getContent().getRevision().getPageCount();
@@ -151,7 +155,9 @@ final class Restore {
           BitSet rest = new BitSet();
           rest.set(1, common + 1);
           known.ifPresent(rest::and);
-          return Futures.whileTrue(() -> !rest.isEmpty(), () -> compare(own, takeSome(rest)));
+          return windows
+              .open()
+              .whileTrue(() -> !rest.isEmpty(), () -> compare(own, takeSome(rest)));
         })
         .whenComplete((_, _) -> snapshots.release(own));
   }
@@ -217,7 +223,9 @@ final class Restore {
     differing.set(Math.min(head.getPageCount(), pageCount) + 1, pageCount + 1);
     differing.clear(pageCount + 1, Math.max(pageCount + 1, differing.length()));
     writer.begin(leader.state().volumes.reader(sequence, volume), after(head, 0), 0);
-    return Futures.whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
+    return windows
+        .open()
+        .whileTrue(() -> !differing.isEmpty(), this::writeNextPages)
         .thenCompose(_ -> leader.settled(leader.commitTime()))
         .thenCompose(now -> {
           checkedRecord();
@@ -234,17 +242,21 @@ final class Restore {
       throw Code.BLOCKED.because("a disk that holds the database is nearly full");
     }
     List<Integer> numbers = takeSome(differing);
-    return readContent(numbers)
-        .thenCompose(pages -> {
-          List<CompletableFuture<Void>> parts = new ArrayList<>();
-          for (int i = 0; i < numbers.size(); i++) {
-            if (writer.isFull()) {
-              parts.add(Futures.unavailableIfLost(propose(writer.endPart())));
-            }
-            writer.add(numbers.get(i), null, pageAt(pages, i).toByteArray());
-          }
-          return Futures.all(parts);
-        });
+    boolean areLast = differing.isEmpty();
+    CompletableFuture<CompletableFuture<Void>> proposed =
+        lastProposed.thenCombine(
+            readContent(numbers), (_, pages) -> proposePages(numbers, pages, areLast));
+    lastProposed = proposed;
+    return proposed.thenCompose(replicated -> replicated);
+  }
+
+  /** The last pages stay in the writer, for the part that ends the commit. */
+  private CompletableFuture<Void> proposePages(
+      List<Integer> numbers, ByteString pages, boolean areLast) {
+    for (int i = 0; i < numbers.size(); i++) {
+      writer.add(numbers.get(i), null, pageAt(pages, i).toByteArray());
+    }
+    return areLast ? completedFuture(null) : Futures.unavailableIfLost(propose(writer.endPart()));
   }
 
   private CompletableFuture<Void> propose(CommitEntry part) {

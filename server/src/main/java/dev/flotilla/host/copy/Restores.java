@@ -8,6 +8,7 @@ import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public final class Restores {
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
+  private final Window.Budget windows;
   private final Snapshots snapshots;
   private final CutOverGate moveGate;
   private final CutOverGate gate;
@@ -44,6 +46,7 @@ public final class Restores {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
+    this.windows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     this.snapshots = snapshots;
     this.moveGate = moveGate;
     this.gate = new CutOverGate(context.loop());
@@ -99,7 +102,8 @@ public final class Restores {
     if (!places.draw(account, 1)) {
       throw Code.OVERLOADED.because("the account has its share of the restores in this shard");
     }
-    Restore restore = new Restore(context, shards, leader, snapshots, moveGate, gate, request);
+    Restore restore =
+        new Restore(context, shards, leader, snapshots, moveGate, gate, windows, request);
     running.put(sequence, restore);
     return restore
         .run()

@@ -1,7 +1,6 @@
 package dev.flotilla.host.copy;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
@@ -11,8 +10,10 @@ import dev.flotilla.limits.FairShare;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.host.DataCommand;
@@ -46,6 +47,7 @@ public final class Templates {
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
+  private final Window.Budget windows;
   private final Map<Snapshot, Copy> copies = new HashMap<>();
   private final FairPool places = new FairPool(PLACES, FairShare.HALF);
 
@@ -56,6 +58,7 @@ public final class Templates {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
+    this.windows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     for (ObjectRecord record : leader.state().records.stored.templates()) {
       touch(sequenceOf(record));
     }
@@ -130,22 +133,25 @@ public final class Templates {
   }
 
   private CompletableFuture<Void> fetch(Snapshot snapshot, FileCommit commit) {
-    if (commit.pagesLeft() == 0) {
-      return completedFuture(null);
-    }
+    FileWriter file = new FileWriter(context, leader, commit);
+    return windows.open().whileTrue(() -> file.pagesLeft() > 0, () -> fetchPart(snapshot, file));
+  }
+
+  private CompletableFuture<Void> fetchPart(Snapshot snapshot, FileWriter file) {
     if (leader.isOutOfDisk()) {
       return failedFuture(Code.OVERLOADED.because("the shard is short of disk"));
     }
     ReadPages read =
         ReadPages.newBuilder()
             .setSnapshot(snapshot)
-            .setFirst(commit.nextPage())
-            .setCount(Math.min(commit.pagesLeft(), CopyCalls.MAX_PAGES))
+            .setFirst(file.nextPage())
+            .setCount(Math.min(file.pagesLeft(), CopyCalls.MAX_PAGES))
             .build();
-    return shards
-        .call(snapshot.getRoute().getShard(), CopyCalls.READ, read, READ_TIMEOUT)
-        .thenCompose(pages -> leader.append(commit, pages.getBytes()))
-        .thenCompose(_ -> fetch(snapshot, commit));
+    return file.append(
+        read.getCount(),
+        shards
+            .call(snapshot.getRoute().getShard(), CopyCalls.READ, read, READ_TIMEOUT)
+            .thenApply(Pages::getBytes));
   }
 
   private Volume volumeOf(long layer) {

@@ -13,6 +13,7 @@ import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.session.OlderSqliteException;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sqlite.WriterMark;
@@ -30,18 +31,26 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Uploads {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(2);
+  private static final Duration TURN_TIME = Duration.ofSeconds(3);
 
   private static final class Upload {
     final long id;
-    final FileCommit commit;
+    final FileWriter file;
     long lastPartNanos;
+    int partsUnderWay;
+
+    /** It takes no more parts, and ends once those under way have. */
+    boolean isOver;
+
+    Upload(long id, FileWriter file) {
+      this.id = id;
+      this.file = file;
+    }
 
     /** A part is on its way to the log, so nothing may take this upload's place. */
-    boolean busy;
-
-    Upload(long id, FileCommit commit) {
-      this.id = id;
-      this.commit = commit;
+    boolean isBusy() {
+      return partsUnderWay > 0;
     }
   }
 
@@ -73,7 +82,31 @@ public final class Uploads {
     return uploads.containsKey(sequence) || restores.holds(sequence);
   }
 
+  /**
+   * Several parts travel at once, so one that has overtaken another waits for its turn. A leader
+   * that has been deposed may not know the database, so it must show that it leads before it starts
+   * an upload or refuses a part.
+   */
   public CompletableFuture<Void> take(UploadPart part) {
+    CompletableFuture<?> turn =
+        part.getFirst() == 1
+            ? leader.confirmLeadership()
+            : Futures.poll(context.loop(), POLL, TURN_TIME, () -> !isEarly(part));
+    return turn.thenApply(_ -> takeInTurn(part))
+        .exceptionallyCompose(leader::refuse)
+        .thenCompose(stored -> stored);
+  }
+
+  private boolean isEarly(UploadPart part) {
+    Upload upload = uploads.get(part.getRoute().getSequence());
+    return upload != null
+        && !upload.isOver
+        && upload.id == part.getUpload()
+        && upload.file.nextPage() < part.getFirst();
+  }
+
+  private CompletableFuture<Void> takeInTurn(UploadPart part) {
+    leader.checkLeading();
     ObjectRecord record = leader.state().records.require(part.getRoute());
     long sequence = sequenceOf(record);
     try {
@@ -81,33 +114,44 @@ public final class Uploads {
       leader.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
     } catch (Failure refusal) {
       // The edge sends no more of it, and queries must not wait for that.
-      uploads.computeIfPresent(
-          sequence, (_, it) -> it.id == part.getUpload() && !it.busy ? null : it);
+      Upload refused = uploads.get(sequence);
+      if (refused != null && refused.id == part.getUpload()) {
+        end(sequence, refused);
+      }
       throw refusal;
     }
     Upload upload = part.getFirst() == 1 ? start(record, part) : uploads.get(sequence);
     if (upload == null
-        || upload.busy
+        || upload.isOver
         || upload.id != part.getUpload()
-        || upload.commit.nextPage() != part.getFirst()) {
+        || upload.file.nextPage() != part.getFirst()) {
       throw Code.UNAVAILABLE.because("the upload was interrupted, and has changed nothing");
     }
     int pages = part.getPages().size() / Page.BYTES;
     checkArgument(
-        pages <= Math.min(CopyCalls.MAX_PAGES, upload.commit.pagesLeft()), "too many pages");
+        pages <= Math.min(CopyCalls.MAX_PAGES, upload.file.pagesLeft()), "too many pages");
 
-    upload.busy = true;
-    return leader
-        .append(upload.commit, part.getPages())
+    upload.partsUnderWay++;
+    upload.isOver = pages == upload.file.pagesLeft();
+    return upload
+        .file
+        .append(pages, CompletableFuture.completedFuture(part.getPages()))
         .whenComplete((_, thrown) -> {
-          upload.busy = false;
+          upload.partsUnderWay--;
           upload.lastPartNanos = context.loop().nanoTime();
-          if (thrown != null || upload.commit.pagesLeft() == 0) {
-            uploads.remove(sequence);
+          if (thrown != null || upload.isOver) {
+            end(sequence, upload);
           }
         })
         // A delete that came first has made the log leave the part out.
         .thenRun(() -> leader.state().records.require(part.getRoute()));
+  }
+
+  private void end(long sequence, Upload upload) {
+    upload.isOver = true;
+    if (!upload.isBusy()) {
+      uploads.remove(sequence);
+    }
   }
 
   public void tick() {
@@ -115,7 +159,7 @@ public final class Uploads {
     long now = context.loop().nanoTime();
     uploads
         .values()
-        .removeIf(upload -> !upload.busy && now - upload.lastPartNanos > PATIENCE.toNanos());
+        .removeIf(upload -> !upload.isBusy() && now - upload.lastPartNanos > PATIENCE.toNanos());
   }
 
   private Upload start(ObjectRecord record, UploadPart part) {
@@ -129,14 +173,14 @@ public final class Uploads {
     OlderSqliteException.refuseIfNewer(
         part.getPages().substring(0, Header.END).toByteArray(), writerMark);
     Upload earlier = uploads.get(sequence);
-    if ((earlier != null && earlier.busy)
+    if ((earlier != null && earlier.isBusy())
         || restores.holds(sequence)
         || !leader.putToSleep(sequence)) {
       throw Code.UNAVAILABLE.because("the database is being written to");
     }
     var target = leader.state().volumes.reader(sequence, volume);
-    Upload upload =
-        new Upload(part.getUpload(), new FileCommit(target, volume.getHead(), part.getPageCount()));
+    FileCommit commit = new FileCommit(target, volume.getHead(), part.getPageCount());
+    Upload upload = new Upload(part.getUpload(), new FileWriter(context, leader, commit));
     upload.lastPartNanos = context.loop().nanoTime();
     uploads.put(sequence, upload);
     return upload;

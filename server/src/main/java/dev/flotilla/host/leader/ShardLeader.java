@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitTime;
-import dev.flotilla.pages.FileCommit;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.move.IdleStream;
@@ -37,9 +36,6 @@ public interface ShardLeader {
 
   /** Logs an entry that is already encoded. */
   CompletableFuture<Void> replicate(ByteString entry);
-
-  /** Encodes a file's next pages off the loop, and replicates them. */
-  CompletableFuture<Void> append(FileCommit commit, ByteString pages);
 
   boolean hasEnded();
 

@@ -14,6 +14,7 @@ import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
@@ -36,8 +37,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The target's side of its moves. It pulls each database a parcel at a time, starts it from the
- * source's freeze, and tells the sequencer until the feed shows that it has heard.
+ * The target's side of its moves. It pulls each database in parcels, starts it from the source's
+ * freeze, and tells the sequencer until the feed shows that it has heard.
  *
  * <p>The source may have frozen at any moment, so a target never stops by itself. When it runs out
  * of patience it asks the sequencer to call the move off, and pulls on meanwhile.
@@ -55,6 +56,7 @@ public final class IncomingMoves {
   private final ShardClient shards;
   private final ShardLeader leader;
   private final CutOverGate gate;
+  private final Window.Budget windows;
 
   /** By the sequence number of the move's start. */
   private final Map<Long, Move> open = new TreeMap<>();
@@ -64,6 +66,7 @@ public final class IncomingMoves {
     this.shards = shards;
     this.leader = leader;
     this.gate = gate;
+    this.windows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     for (long sequence : leader.state().moves.openArrivals()) {
       leader.state().records.get(sequence).ifPresent(this::add);
     }
@@ -153,6 +156,7 @@ public final class IncomingMoves {
     private final long sequence;
     private final Database database;
     private final Route source;
+    private final Window window = windows.open();
     private final List<List<IdleStream>> streamParts = new ArrayList<>();
 
     private Progress progress;
@@ -225,12 +229,20 @@ public final class IncomingMoves {
               ? stored.thenCompose(_ -> leader.confirmLeadership())
               : completedFuture(null);
       ready
-          .thenCompose(_ -> shards.call(source.getShard(), MoveCalls.PULL, pull, PULL_TIMEOUT))
+          .thenCompose(_ -> fetch(pull))
           .thenAcceptBoth(stored, (pulled, _) -> onPulled(pulled))
           .exceptionally(thrown -> {
             onRefused(Failure.of(thrown));
             return null;
           });
+    }
+
+    private CompletableFuture<Pulled> fetch(Pull first) {
+      int parcels = Math.max(1, window.room());
+      Pull pull = first.toBuilder().setExtraParcels(parcels - 1).build();
+      return window
+          .add(parcels, shards.call(source.getShard(), MoveCalls.PULL, pull, PULL_TIMEOUT))
+          .whenComplete((_, _) -> window.release(parcels));
     }
 
     private void onPulled(Pulled pulled) {
@@ -242,6 +254,10 @@ public final class IncomingMoves {
       }
       boolean wasRefused = isRefused;
       isRefused = false;
+      for (Parcel earlier : pulled.getEarlierList()) {
+        progress = earlier.getNext();
+        stored = store(earlier);
+      }
       if (pulled.getStreamsCount() > 0) {
         streamParts.add(pulled.getStreamsList());
       }
@@ -251,14 +267,11 @@ public final class IncomingMoves {
       }
       Parcel parcel = withOwnDateMarks(pulled.getParcel());
       progress = parcel.getNext();
-      DataCommand.Builder unpack =
-          DataCommand.newBuilder()
-              .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel));
       // A successor that finds the last parcel in its log does not pull the streams again.
       stored =
           parcel.hasHandover()
-              ? leader.addToHandOver(database.getRoute(), streams()).thenCompose(_ -> store(unpack))
-              : store(unpack);
+              ? leader.addToHandOver(database.getRoute(), streams()).thenCompose(_ -> store(parcel))
+              : store(parcel);
       if (parcel.hasHandover()) {
         stored.thenRun(() -> context.loop().execute(this::onArrived));
       } else if (wasRefused && !progress.hasAfter()) {
@@ -273,9 +286,11 @@ public final class IncomingMoves {
       }
     }
 
-    private CompletableFuture<Void> store(DataCommand.Builder unpack) {
+    private CompletableFuture<Void> store(Parcel parcel) {
       leader.checkLeading();
-      return leader.propose(unpack);
+      return leader.propose(
+          DataCommand.newBuilder()
+              .setUnpack(Unpack.newBuilder().setLayer(sequence).setParcel(parcel)));
     }
 
     private List<IdleStream> streams() {

@@ -211,7 +211,7 @@ public final class OutgoingMoves {
     Leaving database = leavingOf(record);
     Progress progress = pull.getProgress();
     if (progress.getPart() != Part.BETWEEN_ROUNDS) {
-      return pack(depart, database, progress, pull.getStreamParts(), "");
+      return packSeveral(depart, database, pull);
     }
     CompletableFuture<String> obstacle =
         isFrozen(record)
@@ -227,6 +227,24 @@ public final class OutgoingMoves {
       database.backlog().onRound(round);
       return pack(depart, database, round, pull.getStreamParts(), found);
     });
+  }
+
+  /** Only a parcel tells where the next begins, so a distant target asks for several at once. */
+  private CompletableFuture<Pulled> packSeveral(Depart depart, Leaving database, Pull pull) {
+    return pack(depart, database, pull.getProgress(), pull.getStreamParts(), "")
+        .thenCompose(first -> {
+          Progress next = first.getParcel().getNext();
+          if (pull.getExtraParcels() == 0 || next.getPart() != Part.PAGES) {
+            return completedFuture(first);
+          }
+          Pull rest =
+              pull.toBuilder()
+                  .setProgress(next)
+                  .setExtraParcels(pull.getExtraParcels() - 1)
+                  .build();
+          return packSeveral(depart, database, rest)
+              .thenApply(later -> later.toBuilder().addEarlier(0, first.getParcel()).build());
+        });
   }
 
   /** What is committed reads the same on any replica, so this needs no proof of leadership. */
