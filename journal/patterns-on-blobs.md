@@ -24,7 +24,7 @@ And when SQLite searches an index for a pattern's fixed start, it leaves out the
 - The search and the statement see the same commit, because that is fixed within a turn. A write that has waited for the lock searches again.
   The first write of a transaction takes the lock before it searches, or the search would pin a snapshot and the write could not wait.
 
-A pattern does not narrow an index's search in three cases where it did: the column holds a blob; the index's earlier columns have about 32 or more
+A pattern does not narrow an index's search in four cases where it did: the column holds a blob; it is in the optional table of an [outer join](bugs/outer-join-on-a-pattern.md); the index's earlier columns have about 32 or more
 distinct values, in which case they still narrow it; or a trigger searches an index that its statement also adds to.
 
 ## What it costs

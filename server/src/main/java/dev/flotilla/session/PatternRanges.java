@@ -9,6 +9,9 @@ import dev.flotilla.sqlite.TextRanges;
  * index from {@code 'ab'} to {@code 'ac'}, and our build never visits the index's blobs, which come
  * after all text. So such a plan runs only while the index has no blob in that column. Otherwise
  * the statement is planned again, and tests its pattern on each row.
+ *
+ * <p>So is an outer join that would search in that way. Our build tests the pattern again after the
+ * join has added its unmatched rows, and so drops them.
  */
 final class PatternRanges {
   private final Connection connection;
@@ -32,7 +35,7 @@ final class PatternRanges {
   /** Call it just before the statement's first step, and in the same turn. */
   void check() {
     if (givenUp) {
-      if (mayMissBlobs()) {
+      if (mayMissRows()) {
         return;
       }
       givenUp = false;
@@ -42,14 +45,15 @@ final class PatternRanges {
       ranges = connection.withIndexedPatterns(() -> TextRanges.of(statement));
       rangesAsOf = statement.recompilations();
     }
-    if (mayMissBlobs()) {
+    if (mayMissRows()) {
       givenUp = true;
       connection.expireStatements();
     }
   }
 
-  private boolean mayMissBlobs() {
-    return ranges.maySearchOwnRows()
+  private boolean mayMissRows() {
+    return ranges.areInOuterJoin()
+        || ranges.maySearchOwnRows()
         || ranges.all().stream()
             .anyMatch(range -> cache.blobSearch(connection, range).mayFindOne());
   }

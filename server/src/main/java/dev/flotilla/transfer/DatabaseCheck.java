@@ -35,7 +35,7 @@ final class DatabaseCheck {
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
         Integrity.prepare(database);
         // A fleet's own export must come back, and works as well as it did.
-        if (!writer.isAFleets()) {
+        if (!writer.mayBeAFleets()) {
           Requirements.check(database);
         }
         integrity.checkVirtualTables(database);

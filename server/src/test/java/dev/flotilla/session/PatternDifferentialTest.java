@@ -116,7 +116,7 @@ class PatternDifferentialTest extends SessionFixture {
   }
 
   private String statement(int id) {
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(21)) {
       case 0, 1, 2, 3, 4, 5 ->
           "INSERT INTO t VALUES (%s, %s, %s, %s)".formatted(id, group(), group(), value());
       case 6 -> "DELETE FROM t WHERE typeof(v) = 'blob'";
@@ -142,10 +142,31 @@ class PatternDifferentialTest extends SessionFixture {
                       "h = 'x' COLLATE NOCASE",
                       "id % 50 IN (1, 2, 3, 47, 48, 49)"),
                   condition("v"));
+      case 17 -> outerJoin();
       default ->
           "SELECT id FROM t WHERE %s %s"
               .formatted(condition("v"), pick("", "ORDER BY v DESC", "ORDER BY v NULLS LAST"));
     };
+  }
+
+  private String outerJoin() {
+    String first = "%s JOIN t b ON %s".formatted(joinKind(), joinCondition("b", "a"));
+    String second =
+        random.nextBoolean()
+            ? ""
+            : "%s JOIN t c ON c.id = b.id + 1 AND %s"
+                .formatted(joinKind(), joinCondition("c", "b"));
+    String where = random.nextBoolean() ? "" : "WHERE " + condition(pick("a.v", "b.v"));
+    return "SELECT count(*) FROM t a %s %s %s".formatted(first, second, where);
+  }
+
+  private String joinKind() {
+    return pick("", "LEFT", "LEFT", "RIGHT", "FULL");
+  }
+
+  private String joinCondition(String table, String other) {
+    return pick("", "%s.g = %s.g AND ".formatted(table, other))
+        + condition(pick(table, table, other) + ".v");
   }
 
   private String condition(String column) {

@@ -55,6 +55,34 @@ class PatternsTest extends SessionFixture {
     assertThat(client.session.pack()).as("the stream holds nothing").isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "u LEFT JOIN t, 2",
+    "t RIGHT JOIN u, 2",
+    "u RIGHT JOIN t, 1001",
+    "u FULL JOIN t, 1002"
+  })
+  void anOuterJoinOnAPatternKeepsItsUnmatchedRows(String join, String rows) {
+    Client client =
+        withThousandNames(
+            "CREATE TABLE t (g, name, UNIQUE (g, name COLLATE NOCASE));"
+                + "CREATE TABLE u AS SELECT 1 AS id UNION SELECT 2");
+    assertThat(client.query("SELECT count(*) FROM " + join + " ON g = id AND name LIKE 'keep%'"))
+        .isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+  void aRangeInAnotherTableCostsAPatternNoIndex(String join) {
+    Client client =
+        withThousandNames(
+            "CREATE TABLE t (g, name UNIQUE); CREATE TABLE o (id, day, UNIQUE (id, day));"
+                + NUMBERS.formatted(100)
+                + "INSERT INTO o SELECT i, '2027-01-01' FROM n");
+    String where = " o ON id = g AND day < '2030-01-01' WHERE name GLOB 'keep*'";
+    assertFindsOneByIndex(client.execute("SELECT count(*) FROM t " + join + where));
+  }
+
   private static void assertFindsOneByIndex(StmtResult result) {
     assertThat(Requests.text(result)).isEqualTo("1");
     assertThat(result.getRowsRead()).isLessThan(10);

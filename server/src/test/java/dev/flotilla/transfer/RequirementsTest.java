@@ -105,6 +105,14 @@ class RequirementsTest {
     assertThat(new String(convert.load(file), ISO_8859_1)).contains("my_own()");
   }
 
+  @Test
+  void soDoesOneFromABackupOfRelease020() throws IOException {
+    byte[] file = renamed("CREATE TABLE t (a DEFAULT (random()));", "random", "my_own");
+    ByteBuffer.wrap(file).putInt(/* the writer's version */ 96, 3_054_001);
+
+    assertThat(new String(convert.load(file), ISO_8859_1)).contains("my_own()");
+  }
+
   private byte[] renamed(String script, String known, String unknown) throws IOException {
     String file = new String(convert.load(script.getBytes(UTF_8)), ISO_8859_1);
     return file.replace(known, unknown).getBytes(ISO_8859_1);

@@ -26,7 +26,11 @@ record Instruction(Statement row) {
   }
 
   String p4() {
-    return new String(row.getText(5), UTF_8);
+    return new String(p4Bytes(), UTF_8);
+  }
+
+  byte[] p4Bytes() {
+    return row.getText(5);
   }
 
   int p5() {

@@ -1,5 +1,6 @@
 package dev.flotilla.sqlite;
 
+import com.google.common.base.Ascii;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,8 +9,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A program's searches of an index that end at a constant text. Those that SQLite has derived from
- * a {@code LIKE} or a {@code GLOB} are among them.
+ * A program's searches of an index between two constant texts that differ only in case and in their
+ * last character. Those that SQLite has derived from a {@code LIKE} or a {@code GLOB} are among
+ * them.
  */
 public final class TextRanges {
   /** An index or a table, in the database of this number. */
@@ -18,16 +20,22 @@ public final class TextRanges {
   /** The search has one value for each of the index's columns before this one. */
   public record Range(Tree index, int column) {}
 
+  private record Cursor(int program, int number) {}
+
   private static final int NO_REGISTER = -1;
 
   private final Set<Range> ranges = new LinkedHashSet<>();
   private final Set<Tree> insertedInto = new HashSet<>();
   private final Set<Tree> searchedAfterWriting = new HashSet<>();
+  private final Set<Cursor> searching = new HashSet<>();
+  private final Set<Cursor> setToNulls = new HashSet<>();
 
   // The state of the walk through the program.
   private final Map<Integer, Tree> cursors = new HashMap<>();
   private int textRegister = NO_REGISTER;
   private int programs;
+  private byte[] text = {};
+  private byte[] soughtText = {};
 
   /** The statement must not be running. SQLite first compiles it again if that is due. */
   public static TextRanges of(Statement statement) {
@@ -45,8 +53,15 @@ public final class TextRanges {
       case "OpenRead", "OpenWrite", "ReopenIdx" ->
           cursors.put(instruction.p1(), new Tree(instruction.p3(), instruction.p2()));
       // A search loads an exact key before it seeks, and the end of a range afterward.
-      case "SeekGE", "SeekGT", "SeekLE", "SeekLT" -> textRegister = NO_REGISTER;
-      case "String8", "String" -> textRegister = instruction.p2();
+      case "SeekGE", "SeekGT", "SeekLE", "SeekLT" -> {
+        soughtText = textRegister == NO_REGISTER ? new byte[0] : text;
+        textRegister = NO_REGISTER;
+      }
+      case "String8", "String" -> {
+        textRegister = instruction.p2();
+        text = instruction.p4Bytes();
+      }
+      case "NullRow" -> setToNulls.add(new Cursor(programs, instruction.p1()));
       case "IdxGE", "IdxGT", "IdxLE", "IdxLT" -> noteEnd(instruction);
       case "IdxInsert" -> {
         Tree index = cursors.get(instruction.p1());
@@ -61,12 +76,35 @@ public final class TextRanges {
   private void noteEnd(Instruction comparison) {
     Tree index = cursors.get(comparison.p1());
     int column = Integer.parseInt(comparison.p4()) - 1;
-    if (index != null && comparison.p3() + column == textRegister) {
+    if (index != null
+        && comparison.p3() + column == textRegister
+        && mayBoundAPattern(soughtText, text)) {
+      searching.add(new Cursor(programs, comparison.p1()));
       ranges.add(new Range(index, column));
       if (programs > 1 || !insertedInto.isEmpty()) {
         searchedAfterWriting.add(index);
       }
     }
+  }
+
+  private static boolean mayBoundAPattern(byte[] start, byte[] end) {
+    if (start.length != end.length) {
+      return false;
+    }
+    boolean hasDiffered = false;
+    for (int index = 0; index < start.length; index++) {
+      boolean beginsCharacter = (start[index] & 0xC0) != 0x80 && (end[index] & 0xC0) != 0x80;
+      if (hasDiffered && beginsCharacter) {
+        return false;
+      }
+      hasDiffered |= Ascii.toLowerCase((char) start[index]) != Ascii.toLowerCase((char) end[index]);
+    }
+    return true;
+  }
+
+  /** Whether an outer join may give a row that one of the searches did not find. */
+  public boolean areInOuterJoin() {
+    return !Collections.disjoint(searching, setToNulls);
   }
 
   public Set<Range> all() {

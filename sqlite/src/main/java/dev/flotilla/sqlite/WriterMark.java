@@ -30,13 +30,8 @@ public record WriterMark(int value) {
     return added() == CHECKED_BY_RELEASE_0_3;
   }
 
-  /** Whether it is certain that a fleet was the last to write the file. */
-  public boolean isAFleets() {
-    return added() > 0;
-  }
-
   /** Whether a fleet may have been the last to write the file. */
   public boolean mayBeAFleets() {
-    return isAFleets() || value == SQLITE_OF_RELEASE_0_2;
+    return added() > 0 || value == SQLITE_OF_RELEASE_0_2;
   }
 }
