@@ -26,7 +26,7 @@ On real processes, a fleet of three edges had 3,003 entries under release 0.3.0,
 - A call reaches the list about 100 ms and a commit after its answer. The first page waits 300 ms, so that someone who looks right after a call finds it.
 - An edge that is cut off holds its calls back, and the list does not say so. Only asking every edge could.
 - At the upgrade, each edge sends its rings and its copies of others' rings, since a copy may be the last. Old entries therefore take their room twice.
-  A fleet whose edges hold more than the ledger's bound keeps those that were sent last.
+  The ledger's rings [grow to hold them](bugs/upgrade-drops-audit-entries.md).
 
 ## Three gaps closed with it
 

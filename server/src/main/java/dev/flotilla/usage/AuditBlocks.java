@@ -16,6 +16,9 @@ import java.util.function.Predicate;
  * delete, however many entries it has. Blocks leave in the order of their arrival, which no wrong
  * clock can change.
  *
+ * <p>In release 0.3.0 the edges kept the list, and together they may hold more than the rings do.
+ * So a ring grows by each block that it inherits, and shrinks again once new calls have filled it.
+ *
  * <pre>
  * a caller ~end   AuditBlock; its end is the bytes that the ring had ever taken, with this block
  * </pre>
@@ -31,20 +34,31 @@ record AuditBlocks(View store, int shard) {
 
   void add(AuditBlock block, Batch batch) {
     Caller caller = block.getCaller();
-    AuditBlock.Builder stored = block.toBuilder();
+    AuditBlock previous = AuditBlock.getDefaultInstance();
     long start = 0;
     try (View.Scan newest = endingBetween(caller, 0, Long.MAX_VALUE)) {
       if (newest.next()) {
         start = endOf(newest);
-        stored.setNewestMicros(Math.max(block.getNewestMicros(), at(newest).getNewestMicros()));
+        previous = at(newest);
       }
     }
-    byte[] value = stored.build().toByteArray();
-    long end = start + value.length;
-    batch.put(Space.STATE, key(caller, end), value);
-    long capacity = capacityOf(caller);
-    if (end > capacity) {
-      try (View.Scan old = endingBetween(caller, Math.max(0, start - capacity), end - capacity)) {
+    long size = block.getSerializedSize();
+    long extra = previous.getExtraBytes();
+    long droppedBefore = start - capacityOf(caller) - extra;
+    if (block.getInherited()) {
+      extra += size;
+    } else if (droppedBefore > 0) {
+      extra = Math.max(0, extra - size);
+    }
+    AuditBlock stored =
+        block.toBuilder()
+            .setNewestMicros(Math.max(block.getNewestMicros(), previous.getNewestMicros()))
+            .setExtraBytes(extra)
+            .build();
+    batch.put(Space.STATE, key(caller, start + size), stored.toByteArray());
+    long dropped = start + size - capacityOf(caller) - extra;
+    if (dropped > Math.max(0, droppedBefore)) {
+      try (View.Scan old = endingBetween(caller, Math.max(0, droppedBefore), dropped)) {
         while (old.next()) {
           batch.delete(Space.STATE, old.key());
         }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class AuditBlocksTest {
   private final MemoryStore store = new MemoryStore();
   private final AuditBlocks blocks = new AuditBlocks(store, 1);
+  private boolean inherited;
 
   @Test
   void floodOfRefusalsTakesBoundedRoomAndPushesOutNothingElse() {
@@ -28,6 +29,20 @@ class AuditBlocksTest {
     blocks.visit(Caller.DENIED, block -> kept.add(block.getOldestMicros()));
     assertThat(kept.reversed()).isEqualTo(LongStream.rangeClosed(16, 25).boxed().toList());
     assertThat(timesOn(page(Long.MAX_VALUE, 5))).containsExactly(1L);
+  }
+
+  @Test
+  void inheritedBlocksStayUntilNewCallsHaveFilledTheRingAndThenGiveTheirRoomBack() {
+    String tenth = "x".repeat((int) AuditBlocks.OTHER_BYTES / 10);
+    inherited = true;
+    LongStream.rangeClosed(1, 15).forEach(time -> add(Caller.OPERATOR, tenth, time));
+    inherited = false;
+    LongStream.rangeClosed(16, 24).forEach(time -> add(Caller.OPERATOR, tenth, time));
+    assertThat(timesOn(page(Long.MAX_VALUE, 99))).hasSize(24);
+
+    LongStream.rangeClosed(25, 45).forEach(time -> add(Caller.OPERATOR, tenth, time));
+    assertThat(timesOn(page(Long.MAX_VALUE, 99)).reversed())
+        .isEqualTo(LongStream.rangeClosed(36, 45).boxed().toList());
   }
 
   @Test
@@ -68,6 +83,7 @@ class AuditBlocksTest {
     blocks.add(
         AuditBlock.newBuilder()
             .setCaller(caller)
+            .setInherited(inherited)
             .setEntries(entries.build().toByteString())
             .setNewestMicros(newestFirst[0])
             .setOldestMicros(newestFirst[newestFirst.length - 1])

@@ -29,16 +29,20 @@ final class Ring {
   private static final int RUN_ENTRIES = 1_000;
   private static final int RUN_BYTES = 256 << 10;
 
-  /** Then a ring's prefix. The value is the number of the last entry that has been sent. */
+  /** Then a ring's prefix. The value is {@link #sent} and then {@link #inherited}. */
   private static final int SENT = 103;
 
   /** Entries, oldest first, and the number of the last. */
-  record Run(List<AuditEntry> entries, long through) {}
+  record Run(List<AuditEntry> entries, long through, boolean isInherited) {}
 
   private final Store store;
   private final byte[] prefix;
   private final byte[] sentKey;
   private final int capacity;
+
+  /** The number of the last entry from before this node first sent any, as at an upgrade. */
+  private final long inherited;
+
   private long sent;
   private long last;
 
@@ -52,6 +56,7 @@ final class Ring {
     try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), key(sent))) {
       this.last = scan.next() ? ~ByteBuffer.wrap(scan.key()).getLong(prefix.length) : sent;
     }
+    this.inherited = saved == null ? last : ByteBuffer.wrap(saved).getLong(Long.BYTES);
   }
 
   void add(AuditEntry entry, Batch batch) {
@@ -77,13 +82,14 @@ final class Ring {
     for (int bytes = 0; bytes < RUN_BYTES && !stored.isEmpty(); bytes += stored.pop().length) {
       entries.add(Records.parse(AuditEntry.parser(), stored.element()));
     }
-    return new Run(entries, from + entries.size());
+    return new Run(entries, from + entries.size(), from < inherited);
   }
 
   /** It goes to the disk with the next sync. After a crash, the run is only sent again. */
   void remove(Run run) {
     sent = run.through();
-    Batch batch = new Batch().put(Space.AUDIT, sentKey, Longs.toByteArray(sent));
+    byte[] numbers = Bytes.concat(Longs.toByteArray(sent), Longs.toByteArray(inherited));
+    Batch batch = new Batch().put(Space.AUDIT, sentKey, numbers);
     for (int back = 0; back < run.entries().size(); back++) {
       batch.delete(Space.AUDIT, key(sent - back));
     }

@@ -59,7 +59,7 @@ final class RingSender {
     int shard = ledger.get(Math.floorMod(turn, ledger.size()));
     Futures.on(
         context.loop(),
-        shards.call(shard, LedgerCalls.KEEP_AUDIT, blockOf(run.entries(), shard), TIMEOUT),
+        shards.call(shard, LedgerCalls.KEEP_AUDIT, blockOf(run, shard), TIMEOUT),
         _ -> onSent(run),
         _ -> onFailed());
   }
@@ -83,13 +83,15 @@ final class RingSender {
     sentInTurn = 0;
   }
 
-  private static AuditBlock blockOf(List<AuditEntry> entries, int shard) {
+  private static AuditBlock blockOf(Ring.Run run, int shard) {
+    List<AuditEntry> entries = run.entries();
     LongSummaryStatistics times =
         entries.stream().mapToLong(AuditEntry::getTimeMicros).summaryStatistics();
     return AuditBlock.newBuilder()
         .setLedgerShard(shard)
         .setCaller(entries.getFirst().getCaller())
         .setEntries(AuditPage.newBuilder().addAllEntries(entries.reversed()).build().toByteString())
+        .setInherited(run.isInherited())
         .setOldestMicros(times.getMin())
         .setNewestMicros(times.getMax())
         .build();

@@ -3,6 +3,7 @@ package dev.flotilla.edge.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,16 +142,43 @@ class AuditTest {
     assertThat(list(Caller.OPERATOR)).containsExactly("/at-forgotten", "/at-a");
   }
 
+  @Test
+  void anUpgradeKeepsMoreEntriesThanTheLedgerHasRoomFor() {
+    // Ring and copy come to 60 MB, and the three shards' rings hold 50.
+    String path = "x".repeat(100_000);
+    storeInFormat3("a", "a", path, LongStream.rangeClosed(1, 300).toArray());
+    storeInFormat3("b", "a", path, LongStream.rangeClosed(1, 300).toArray());
+    runSeconds(2);
+    for (String edge : EDGES) {
+      world.await(world.context(edge).store().sync());
+      world.machine(edge).restart();
+    }
+    runSeconds(15);
+    add("a", Caller.OPERATOR, "/new");
+
+    assertThat(list(Caller.OPERATOR).stream().map(String::length)).hasSize(301);
+  }
+
   private void storeInFormat3(String keeper, String origin, long timeMicros) {
+    storeInFormat3(keeper, origin, "/at-" + origin, timeMicros);
+  }
+
+  private void storeInFormat3(String keeper, String origin, String path, long... times) {
     AuditEntry.Builder entry = AuditEntry.newBuilder().setCaller(Caller.OPERATOR).setEdge(origin);
-    entry.setPath("/at-" + origin).setTimeMicros(timeMicros);
+    entry.setPath(path);
     Batch batch = new Batch();
     Key key = new Key();
     if (!keeper.equals(origin)) {
       key = key.int32(100).text(origin + "/");
       batch.put(Space.AUDIT, new Key().int32(101).text(origin).bytes(), origin.getBytes(UTF_8));
     }
-    batch.put(Space.AUDIT, key.int32(1).int64(~1L).bytes(), entry.build().toByteArray());
+    byte[] ring = key.int32(1).bytes();
+    for (int at = 0; at < times.length; at++) {
+      batch.put(
+          Space.AUDIT,
+          Bytes.concat(ring, new Key().int64(~(at + 1L)).bytes()),
+          entry.setTimeMicros(times[at]).build().toByteArray());
+    }
     world.context(keeper).store().write(batch);
     world.await(world.context(keeper).store().sync());
     world.machine(keeper).restart();
