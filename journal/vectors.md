@@ -73,6 +73,6 @@ Testing bad vectors also found [a bug that loses a row](bugs/replace-fails-in-in
 
 ## Open
 
-- The search's inner query is not part of its caller's program. A check of what a statement opens, as for a token of one table, must
-  treat `vector_top_k` as reading the index and its table.
+- The search's inner query is not part of its caller's program. A check of what a statement opens, as for a token of one table, sees it
+  only if it is given to `Execution.checkPlanWith`.
 - Each connection now defines 13 more functions. What that adds to opening one was not measured.

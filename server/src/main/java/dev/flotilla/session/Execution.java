@@ -57,7 +57,7 @@ final class Execution {
 
   void begin(Prepared statement, boolean rowsWanted) {
     prepared = statement;
-    planCheck = null;
+    checkPlanWith(null);
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
     seen.clear();
@@ -71,9 +71,13 @@ final class Execution {
     releasesWrites = statement.kind() == Kind.RELEASE && connection.isWriting();
   }
 
-  /** Shows the statement's final plan to {@code check}, which refuses it by throwing. */
-  void checkPlanWith(Consumer<Footprint> check) {
+  /**
+   * Shows the statement's final plan, and those of its functions' queries, to {@code check}, which
+   * refuses one by throwing.
+   */
+  void checkPlanWith(@Nullable Consumer<Footprint> check) {
     planCheck = check;
+    connection.functionWork().setPlanCheck(check);
   }
 
   boolean isUnderWay() {

@@ -64,6 +64,11 @@ final class VectorSearch implements TableFunction.Rows {
             .orElseGet(() -> new VectorSearch(index, count, null));
     try {
       arguments.bind(VECTOR, search.nearest, 1);
+      connection.functionWork().checkPlan(search.nearest);
+    } catch (SqlFailure refusal) {
+      search.close();
+      // Any other exception would interrupt the caller, and so end its transaction.
+      throw error(refusal.getMessage());
     } catch (RuntimeException e) {
       search.close();
       throw e;

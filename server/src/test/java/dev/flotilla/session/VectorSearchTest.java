@@ -266,4 +266,22 @@ class VectorSearchTest extends SessionFixture {
     client.session.reset();
     return progress;
   }
+
+  @Test
+  void searchIsRefusedOnlyThroughAnIndexThatMayBeStale() {
+    connect(
+        SCHEMA
+            + """
+            CREATE INDEX some ON t (libsql_vector_idx(e)) WHERE tag < 'c';
+            CREATE VIEW "flotilla: indexes to rebuild by hand" ("flotilla: index") AS VALUES ('some')
+            """);
+    Client client = connect();
+    client.run("BEGIN", "CREATE TABLE found (id)");
+
+    assertThat(client.error("INSERT INTO found SELECT id FROM vector_top_k('some', '[0,1]', 9)"))
+        .startsWith("SQLITE_ERROR: vector index(search): this statement would use the index some");
+    assertThat(nearest(client, "i", "[0,1]")).isEqualTo("3 2 1 5");
+    client.run("COMMIT", "REINDEX some");
+    assertThat(nearest(client, "some", "[0,1]")).isEqualTo("2 1");
+  }
 }

@@ -1,5 +1,8 @@
 package dev.flotilla.sqlite;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** What the {@link SqlFunction}s of one connection have done, which SQLite itself does not see. */
 public final class FunctionWork {
   /** The most work between two checks of progress. A larger value is long work. */
@@ -9,6 +12,7 @@ public final class FunctionWork {
   private long uncheckedBytes;
   private long rowsVisited;
   private boolean tableFunctionFailed;
+  private @Nullable Consumer<Footprint> planCheck;
 
   FunctionWork(Supervisor supervisor) {
     this.supervisor = supervisor;
@@ -34,6 +38,21 @@ public final class FunctionWork {
     long rows = rowsVisited;
     rowsVisited = 0;
     return rows;
+  }
+
+  /** Sets what judges the running statement's plan, if anything does. */
+  public void setPlanCheck(@Nullable Consumer<Footprint> check) {
+    planCheck = check;
+  }
+
+  /**
+   * A function's own query is no part of its caller's program, so the function must show it here,
+   * with its arguments bound. It throws if the caller itself could not have run that query.
+   */
+  public void checkPlan(Statement query) {
+    if (planCheck != null) {
+      planCheck.accept(Footprint.of(query));
+    }
   }
 
   void onTableFunctionFailed() {
