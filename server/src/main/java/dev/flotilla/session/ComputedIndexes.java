@@ -37,6 +37,7 @@ public final class ComputedIndexes {
   private final UpkeepSql sql;
   private final boolean maySetAside;
   private boolean isWhole = true;
+  private boolean onlyPatterns;
 
   /** Unless it {@code maySetAside} an index that cannot be rebuilt, that fails the work. */
   public ComputedIndexes(UpkeepSql sql, boolean maySetAside) {
@@ -44,8 +45,22 @@ public final class ComputedIndexes {
     this.maySetAside = maySetAside;
   }
 
+  /** Whether only the {@link PatternIndexes} are to be listed and brought up to date. */
+  void setOnlyPatterns(boolean only) {
+    onlyPatterns = only;
+  }
+
   List<String> names() {
-    return sql.apply(LIST.formatted("s.name", "1"));
+    return sql.apply(LIST.formatted("s.name", inDoubt()));
+  }
+
+  /** A condition for {@link #LIST}. */
+  private String inDoubt() {
+    return onlyPatterns
+        ? PatternIndexes.namesIn(Definition.allOf("main", sql.query())).stream()
+            .map(Quote::text)
+            .collect(joining(", ", "s.name IN (", ")"))
+        : "1";
   }
 
   /**
@@ -68,8 +83,8 @@ public final class ComputedIndexes {
         Suppliers.memoize(() -> new StoredValueCopies(Definition.allOf("main", sql.query())));
     Map<String, GeneratedColumns> withStored =
         Maps.uniqueIndex(GeneratedColumns.withStored(sql), GeneratedColumns::table);
-    ListMultimap<String, String> all = indexesByTable("1");
-    ListMultimap<String, String> partial = indexesByTable("i.partial");
+    ListMultimap<String, String> all = indexesByTable(inDoubt());
+    ListMultimap<String, String> partial = indexesByTable("i.partial AND " + inDoubt());
     for (String table : all.keySet()) {
       // A rebuild rewrites every page, so it is for tables that fail their check. But that does not
       // notice the rows that a partial index should no longer have.

@@ -52,6 +52,10 @@ public final class FullTextIndexes {
         .toList();
   }
 
+  List<String> names() {
+    return tables().stream().map(Table::name).toList();
+  }
+
   private static Optional<Table> read(String name, String definition) {
     SqlTokens tokens = new SqlTokens(definition);
     while (!tokens.isAt("") && !tokens.isAt("USING")) {

@@ -1,10 +1,8 @@
 package dev.flotilla.session;
 
 import dev.flotilla.wire.move.StreamState;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,16 +33,6 @@ final class IndexBacklog {
     this.fullText = new FullTextIndexes(sql.upkeep());
   }
 
-  /** In the open transaction. */
-  void noteDownAll() {
-    List<String> all = Stream.concat(computed.names().stream(), fullTextNames().stream()).toList();
-    new IndexLists(all, List.of()).write(sql.upkeep());
-  }
-
-  private List<String> fullTextNames() {
-    return fullText.tables().stream().map(FullTextIndexes.Table::name).toList();
-  }
-
   /** Not on a stream with a transaction, or with settings that may change what SQL computes. */
   void work() {
     StreamState.Builder counters = StreamState.newBuilder();
@@ -59,7 +47,7 @@ final class IndexBacklog {
       var _ = terms.inHalfTheTimeLeft(this::rebuildWhileThereIsTime);
       if (hopeless != null && sql.tryRun("BEGIN IMMEDIATE")) {
         // A full-text index with old words still answers for the words that it was given.
-        boolean isFullText = fullTextNames().contains(hopeless);
+        boolean isFullText = fullText.names().contains(hopeless);
         commit(isFullText ? lists().without(Set.of(hopeless)) : lists().leavingToOwner(hopeless));
       }
       // If the client has left, the next may be as impatient.

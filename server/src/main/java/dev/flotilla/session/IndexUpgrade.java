@@ -4,6 +4,7 @@ import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +23,10 @@ final class IndexUpgrade {
      * older one.
      */
     SECOND_LOOK,
-    /** An upgrade has failed, and its work has yet to be noted down as an {@link IndexBacklog}. */
-    BACKLOG,
+    /**
+     * Release 0.3.0 wrote it with this very SQLite, so only {@link PatternIndexes} are in doubt.
+     */
+    PATTERNS,
     OLDER_SQLITE
   }
 
@@ -34,6 +37,7 @@ final class IndexUpgrade {
   private final OwnStatements sql;
   private final ComputedIndexes computed;
   private final FullTextIndexes fullText;
+  private boolean onlyPatterns;
 
   IndexUpgrade(Runner runner, Terms terms) {
     this.runner = runner;
@@ -70,22 +74,29 @@ final class IndexUpgrade {
     if (terms.isUpgradeDeferred()) {
       runner.reloadSchema();
     }
+    onlyPatterns = runner.schema().upgradeNeed() == Need.PATTERNS;
+    computed.setOnlyPatterns(onlyPatterns);
     List<String> indexes = computed.names();
-    if (indexes.isEmpty() && fullText.tables().isEmpty()) {
+    if (indexes.isEmpty() && fullTextInDoubt().isEmpty()) {
       runner.schema().onNoIndexToUpgrade();
     }
     // Another stream may have done it meanwhile.
-    Need need = runner.schema().upgradeNeed();
-    if (need == Need.NONE) {
+    if (!runner.schema().indexesMayBeStale()) {
       terms.endDeferral();
       return true;
     }
     terms.beforeLongWork();
     boolean isDone =
-        need == Need.BACKLOG ? leaveForLater(indexes) : upgradeOrLeaveForLater(indexes);
+        runner.schema().hasUpgradeFailed()
+            ? leaveForLater(indexes)
+            : upgradeOrLeaveForLater(indexes);
     // The request's own statements must see any new lists.
     runner.reloadSchema();
     return isDone;
+  }
+
+  private List<String> fullTextInDoubt() {
+    return onlyPatterns ? List.of() : fullText.names();
   }
 
   /** If what the app can do itself fails, the rest is done again without it. */
@@ -95,7 +106,7 @@ final class IndexUpgrade {
     try {
       return commit(() -> {
         rebuild();
-        if (fullText.someAreTheApps()) {
+        if (!onlyPatterns && fullText.someAreTheApps()) {
           isRespelling.set(true);
           respell();
         }
@@ -150,13 +161,23 @@ final class IndexUpgrade {
    */
   private boolean leaveForLater(List<String> indexes) {
     try {
-      return terms.inHalfTheTimeLeft(() -> commit(new IndexBacklog(runner, terms)::noteDownAll));
+      return terms.inHalfTheTimeLeft(() -> commit(this::noteDown));
     } catch (SqlFailure _) {
       runner.rollBack();
       terms.checkBeforeStatement();
       terms.deferUpgrade(indexes);
       return true;
     }
+  }
+
+  /** An index that an earlier upgrade has listed is still in doubt too. */
+  private void noteDown() {
+    List<String> all =
+        Stream.of(computed.names(), fullTextInDoubt(), IndexLists.read(sql.upkeep()).all())
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    new IndexLists(all, List.of()).write(sql.upkeep());
   }
 
   private boolean commit(Runnable work) {
@@ -178,6 +199,8 @@ final class IndexUpgrade {
               + " up to date",
           terms.account());
     }
-    fullText.rebuildStale();
+    if (!onlyPatterns) {
+      fullText.rebuildStale();
+    }
   }
 }

@@ -28,9 +28,10 @@ public final class OlderSqliteException extends RuntimeException {
     if (writer.version() < own.version()) {
       return IndexUpgrade.Need.OLDER_SQLITE;
     }
-    boolean isUpToDate =
-        writer.equals(own) || (writer.isOfRelease03() && !schema.mayStorePatterns());
-    return isUpToDate ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
+    if (writer.isOfRelease03()) {
+      return schema.mayStorePatterns() ? IndexUpgrade.Need.PATTERNS : IndexUpgrade.Need.NONE;
+    }
+    return writer.equals(own) ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
   }
 
   /** For a database that is about to arrive, with this first page. */

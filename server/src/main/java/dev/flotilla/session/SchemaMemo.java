@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
   private volatile IndexUpgrade.Need upgradeNeed = IndexUpgrade.Need.NONE;
+  private volatile boolean hasUpgradeFailed;
   private volatile boolean hasBacklog;
   private volatile @Nullable Long backlogResumesNanos;
 
@@ -42,7 +43,12 @@ public final class SchemaMemo {
   }
 
   void onUpgradeFailed() {
-    upgradeNeed = IndexUpgrade.Need.BACKLOG;
+    hasUpgradeFailed = true;
+  }
+
+  /** If so, its work has yet to be noted down as an {@link IndexBacklog}. */
+  boolean hasUpgradeFailed() {
+    return hasUpgradeFailed;
   }
 
   /** Whether an {@link IndexBacklog} is to be worked on. */

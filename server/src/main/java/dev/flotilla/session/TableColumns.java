@@ -30,6 +30,7 @@ final class TableColumns {
   private final SetMultimap<String, String> keyColumns = HashMultimap.create();
 
   private final BitSet stored = new BitSet();
+  private final BitSet withPattern = new BitSet();
   private boolean hasUpdatingKey;
   private boolean mayEmbedJson;
 
@@ -77,7 +78,9 @@ final class TableColumns {
     String expression = bracket(sql, tokens);
     inputs.put(names.size() - 1, ColumnNames.in(expression));
     stored.set(names.size() - 1, tokens.isAt("STORED"));
-    mayEmbedJson |= JsonInputs.mayEmbed(SqlTokens.words(expression));
+    Set<String> words = SqlTokens.words(expression);
+    withPattern.set(names.size() - 1, PatternIndexes.hasPattern(words));
+    mayEmbedJson |= JsonInputs.mayEmbed(words);
   }
 
   /** Moves past the brackets that come next, if any, and gives their text. */
@@ -152,6 +155,11 @@ final class TableColumns {
    */
   BitSet storedBehind(Collection<String> words) {
     return storedAmong(withInputs(named(words)));
+  }
+
+  /** Whether a column that these words name is computed with a pattern, if only through others. */
+  boolean hasPatternBehind(Collection<String> words) {
+    return withInputs(named(words)).intersects(withPattern);
   }
 
   /** The stored columns that are computed from this one, and the stored inputs of those. */
