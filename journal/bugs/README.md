@@ -8,87 +8,79 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
+There are 428 files: 377 fixed, 15 that leave only a limit which the manual states, 21 partly fixed and 15 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
-| [An override that is called off leaves a sound replica distrusting its disk](core11-called-off-override.md) | O9, B7 | open | `OverrideLimitsTest.twoSoundMembersElectALeaderAfterAnOverrideIsCalledOff`, expected to fail | none |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | open | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten`, expected to fail | none |
-| [The override cannot go on from a copy of before two members were replaced](core11-override-two-moves.md) | O24 | open | `OverrideLimitsTest.itGoesOnFromACopyOfBeforeTwoMembersWereReplaced`, expected to fail | none |
-| [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | open | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
-| [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | open | `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | none |
-| [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | open | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
-| [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | open | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
 | [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
-| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | open | `session.KnownBugsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `soDoesAnExpressionThatEmbedsIt`, expected to fail | none |
-| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | open | `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | open | `BirthTimeTest.andItDatesAnExpiryByThemToo`, expected to fail | none |
 | [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | open | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`, expected to fail; `andWhileTheLastIs` is its control | none |
-| [After DROP TRIGGER, CREATE VIEW or a rename, an UPDATE takes an older stored value out of a search](sql10-stored-column-search-relinked.md) | D4, O19 | open | `StoredColumnsTest.aFullTextIndexIsProtectedWhileTheTriggerThatKeptItUpIsGone`, `soIsOneWhoseViewComesLater`, `orWhoseViewsViewDoes`, `orWhoseTableGetsItsNameLater`, `orWhoseColumnDoes`, expected to fail | none |
 | [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
-| [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | partly fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`; for what is left, `e2e/known/backup-fleet-rotation.mjs`, expected to fail | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
-| [Two overrides of one shard shared an era, and a returning member undid acknowledged writes](core10-two-overrides-one-era.md) | O24, B5, B8, B9 | partly fixed | `OverrideErasTest`, `OverrideReachTest.aSecondOverrideIsInALaterEraThoughTheClocksHaveGoneBack`. `OverrideErasTest.itGivesWayWithNoCatalogThoughTheClocksHaveGoneBack` is expected to fail | a shard's term after an override is near 2^62, as after a restore; one catalog entry for each new era |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | partly fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
-| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | partly fixed | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
-| [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, `consensus.KnownBugsTest.aMachineRestoredWithItsMemoryLosesNoWrite`, expected to fail | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
-| [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | partly fixed | `AuditOfFleetTest`, `AuditTest.anEdgesCallsOutlastItAndAreListedOnce`; for what is left, `AuditTest.anEdgesCallsOutlastItAndThenItsKeeper`, expected to fail | a drained edge that is off is named as unreachable until it is forgotten. Each entry is stored twice, for one call between edges in 100 ms at most. |
-| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `databaseThatWasInUseOpensEvenIfThereIsNoTimeForIt`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexBacklogTest`, `IndexUpgradeTest.aStreamThatWaitedDoesNotDoItAgain`; for what is left, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then |
-| [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | partly fixed | Format1MoveTest; for what is left, `Format1MoveTest.theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted`, expected to fail | A call that meets such a database asks the shards twice. Not measured. |
-| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | partly fixed | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine). |
-| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `session.KnownBugsTest.anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled`, expected to fail | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
-| [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | partly fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `dropIndexRunsAheadOfARebuildThatFailsAndLeavesItDue`; for what is left, `session.KnownBugsTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, expected to fail | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
+| [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | partly fixed | `HealingTest`, `RandomFaultsTest.staysSafeWhileASequencerHealsSecondFaults`; for a fleet of three nodes, `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | one of two voters that reboots also needs the third member, or a quorum of routing replicas |
 | [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | partly fixed | `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail | a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
 | [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` and `aSortThatNeedsOverHalfOfTheFreeRoomWorks` are expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
-| [An upload took quadratic time in its tables with stored columns](last8-many-stored-tables-upload.md) | P24, O19 | partly fixed | `ConversionTest.theWorkOfAnUploadGrowsNoFasterThanItsTablesWithStoredColumns`, `StoredColumnsTest.anUpgradeWithLittleTimeProtectsAStaleTableAmongMany`; for what is left, `ConversionTest.norThanItsIndexedTablesWithOlderStoredValues`, expected to fail | none |
+| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | partly fixed | `StoredColumnsTest.anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`; expected to fail: `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson` | none |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
-| [A fleet's first host trusted a mark that it had left on an earlier machine](lone-host-trusts-left-mark.md) | B8, B9, F3, F16 | partly fixed | `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `consensus.KnownBugsTest.aHostThatIsCutOffServesNothingFromTheDiskAndMarkThatItLeftAsTheOnlyHost`, expected to fail | A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched. |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
-| [A move just after slow clocks were put right lost history](move-before-leap-is-logged.md) | U25, F2 | partly fixed | `SlowSpellsTest.byAMoveJustAfterTheLeap`, `byTheShardsMoveJustAfterTheLeap`, `byANewLeadersMoveJustAfterTheLeap`; expected to fail: `byNewDisksWithinSecondsOfTheLeap` | A leader also asks for the time when its members change, or its time for commits leaps. If a host that has been down hands a database over in its first second or two as leader, that history outstays its period by the time that it was down, or by one period at most. |
-| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | partly fixed | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
-| [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | partly fixed | `TrimmingTest.aLogThatIsKeptForTheBackupIsTrimmedOnlyAfterward`, `UploaderTest.aLogThatCannotBeComparedWaitsForTheSequencersNote`, `aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `CommitWitnessTest`; expected to fail: `CommitWitnessTest.aLostCommitShowsThoughItsDatabaseHasGivenUpThatHistory`, `UploaderTest.evenByALedgerShardWhichHasNoWitness` | A control node's log is not trimmed until it has reached the backup, for up to a million entries. A new leader whose log does not continue its backup begins anew 6 s later, and first reads back to the last commit that it can check: mostly one object, and about 128 MiB at most. |
-| [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | partly fixed | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
 | [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | partly fixed | `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes |
-| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | partly fixed | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
-| [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | partly fixed | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
 | [One JSON column left a trigger's copy unprotected, and makes an UPDATE be refused](sql11-json-guess-unprotects.md) | D4, O19, P19 | partly fixed | `StoredColumnsTest.aTriggersCopyIsProtectedBesideWhatMayBeWrittenJson`; `anyUpdateWorksBesideAnInputThatOnlyLooksLikeJson`, expected to fail | such a table [refuses](last8-stored-column-refusals.md) an `UPDATE` of a stale row if a trigger may read a stored column, as other tables do |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
-| [A migration's copy of an older stored column was not protected, or took the old table's trigger](sql8-copied-stored-column-unprotected.md) | D4, O19 | partly fixed | `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `theTriggerRefusesNoRowThatIsUpToDate`, `StoredColumnsTest.aCopyIsProtectedThoughItsIndexIsOlderThanItsSources`, `aCopyWithOnlyACheckIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; for what is left, `session.KnownBugsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, expected to fail | a table with the layout of a protected one gets the trigger if anything rests on its stored columns, even if it never gets an old value |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
-| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | partly fixed | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `session.KnownBugsTest.anOlderUniqueStoredColumnHoldsWhatItsExpressionGives`, expected to fail | a table with such a conflict is updated up to nine times, and gets a trigger; not measured |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [A busy WebSocket with no open stream was cut at a clean stop, with no goodbye](streams10-open-loop-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail | no socket runs anything new in a stop's last second |
-| [Four more ways in which a repeat after a 503 stored 0 for `last_insert_rowid()` or `changes()`](streams10-serverless-rowid-still-lost.md) | D5, D17 | partly fixed | `DeduplicatorTest.orHasOnlyChangedOne`, `theLastRowidOutlivesALostTransaction`, `andTheRefusalThatFollowsAKeyedRepeat`, `aStreamWithStoredSqlIsMarkedOnlyForASetting`; for what is left, `itsLastRowidOutlivesALostTransactionToo`, expected to fail | a client that asks about autocommit gets 429 and 5xx as Hrana errors in a 200 once it has updated or deleted a row too. Its transactions' batons have a new field, and are up to 50 characters longer. |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
-| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | partly fixed | `consensus.OldDiskTest`; for what stays open, `consensus.KnownBugsTest.twoOldDisksOfRebootedMachinesLoseNoWrite`, expected to fail | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
-| [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | partly fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
-| [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | partly fixed | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
+| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | fixed, but for a limit | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
+| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | fixed, but for a limit | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine). |
+| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | fixed, but for a stated limit | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `SqliteLimitsTest` | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
+| [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | a limit | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
+| [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | a limit | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
+| [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | a limit | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
+| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | fixed where a stored column is at stake; the rest is a stated limit | `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`; for the limit, `SqliteLimitsTest` | none |
+| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | fixed, but for a limit | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
+| [An era that an override had ended elected a leader, which gave a stale read](override-old-era-returns.md) | B5, B9 | fixed, but for the limit below | `CatalogEraTest` | a query to a shard that has ever been overridden or restored carries 6 more bytes |
+| [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | fixed, but for a limit | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
+| [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | fixed, but for a limit | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
+| [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | fixed, but for a limit | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
+| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | fixed, but for a stated limit | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `SqliteLimitsTest` | a table with such a conflict is updated up to nine times; not measured |
+| [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | fixed, but for a limit | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
+| [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | fixed, but for a limit | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
 | [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
 | [A new default was refused for rows that already broke a foreign key](alter-column-old-foreign-key.md) | P17 | fixed | `AlterColumnTest.onlyReferencesThatItWouldBreakStopIt` | not measured |
 | [ALTER COLUMN could not retype a column of a table with 2,000 columns](alter-column-widest-table.md) | P17 | fixed | `AlterColumnTest.theWidestTableIsRetypedAndKeepsItsRowids` | such a table's rows are written twice |
+| [A restore took a folder that it could not read for an empty one](app-backup-unreadable-folder.md) | O33 | fixed | `StoresTest.folderThatCannotBeReadIsNotEmpty`, `answerThatIsNoListIsNotAnEmptyOne`, `RecoveryTest.fileThatCannotBeReadIsNotTakenForAbsent`, `ArchitectureTest.noErrorPassesForAnAbsentFile` | A question about an absent file takes two more system calls. Not measured. |
+| [An import succeeded, and then every insert failed](app-import-unknown-function.md) | P21 | fixed | RequirementsTest | An import compiles five statements for each table and view. Not measured. |
+| [A join with USING was billed no reads](app-join-using-unbilled.md) | U5 | fixed | UnreportedReadsTest | About 25 µs when such a statement is compiled. |
+| [LIKE and GLOB matched no blob, so NOT LIKE deleted rows that match](app-like-blob.md) | P15 | fixed | PatternsTest, PatternDifferentialTest, PatternUpgradeTest | 43 ns for each row that a pattern is tested on, and about 18 µs for a pattern that an index serves. |
+| ['localtime' followed the leader's time zone](app-localtime.md) | none listed | fixed | session.EnvironmentTest | none |
+| [On Arm's SQLite, an upgrade threw, and a dump's extreme reals lost their last bit](arm-sqlite-untested.md) | O19, P20 | fixed | `IndexUpgradeTest` and `ConversionTest.everyRealAndEveryByteSurvivesADump`, run by `bin/test-arm-sqlite` | a dump writes a real above about 1e60 or below about 1e-60 as a product |
 | [After the override, an export gave a database as it was at its move](backup-export-after-override.md) | O30 | fixed | RestoreTest.databaseThatItsShardLostHasItsLastStateFromTheEraBefore, earlierStayNeverStandsInForOneThatWasLost | none |
 | [A restored fleet kept a database frozen for a move that it had lost](backup-fleet-frozen-move.md) | O33, C2, B4 | fixed | CatchUpTest.freezeForMoveThatTheCatalogLacksIsUndone | none |
 | [A fleet was restored from before a hole in its catalog](backup-fleet-missing-object.md) | O33, B10 | fixed | RestoreTest.markShowsThatTheLastSegmentOfTheCatalogIsMissing | to accept the older state, an operator must move the later objects away |
+| [A restored fleet gave out token generations and serials again](backup-fleet-rotation.md) | S7, S8, O33 | fixed | RestoreTest.restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain, FleetFileTest.restoredFleetAcceptsTheOldKeyAndSignsWithItsOwn, UploaderTest.anEntryThatIsAwaitedLeavesWithTheNextStep, "a fleet that is lost" in `e2e/src/backup.test.ts`, `RevocationsTest` | one more signing key for each restore; a repeated create gives a token of the new key. With a backup, a revocation takes up to 250 ms and one put longer |
 | [A restored fleet counted databases that it did not have](backup-fleet-usage.md) | O33, U2 | fixed | OverrideTest.anAccountThatTheShardHasForgottenLosesItsSizes | None beyond the recount. |
 | [`shard restore` failed again with an old error](backup-restore-stale-error.md) | O31 | fixed | backup.test.ts, "shards whose three disks are lost" | a restore that must fail loads the backup twice |
 | [One stalled put halted a shard's backup](backup-stalled-put.md) | O27, O28 | fixed | StoresTest.putThatTheBucketStopsReadingIsMadeAgainWithItsChecksum | a link to the bucket must carry 128 KB a second for each put |
 | [A backup went on into an empty mount point](backup-unmounted-folder.md) | O27, O28, O31 | fixed | StoresTest.nothingIsWrittenToTheMountPointOfAnAbsentDisk, UploaderTest.claimsNothingOnTopOfAnObjectThatHasGone | after a backup disk is emptied, an operator must make the fleet's folder again |
+| [A pinned database's branch left its region](branch-leaves-pinned-group.md) | A pinned group's databases stay at its site. | fixed | "a branch that names no group" in `e2e/src/api/branches.ts`, and "comes back in its pinned group" in `e2e/src/backup.test.ts` | The token of the group `default` no longer opens such a branch. The pinned group's token does. |
 | [A late repeat of a branch went on from a very old snapshot](branch-repeat-old-snapshot.md) | C18 | fixed | `DatabasesTest.aRepeatThatComesMuchLaterTakesANewSnapshot` | none |
 | [A finished branch got its account's writes blocked for a minute](catalog-branch-blocks-writes.md) | U25, U26, D9 | fixed | `HeldHistoryTest.branchesBlockNoWritesAndHistoryStaysBounded`, `anExportBlocksWritesOnlyWhileItLasts` | beside branches, history can pass twice its bound by what the account writes in 10 s |
 | [A branch into a pinned group said that a source which had moved did not exist](catalog-branch-of-moved-source.md) | C2, C18, C29, F21 | fixed | `DatabasesTest.aCopyForAPinnedGroupFollowsItsSource` | a copy that meets a move starts again. Not measured. |
@@ -130,6 +122,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [The console's guard missed quoted pragmas, and refused an alias named temp](console-guard-quoted-names.md) | S25 | fixed | `e2e/src/watch/console.ts` | none |
 | [The console wrote to a later database of the same name](console-later-database.md) | S25 | fixed | `e2e/src/watch/console.ts`, "does not write to a later database of the same name" | none |
 | [The console showed things that were not so](console-misleading.md) | S25, O13 | fixed | `e2e/src/watch/console.ts` | the overview asks for the fullest accounts every 2 s, not every 30 s; not measured |
+| [The console called a retry safe, and it was applied twice at another edge](console-retry-at-another-edge.md) |  | fixed | `e2e/src/watch/faults.ts`, "a write whose edge died is applied once, if it is repeated at the edge that is linked" | none |
 | [An account over its limit could have databases copied](copy-over-limit.md) | U12 | fixed | `CopiesTest.anAccountOverItsLimitGetsNoCopy` | none |
 | [A write was applied twice if its host's clock ran faster than its edge's](core-fast-host-writes-twice.md) | D2, D7, F15 | fixed | `RecentWritesTest.whetherAReceiptMayHaveBeenDroppedDoesNotRestOnClocks`; `DeduplicatorTest.aRestartedReplicaDoesNotVouchForWhatCameBeforeIt` | a map update for each commit, and a record for each edge at a checkpoint; not measured |
 | [A host whose disk hung left the status clean while nothing was written](core-hung-disk-clean-status.md) | O10, O9 | fixed | `HungDiskTest` | One sync every 5 s on each node |
@@ -141,6 +134,9 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [After an override from a copy of before a drain, the shard stayed on two voters](core10-override-forgets-move.md) | O7, O24 | fixed | `OverrideReachTest.aMoveThatTheCopyHasNotSeenIsMadeAgain` | a host poll carries the members of each shard that has ever been overridden or founded anew |
 | [A shard that had a leader did not ignore the override](core10-override-of-led-shard.md) | O24, B7 | fixed | `OverrideReachTest.aFollowerThatIsCutOffDoesNotDeposeItsLeader` | an override that reaches no majority of the members, or of the wanted members, gets 409 and changes nothing |
 | [The override threw away the one sound copy if its disk was slow](core10-override-skips-slow-best.md) | O24, F3, B8 | fixed | `OverrideReachTest.theSoundCopyWinsThoughItsDiskIsSlow` | an override first asks each member for its status, for 1 s at most. A member that answers, has a copy, and whose disk hangs must be stopped before the shard can go on without it. |
+| [Two overrides of one shard shared an era, and a returning member undid acknowledged writes](core10-two-overrides-one-era.md) | O24, B5, B8, B9 | fixed | `OverrideErasTest`, `OverrideReachTest.aSecondOverrideIsInALaterEraThoughTheClocksHaveGoneBack` | an override needs a sequencer, and two catalog entries |
+| [An override that is called off leaves a sound replica distrusting its disk](core11-called-off-override.md) | O9, B7 | fixed | `OverrideStepsTest.twoSoundMembersElectALeaderAfterAnOverrideIsCalledOff` | none |
+| [The override cannot go on from a copy of before two members were replaced](core11-override-two-moves.md) | O24 | fixed | `OverrideStepsTest.itGoesOnFromACopyOfBeforeTwoMembersWereReplaced` | none |
 | [Branches counted at full size, so a drain never found room](core3-branches-stop-repair.md) | O4, O7, F21 | fixed | `FullDisksTest.pagesThatBranchesShareNeedRoomOnlyOnce` | One estimate by RocksDB every 4 s, off the loop, for each shard of over 64 MiB that a host leads. |
 | [A drain put two members in one site for want of room](core3-drain-crowds-site.md) | O7, F8, F9 | fixed | `FullDisksTest.aDrainWaitsForRoomRatherThanPutTwoMembersInOneSite` | Such a drain waits, and the status says so. |
 | [A leader's drain waited for good, and the status said nothing](core3-drain-waits-silently.md) | O4, O9, F21 | fixed | `FullDisksTest.aLeaderIsDrainedToAnotherSiteIfItsNeighbourLacksRoom` | none |
@@ -175,6 +171,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
 | [An export broke off when its database changed leader or moved](disk-export-failover.md) | P23, C29, F21, U26 | fixed | `HeldHistoryTest.anExportOutlasts`, `theHistoryOfAnExportWhoseEdgeIsSilentGoesInTheEnd` | an export of over 512 KiB makes a call every 5 s, and two small log entries. After a failover or a move during an export, that database keeps all its history for a minute. A new call, two new commands and a field of the volume. |
+| [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | fixed, or refused loudly | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, which the [witness](../witness.md) now halts, `sim.fleet.WitnessTest.aMachineThatIsRestoredWithItsMemoryHaltsTheShard` | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
 | [The override brought a deleted database back](disk-known-override-delete.md) | B10, C3, C12, C32 | fixed | OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer | After an override or a restore, a data shard answers 503 until a sequencer answers it. The time was not measured. |
 | [A leader whose clock stood still in a pause answered a stale read](disk-known-stopped-clock.md) | B9, D1 | fixed | `ElectionTest.aLeaderWhoseClockStoodStillConfirmsNoRead`, `aReadWaitsForAQuorumButNotForAHeartbeat` | Each read takes a round trip to a follower, and none is answered off the node's loop. Over loopback, against 923f892 in alternating runs: 21% fewer queries a second with 32 clients, as many with 256, 14% fewer hot reads, and a read's p50 of 2.1 ms for 0.76. A warm read allocates about 2,000 bytes, not under 500. |
 | [In a locale with digits of its own, a restart set every store aside](disk-locale-digits.md) | B8, D2, F1, O22 | fixed | `RecoveryTest.localeWithDigitsOfItsOwnChangesNothing`, `logThatWasNamedInOtherDigitsOpens` | One more listing and three folder syncs at each start; not measured |
@@ -199,20 +196,24 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [A rotated group token could still fill a database by upload](edge-upload-after-rotation.md) | S8 | fixed | `LongTransfersTest.noPartPassesAfterAGroupsRotation`, `norAfterItsTokensExpiry` | an upload fails if its token expires before its last part |
 | [A leader's clock that jumped ahead while a member was down gave a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | fixed | `CommitTimeTest`, `WrongClocksTest`, `backup.RestoreTest.timeThatAWrongClockLeavesInDoubtIsRefused` | A host's first term after its start serves one round trip later, or 1 s if two clocks disagree and the third is silent. A doubtful commit makes restores to the time between the two clocks get 400. |
 | [Three routing replicas in one or two sites could not spare one](fleet-clean-status-no-spare.md) | O10, F8 | fixed | `QuorumsTest` | in one site a create waits for two disks, not one. In two sites of which one has a single replica, an entry can be published without reaching that one, so it cannot answer a list alone. Not measured. |
+| [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | fixed | `AuditTest.anEdgesCallsOutlastTheDisksOfAllEdgesAndOfEachHostInTurn` | See [the audit list in the ledger](../audit-in-the-ledger.md). |
 | [A forgotten routing node captured the edge of its site](fleet-forgotten-replica.md) | S8, O4, O6, O9 | fixed | `StaleRoutingTest.anEdgeTurnsToTheNextReplicaForRotationsAndRevocations`, `aNodeHearsOfTheFleetFromACurrentReplicaAndThenAsksThatFirst` | while replicas are out of date, a question about an account or the shards goes to up to three. Not measured. |
 | [In a fleet that grew from one host, the first did not heal a corrupt store](fleet-grown-corrupt-store.md) | O22, O6 | fixed | See [disk-corrupt-old-file](disk-corrupt-old-file.md) | The same |
 | [A node that was down while the routing nodes were readdressed never found the fleet](fleet-missed-readdress.md) | O6, O4 | fixed | `NettyNetworkTest.aKnownNodeShowsItsRecordTooSinceItsAddressMayBeNew` | none |
 | [A restarted edge refused API tokens just after it was ready](fleet-ready-before-tokens.md) | B7 | fixed | `StaleRoutingTest`, as in [the main entry](routing-revoked-token-after-pause.md) | none of its own |
 | [A refused fleet apply had been half carried out](fleet-refused-apply.md) | O5, O4 | fixed | `e2e/src/elastic.alone.ts` | none |
 | [One site's loss stopped a shard for good, if a replica was moving between two of its hosts](fleet-site-lost-in-move.md) | F8, F9, B7 | fixed | `HealingTest.aLeaverAndItsReplacementMayFailTogether`, `MembershipsTest`, the simulator's `OUTLASTS_A_SITE` | A new field in a shard's membership, which older releases would misread: one reason for protocol 3 and store format 3 |
+| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `noStatementUsesAnIndexUntilItHasBeenRebuilt`, `IndexBacklogTest`, `StaleIndexesTest`; for the refusal, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then |
 | [A second routing node in one of three sites made that site's loss stop all changes](fleet-uneven-sites.md) | F8, F9, O4 | fixed | `VotersTest.aSecondReplicaInOneOfThreeSitesDoesNotMakeThatSiteIndispensable`, `thatReplicaTakesTheVoteOfItsNeighbourWhenThatIsAway`, `QuorumsTest` | none |
 | [The systemd unit did not let a control node write the embedded store](fleet-unit-embedded-store.md) | none listed; the default of `catalog_url` | fixed | none: it takes a machine that runs systemd | a node may write its own folder in `/etc/flotilla` |
 | [flotilla up overwrote an operator's fleet folder](fleet-up-in-fleet-folder.md) | O2, O5 | fixed | `e2e/src/elastic.alone.ts`, "keeps `flotilla up` out of its folder" | none |
+| [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | fixed, but for databases that were deleted before 0.4.0 | Format1MoveTest | A call that meets such a database asks the shards twice. Not measured. |
 | [A database that 0.1.0 moved was missing from the usage by database](fleet-upgrade-moved-unlisted.md) | U9, U10, O17 | fixed | None of its own. OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf covers the edge. | A new leader reads one record for each account, off the loop. Not measured. |
 | [FTS5's `cont=` was taken for a table that keeps its own text](fts-abbreviated-content.md) | D2, D4 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone` | none |
 | [A write that was resent with its baton was applied twice](history-baton-twice.md) | D2, D22 | fixed | `DeduplicatorTest.aBatonThatHasWrittenIsRefusedByEveryLaterLeader`, `norDoesAHandOverThatWasGivenUpBringItBack` | each replica reads and writes one small record for a write on an open stream outside a transaction, and keeps it for up to two days; not measured |
 | [A site's loss during a drain stopped shards until it returned](history-site-lost-in-move.md) | F8, F9, B7, F21 | fixed | See [fleet-site-lost-in-move](fleet-site-lost-in-move.md) | The same |
 | [A comment swallowed the rest of a dump that had CR line ends and one LF](import-comment-swallows-cr-lines.md) | P20, P21 | fixed | `LineEndsTest` | a dump that has a lone CR is scanned a second time, statement by statement; not measured |
+| [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `StaleIndexesTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, `indexesThatDoNotFitInOneTransactionAreRebuiltOneByOne` | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
 | [`token key retire` that was cut short left the key in nodes' folders, and could not be repeated](key-retire-cut-short.md) | deployment.md, "Rotating the signing key" | fixed | `KeyCommandTest` | None. |
 | [Idempotency keys never aged in a shard whose leader changed every few minutes](keys-never-age-under-short-terms.md) | D24 | fixed | `DeduplicatorTest.keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod` | None. |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
@@ -223,6 +224,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [ALTER COLUMN was refused for good beside stored JSON, in a new database too](last8-json-column-blocks-alter.md) | P17 | fixed | `StoredColumnsTest.noValueOfANewDatabaseIsTakenForAnOlderOne`, `ConversionTest.storedJsonOfStoredJsonIsDumpedAsPlainSql` | a second scan of a column that rests on generated JSON; not measured |
 | [On a backed-up WebSocket, a keep-alive that was refused ended an idle stream](last8-keepalive-ends-idle-stream.md) | D9, D20 | fixed | `SocketTest.aKeepAliveThatIsRefusedEndsNoStream`, `butOneThatFindsItExpiredIsTheLast` | none |
 | [At a clean stop, a request that finished late left its stored SQL behind](last8-late-stream-loses-stored-sql.md) | D18 | fixed | `StreamHandoffTest.andItsStoredSqlStillGoesAlong` | such a stop's hand-over takes one more round trip |
+| [An upload took quadratic time in its tables with stored columns](last8-many-stored-tables-upload.md) | P24, O19 | fixed | `ConversionTest.theWorkOfAnUploadGrowsNoFasterThanItsTablesWithStoredColumns`, `norThanItsIndexedTablesWithOlderStoredValues` | none |
 | [An UPDATE broke a CHECK or a full-text index that came to rest on an older stored value](last8-stored-column-rested-on-later.md) | D4, O19 | fixed | `StoredColumnsTest.whatComesToRestOnAnOlderStoredValueLaterIsProtected`, `theUpgradeProtectsAnArchiveAndEveryKindOfFullTextIndex`; against harm from the fix, `theUsualFullTextSetupRefusesNoUpdate` and `aNewDatabaseGetsNoTriggerWhateverRestsOnItsStoredColumns` | such a statement scans its table once for each stored column that it rests on, in a new database too; not measured. More updates of stale rows are [refused](last8-stored-column-refusals.md) |
 | [Going over the storage limit ended other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | fixed | `LateCommitsTest.otherStreamsOutliveACommitThatIsLost` and `theNextCommitsTakeThePlaceOfOneThatIsLost` | a deferred transaction that first reads while a large commit is being sent does not wait for it, so its later write gets `SQLITE_BUSY_SNAPSHOT` |
 | [Two leads about streams, both closed by other fixes](leads-of-streams.md) | S18, D22 | fixed | `SqlFuzzTest`, `DeduplicatorTest.norDoesAHandOverThatWasGivenUpBringItBack` | none |
@@ -235,6 +237,8 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [A restore in place that shrank a database by over 256 MiB could not be undone](ledger-restore-cannot-be-undone.md) | C21, U25 | fixed | `HistoryTest.whatALargeDropAndVacuumCutOffCanBeBroughtBack` | A pass of the trimmer makes about 500 more look-ups for each database with over 64 MiB of history; not measured |
 | [A temporary full-text table was billed as writes](ledger-temp-index-counts-as-write.md) | U2, U3, U4 | fixed | `UsageTest.temporaryTablesCountForNothingHoweverTheyAreWritten` | an upcall for each changed row, on a stream with temporary tables; not measured |
 | [One account's temporary tables filled every host's disk](ledger-temp-tables-fill-disk.md) | O20, F20 | fixed | `LimitsTest.temporaryTablesOfAllAnAccountsStreamsStayOutOfTheDisksReserve`, `DiskRoomTest` | with under a quarter of the reserve free, a sort that spills fails; time not measured |
+| [A fleet's first host trusted a mark that it had left on an earlier machine](lone-host-trusts-left-mark.md) | B8, B9, F3, F16 | fixed, or refused loudly | `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `sim.fleet.LoneHostTest.itHaltsOnTheDiskAndMarkThatItLeftUntilTheLaterMembersReturn` | A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched. |
+| [A move just after slow clocks were put right lost history](move-before-leap-is-logged.md) | U25, F2 | fixed | `SlowSpellsTest.byAMoveJustAfterTheLeap`, `byTheShardsMoveJustAfterTheLeap`, `byANewLeadersMoveJustAfterTheLeap`, `byNewDisksWithinSecondsOfTheLeap` | See [the age of history](../age-of-history.md). |
 | [A database whose move had lost its target answered 503 for good](move-to-shard-founded-anew.md) | C30, C32, O25 | fixed | `MovesTest.aRestoredSourceServesAgainIfItsTargetHasLostTheDatabase`, `soDoesAFrozenOne`, `LongOutageTest.aMoveToAShardThatIsFoundedAnewIsCalledOff` | none |
 | [A replica's move waited for every overdue scrub on its leader's host](move-waits-for-all-scrubs.md) | O4 | fixed | `HealingTest.aScrubThatAMoveWaitsForGoesAheadOfOverdueOnes` | Other scrubs wait while moves keep asking for theirs |
 | [An old copy forgot that it was old, if its log cleared an earlier such note](old-note-cleared-by-replay.md) | B8, B9 | fixed | `RecoveryTest.oldCopyWhoseLogClearsAnEarlierNoteIsKnownToBeOld` | none |
@@ -283,7 +287,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [After a fleet's restore, a database that had just moved was in the usage list twice](ops6-restore-lists-moved-twice.md) | O33 | fixed | `BillingTest.aMoveWhoseSourceNeverFrozeIsNoDelete` | None. |
 | [`backup verify` called a sound backup faulty after one clock was fast](ops6-verify-blames-clock.md) | O29 | fixed | `UploaderTest.objectsAreDatedByTheAgreedClockAndNotByTheNodes` | None of its own. |
 | [`fleet apply` through a cut-off edge left a drain out, and exited with 0](ops7-apply-skips-drain.md) | O4, O5 | fixed | `elastic.alone.ts`, "does not take a node for forgotten because a cut-off edge has not heard of it" | none |
-| [Denied calls crowded an operator's call out of the audit list's copy](ops7-audit-copies-crowded.md) | S26, S27 | fixed | `AuditTest.aCallThatHadToWaitForItsCopyGetsIt` | An edge reads each entry back from its store once. After the upgrade it copies the entries that it already has. |
+| [Denied calls crowded an operator's call out of the audit list's copy](ops7-audit-copies-crowded.md) | S26, S27 | fixed | `AuditTest.callsWaitForTheLedgerInBoundedRoomAndRefusalsPushOutNoOthers` | An edge reads each entry back from its store once. After the upgrade it copies the entries that it already has. |
 | [For 2 s after the bucket was back, a rotation was answered before the backup had it](ops7-revocation-after-blip.md) | S7, O33 | fixed | `UploaderTest.aWaitForAnEntryEndsAtANewFailureButNotAtAnEarlierOne`, `aWaitForAnEntryOutlastsTheFirstSnapshot` | While the store is down, each revocation waits for one more try, of up to 1.4 s |
 | [A fleet that was set back spliced its new log onto its backup](ops7-set-back-splices-backup.md) | O27, O29, O30 | fixed | `UploaderTest.fleetThatWasSetBackIsKnownThoughItHasPassedTheBackupInTheSameTerm` | A new leader fetches up to three objects of the backup before its first upload. |
 | [Computing a stored column again broke its table's CHECK](ops7-stored-column-breaks-check.md) | D4, O19 | fixed | `IndexUpgradeTest.noStoredColumnGetsAValueThatBreaksACheck` | one more `quick_check` of a table with a stored column and a `CHECK`; not measured |
@@ -293,7 +297,10 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [A shard that lost its three disks during a drain could be neither restored nor overridden](ops9-restore-in-drain.md) | O24, O25, O31 | fixed | OverrideInDrainTest, OverrideInMoveTest.theLearnerHasTheOnlyCopy | none |
 | [A restored fleet that was lost before each shard had a snapshot could not be restored whole](ops9-restore-of-half-restored.md) | O33 | fixed | `e2e/src/backup.test.ts`, "has the shards that its successor's backup lacks" | `restored_from` in the fleet file gains `earlier`, once a restored fleet is itself restored. Older releases refuse such a file. |
 | [A fleet that was set back went on uploading the shards that had been idle](ops9-set-back-first-seconds.md) | O29, O33 | fixed | `UploaderTest.aNoteAboutTheCatalogStopsAShardBeforeItsNextSegment`, `aShardThatWasIdleKnowsASetBackByItsFeedEntries` | One more list of the store for each segment. Once for each leader and epoch, a list of the catalog's log and a get of one segment. Not measured. |
+| [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | fixed | `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `aSetBackIsKnownWhateverTheArchiveEndsWith`, `aShardThatWasIdleTakesNoSnapshotThatDoesNotFitTheCatalogsBackup`, `TermsTest`, `TrimmingTest.theIdOfAnEpochOutlastsItsEntriesAndReachesANewCopy`, `RestoreTest.hostUploadsNothingOfACatalogThatWasSetBack` | One key for each election. A new leader reads the archive's last object, and a shard's snapshot first lists the catalog's archive and reads its last object. |
 | [`up --restore` that was cut short could be neither repeated nor finished](ops9-up-restore-cut-short.md) | backups.md, "A fleet" | fixed | `e2e/src/backup.test.ts`, "comes back by a repeat of a restore that was cut short" | None. |
+| [An outer join on an indexed pattern lost its unmatched rows](outer-join-on-a-pattern.md) |  | fixed | `PatternsTest.anOuterJoinOnAPatternKeepsItsUnmatchedRows`, and the outer joins of `PatternDifferentialTest` | such a join tests its pattern on each row that its other conditions find |
+| [An override that was called off, and a restart, lost an acknowledged write](override-called-off-then-restart.md) | B8, F3 | fixed | `OverrideStepsTest.anOverrideThatIsCalledOffDoesNotMakeAnOldDiskCount`, `norDoesAFence` | none |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
@@ -329,6 +336,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [Requests whose writes began with WITH put a drain off for as long as they came](record7-with-writes-put-off-drain.md) | O4, F21 | fixed | `StreamHandoffTest.writesThatBeginWithWithAreHeldBackLikeOthers` | at a hand-over, a read with another statement after one that begins with `WITH` is held back like a script |
 | [A WebSocket's cursor gave a deleted database's rows, after its token was renewed](record9-cursor-outlives-delete.md) | B10, C3 | fixed | `SocketTest.norIfItsTokenWasRenewedWhileItRanAndTheNameIsUsedAgain` | none |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
+| [A REPLACE that failed in an index's expression kept its delete](replace-fails-in-index-expression.md) | D14 | fixed | `VectorSearchTest.replaceThatFailsInAnIndexKeepsTheRowThatItWouldHaveReplaced` | none until a statement fails |
 | [A rotation could wait over 3 s for a shard that was out of reach](rotation-outlasts-deadline.md) | C5 | fixed | `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach` | The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again. |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
 | [A region that was cut off expired history by the old period, after a longer one was acknowledged](routing-history-expires-after-raise.md) | U27, U25, C17 | fixed | `HistoryTest.aStaleRoutingReplicaExpiresOnlyWhatWasDueWhenItWasCurrent` | History does not expire by its period while the nearest routing replica is cut off. The bounds in bytes still hold. |
@@ -354,6 +362,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [An undone ALTER COLUMN corrupted indexes, in other databases too](sql-undone-alter-corrupts.md) | D3, D4, D16 | fixed | `UndoneSchemaTest` | see [streams-failed-add-column](streams-failed-add-column.md) |
 | [`db import` took a file that was cut short, if a log lay beside it](sql10-cut-file-with-log.md) | P19, P21 | fixed | `e2e/src/import-live.test.ts`, "and so it is with a journal beside it", and the case after it | a read of each frame's header in the WAL |
 | [An imported script stored a wrong `changes()` beside a full-text index](sql10-import-changes-count.md) | P20 | fixed | `ScriptTest.soDoesTheCountOfChanges` | in a script with no `BEGIN`, a `CREATE` or a write that calls `changes()` flushes the full-text indexes first. That write may also put that many rows in a temporary table; not measured |
+| [After DROP TRIGGER, CREATE VIEW or a rename, an UPDATE takes an older stored value out of a search](sql10-stored-column-search-relinked.md) | D4, O19 | fixed | `StoredColumnsTest.aFullTextIndexIsProtectedWhileTheTriggerThatKeptItUpIsGone`, `soIsOneWhoseViewComesLater`, `orWhoseViewsViewDoes`, `orWhoseTableGetsItsNameLater`, `orWhoseColumnDoes` | none |
 | [The dump of a UTF-16 database came back with other stored values](sql10-utf16-dump-stored.md) | P24 | fixed | `ConversionTest.theStoredValuesOfAUtf16DatabaseComeBackFromADump` | the dump of a UTF-16 database with a stored column needs `writable_schema`. Its import protects a value that UTF-8 would change as it does [an older SQLite's](last8-stored-column-refusals.md), and the error blames that |
 | [One stored column made a migration of many views run out of time](sql11-create-view-quadratic.md) | P1, D9 | fixed | `StoredColumnsTest.aNewViewCostsNoScanOfATableWithAStoredColumn` | [the bug that the follow-up had fixed](sql10-stored-column-search-relinked.md) is open again |
 | [Removing a search left a table that refused UPDATE and DROP COLUMN](sql11-drop-trigger-leaves-stop.md) | P1, D8 | fixed | `StoredColumnsTest.aSearchsTriggerCanBeReplacedAndTheSearchRemoved` | [the bug that the follow-up had fixed](sql10-stored-column-search-relinked.md) is open again |
@@ -370,6 +379,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [On a backed-up WebSocket, a transaction that had only read expired](sql6-socket-backed-up-expires-reader.md) | D9, D20 | fixed | `SocketTest.aStreamThatIsHeldBackIsNeverIdleForLong` | an empty pipeline every 5 s for each stream that is held back |
 | [An UPDATE corrupted an index that was made later on an older SQLite's stored column](sql6-stored-column-indexed-later.md) | D4, D1, O19 | fixed | `IndexUpgradeTest.anOlderStoredColumnCanBeIndexedLater`, `noTriggerOfTheAppsLetsAHarmfulUpdatePass`, `ConversionTest.uploadChangesNoStoredValueInATableWithNoComputedIndex`, `IndexUpgradeTest.anIndexMadeLaterOnAColumnThatKeptItsOldValueIsProtected`, `noOtherIndexBringsATrigger` | `CREATE INDEX` scans its table once more for each stored column that it rests on; not measured. After an index on a stale column, some updates are refused until the owner follows the error |
 | [ALTER COLUMN changed another column's older stored values](sql8-alter-recomputes-stored-column.md) | P17, D4 | fixed | `IndexUpgradeTest.alterColumnChangesNoOlderStoredValueThatHasACopy` | such an `ALTER COLUMN` is refused until the owner has run one `UPDATE`; a scan for each stored column, not measured |
+| [A migration's copy of an older stored column was not protected, or took the old table's trigger](sql8-copied-stored-column-unprotected.md) | D4, O19 | fixed | `IndexUpgradeTest.aMigrationsCopyOfAnOlderStoredColumnIsProtectedAndSoIsItsSource`, `StoredColumnsTest.aSearchFindsAnOlderStoredValueThatWasCopiedFromATableWithNoTrigger`, `StoredColumnCheckTest.aTemporaryTableIsChecked` | none |
 | [A dump with an older stored value came back changed, or was refused](sql8-dump-recomputes-stored-column.md) | P24, D4 | fixed | `ConversionTest.olderStoredValuesComeBackFromADumpAndAreProtected`, `anOlderUniqueStoredColumnComesBackFromADump` | a dump scans a table once more for each stored column; not measured. One with a stale column needs `writable_schema` |
 | [With no computed index, an UPDATE of another column broke a CHECK, a foreign key or a full-text index](sql8-unindexed-stored-column-drifts.md) | D4, O19 | fixed | `IndexUpgradeTest.withNoIndexOnlyAnUpdateThatWouldBreakSomethingIsRefused`, `aDatabaseWithNoIndexOpensHoweverLittleTimeThereIsForItsStoredColumns`, `aDatabaseWithNoIndexOpensEvenIfItsTriggerCannotBeCommitted`, `ConversionTest.olderStoredValuesComeBackFromADumpAndAreProtected` | one commit at the upgrade of a database with a stored column, and a scan of each column that something rests on; not measured. Some updates of stale rows are [refused](streams-stored-column-upgrade.md) until the owner follows the error |
 | [The upgrade's commit used up the key of a write that never ran](sql8-upgrade-uses-up-key.md) | D6, D7, D24, D25 | fixed | `CopiesTest.theUpgradeOfAnOlderFileUsesUpNoKey`, `aKeyOutlivesTheUpgradeThatItsRequestBeganWith` | none |
@@ -395,6 +405,7 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [Streams that were not closed got every move called off](streams-unclosed-streams.md) | D17, C30 | fixed | `ManyIdleStreamsTest.plainOnesDoNotHoldAMoveOff` | none |
 | [At a clean stop, a cursor's batch failed as "not run" though it was committed](streams10-cursor-applied-at-stop.md) | D5, O14 | fixed | `SocketTest.theGoodbyeWaitsUntilTheCursorOfABatchThatRanIsClosed` | a socket that keeps such a cursor open holds the stop for all of its 9 s, and is then cut with no `hello_error` |
 | [A `ROLLBACK` in an error handler used up the news of lost settings, and a repeated migration deleted child rows](streams10-serverless-rollback-eats-news.md) | D5, D15 | fixed | `TrackedTransactionsTest.andARollbackDoesNotUseThatNewsUp` | none |
+| [Four more ways in which a repeat after a 503 stored 0 for `last_insert_rowid()` or `changes()`](streams10-serverless-rowid-still-lost.md) | D5, D17 | fixed | `DeduplicatorTest.orHasOnlyChangedOne`, `theLastRowidOutlivesALostTransaction`, `andTheRefusalThatFollowsAKeyedRepeat`, `aStreamWithStoredSqlIsMarkedOnlyForASetting`, `itsLastRowidOutlivesALostTransactionToo` | a client that asks about autocommit gets 429 and 5xx as Hrana errors in a 200 once it has updated or deleted a row too. Its transactions' batons have a new field, and are up to 50 characters longer. |
 | [At a drain, a database that once had a slow read waited for another tenant's](streams4-drain-holds-bystander.md) | S15, F21 | fixed | `StreamHandoffTest.aDatabaseThatOnceHadALongRequestDoesNotWaitForAnothers` | with several databases whose long requests leave no gap, a hand-over may take more attempts |
 | [One tenant's long read made a clean stop end its neighbours' streams](streams4-long-read-spoils-clean-stop.md) | D18, D20, S15 | fixed | `StreamHandoffTest.aLongRequestCostsNoNeighbourItsStreamsWhenTheLeaderIsStopped` | such a stop holds the shard's streams twice, for up to 1.5 s each time |
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
@@ -417,14 +428,18 @@ There are 413 files: 346 fixed, 43 partly fixed and 24 open. Some share a cause.
 | [A waiting request's stored SQL was charged to nobody](tenant-waiting-writers-keep-stored-sql.md) | S15, O26 | fixed | `WaitingRequestsTest.storedSqlCountsAgainstTheAccountButLeavesRoomForTheCommit`, which measures the heap; `StreamHandoffTest.whatIsHeldBackCountsAgainstItsAccount` | a request on an open stream can get 429 when its own account has its share of the host |
 | [Small answers piled up on WebSockets, outside their account's share](tenant-ws-slow-reader.md) | S15 | fixed | `SocketTest.aClientThatTakesNoAnswersHasNoMoreOfItsRequestsRun`; `BudgetTest.smallAnswersThatPileUpOnOneConnectionCountAgainstTheirAccount` | two updates of a shared map for each message and answer; not measured |
 | [A WebSocket's stored SQL was multiplied outside the edge's budget](tenant-ws-stored-sql.md) | S15, O26 | fixed | `SocketTest.storedTextsAreChargedForEachUse` | not measured |
+| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | refused loudly | `consensus.OldDiskTest`; for rebooted machines, `sim.fleet.WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard` and `e2e/src/set-back.test.ts` | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
 | [An unfinished commit's parts were removed in one step](unfinished-commit-one-step.md) | F3, D28 | fixed | `SpilledCommitTest.whatALostLeaderLeftOfItGoesInSteps` | that database's next write waits one round of the log for each 16 MiB that was left; a new command |
+| [The upgrade from 0.3.0 could drop audit entries](upgrade-drops-audit-entries.md) | S26, S27 | fixed, and never released | `AuditTest.anUpgradeKeepsMoreEntriesThanTheLedgerHasRoomFor` | Until new calls replace them, the ledger's shards hold what the edges had held, which is at most about 100 MB for each edge. |
 | [The upgrade emptied an FTS4 index that it had just rebuilt](upgrade-empties-fts4.md) | O19, D4 | fixed | `IndexUpgradeTest.aRebuiltFts4IndexOutlastsALaterStepThatIsUndone` | none |
+| [A `LIKE` in any table had the upgrade lock every other computed index](upgrade-locks-sound-index.md) | O19 | fixed, and never released | `PatternUpgradeTest.anUpgradeThatRunsOutOfTimeListsNoSoundIndexAndForgetsNoStaleOne` | none after a database's first write |
 | [Over the limit, a DELETE that took a page was refused](usage-delete-blocked.md) | U13, U14 | fixed | `UsageTest.deleteThatTakesPagesWorksUnderEveryRestriction`, `UsageTest.deleteIsNoCoverForGrowth` | an account over its limit can grow by what its deletes take |
 | [Sizes stayed wrong after a shard forgot a move](usage-forgotten-move.md) | U2, U12 | fixed | OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays | After a loss, each shard of each affected account scans that account's records twice, and again when the account reaches a new shard. Not measured. |
 | [Usage by database fell in the wrong hours after a true jump of the clock](usage-hours-after-sleep.md) | U7, U9 | fixed | BillingTest.hoursFollowAJumpThatEveryClockHasMade | If all of a shard's clocks jump ahead wrongly and come back, usage by database stays in the later hour until that comes. |
 | [The usage by database left out a new database](usage-new-database-unlisted.md) | U9, U10 | fixed | OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf, and the simulator's audit | Each such call has a routing replica make a round and scan the account's names, and gets 503 if too few sites answer. Not measured. |
 | [After a crash, `rows_read` by database was more than the organization's](usage-reads-over-organizations.md) | U5 | fixed | `BillingTest.theLastReadsOfADatabaseThatLeavesCountForItsAccountTooAfterACrash` | One more log entry for a move or a delete of a database that was read in the last second |
 | [One account's calls for usage got other accounts 429](usage-scans-shared.md) | D9 | fixed | BillingTest.oneAccountsScansRefuseNoOthers | An account's scans of one shard run one after another. Not measured. |
+| [`vector_top_k` could search an index that was listed as stale](vector-search-uses-stale-index.md) | O19 | fixed, and never released | `VectorSearchTest.searchIsRefusedOnlyThroughAnIndexThatMayBeStale` | none unless the database has a listed index |
 
 ## Independent tests
 

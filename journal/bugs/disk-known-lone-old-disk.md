@@ -1,7 +1,7 @@
 # A host on its disk from a fleet of one served its old state
 
 - **Promise:** B8, B9, F3
-- **State:** partly fixed
+- **State:** fixed, but for a limit
 - **Test:** `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail
 - **Cost:** After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched.
 

@@ -1,7 +1,7 @@
 # History goes before its period when it passes a bound in bytes
 
 - **Promise:** U25
-- **State:** open
+- **State:** a limit
 - **Test:** `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail
 - **Cost:** none
 

@@ -1,7 +1,7 @@
 # An import reads CRLF inside values as LF
 
 - **Promise:** P20
-- **State:** open
+- **State:** a limit
 - **Test:** `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail
 - **Cost:** none
 

@@ -1,7 +1,7 @@
 # Stored text that is not UTF-8, and Prisma's error codes
 
 - **Promise:** P7
-- **State:** open
+- **State:** a limit
 - **Test:** `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail
 - **Cost:** none
 

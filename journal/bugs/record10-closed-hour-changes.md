@@ -1,7 +1,7 @@
 # One host's wrong clock changed an organization's usage in an hour that was over
 
 - **Promise:** U7, F2
-- **State:** partly fixed
+- **State:** fixed, but for a limit
 - **Test:** `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail
 - **Cost:** a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent
 

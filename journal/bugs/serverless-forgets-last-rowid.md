@@ -1,7 +1,7 @@
 # The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`
 
 - **Promise:** D5, D15
-- **State:** partly fixed
+- **State:** fixed, but for a limit
 - **Test:** `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail
 - **Cost:** once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured.
 

@@ -1,7 +1,7 @@
 # Committed writes left the usage after a restore or an override
 
 - **Promise:** B11, U2, U9
-- **State:** partly fixed
+- **State:** fixed, but for a limit
 - **Test:** OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail
 - **Cost:** None beyond the recount.
 

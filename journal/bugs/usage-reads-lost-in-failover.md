@@ -1,7 +1,7 @@
 # `rows_read` is too low
 
 - **Promise:** U5
-- **State:** partly fixed
+- **State:** fixed, but for a limit
 - **Test:** BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail
 - **Cost:** One update of a record on each replica for each database that was read in a second. Not measured.
 

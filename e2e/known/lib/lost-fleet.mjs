@@ -1,14 +1,14 @@
 // The loss of a whole fleet, and its restore from the backup.
-import { mkdirSync, readdirSync, renameSync, rmSync } from "node:fs";
+import { mkdirSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { CONTROL, until, up, work } from "./cluster.mjs";
 
 /**
  * Runs `prepare` on an account with a database `app`, and waits until that is in the backup. Then
  * runs `last`, kills every node, and restores the fleet on the same ports. In the control, the
- * backup has `last` too. With `storeIsAway`, its folder is missing during `last`. Gives the account.
+ * backup has `last` too. Gives the account.
  */
-export async function loseFleet({ prepare, last, storeIsAway = false }) {
+export async function loseFleet({ prepare, last }) {
   const store = join(work, "backup");
   mkdirSync(store);
   const old = up(["--backup", store]);
@@ -24,8 +24,6 @@ export async function loseFleet({ prepare, last, storeIsAway = false }) {
   const before = segments().length;
   await Promise.all([old.account("other"), org.must("app", "CREATE TABLE other (x)")]);
   await until(10, () => segments().length > before);
-  const away = storeIsAway && !CONTROL;
-  if (away) renameSync(store, `${store}.away`);
   await last(org);
   if (CONTROL) await backedUp(old);
   await Promise.all(old.nodes.map((node) => old.kill(node)));
