@@ -59,3 +59,8 @@ otherwise its loss would take published entries.
 
 The search of all shards starts only when a round is incomplete, so it needed no change of its own. `RegionsAwayTest` asks for 100
 missing names a second on 40 sites of two nodes. The fleet sends 10,800 messages a second when whole, and 8,200 with two regions away.
+
+## Planted bugs
+
+The simulator catches a large region that keeps all its votes at its ninth seed. We also planted a round that counts replicas with no vote.
+In 150 seeds no check of answers caught it, since it needs most regions to lag at once. `LostRegionsTest` has a scenario that does.

@@ -254,7 +254,7 @@ public final class Control {
       return;
     }
     standby = null;
-    Epoch epoch = new Epoch(context, log, trimmer, store, number);
+    Epoch epoch = new Epoch(context, log, trimmer, store, orders.clock(), number);
     lastTerm = epoch;
     epoch.onEnd(reason -> {
       LOG.info("No longer the sequencer of epoch {}: {}", number, reason.getMessage());

@@ -35,6 +35,7 @@ import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.placer.HostSummary;
+import dev.flotilla.wire.shard.AwaitEntry;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.status.NodeStatus;
@@ -194,6 +195,7 @@ public final class Host {
         ShardCalls.FOUND,
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
+    network.serve(ShardCalls.AWAIT_ENTRY, (_, awaited) -> awaitEntry(awaited));
     network.serve(
         ShardCalls.RECALL_DATABASES,
         (_, recall) ->
@@ -287,6 +289,13 @@ public final class Host {
           }
           return cursor.build();
         });
+  }
+
+  private CompletableFuture<Empty> awaitEntry(AwaitEntry awaited) {
+    replicas.enterEra(awaited.getShard(), awaited.getEra());
+    return shard(awaited.getShard(), Shard.class)
+        .applying(awaited.getSequence())
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   /** A host whose disk hangs is absent to the placer, which gives it nothing and replaces it. */

@@ -40,6 +40,11 @@ public final class OrderReceiver {
     this.clock = new OwnClock(context);
   }
 
+  /** The clock by which orders expire. */
+  public OwnClock clock() {
+    return clock;
+  }
+
   public <Q extends MessageLite, A extends MessageLite> void serve(
       OrderMethod<Q, A> method, Handler<Q, A> handler) {
     context

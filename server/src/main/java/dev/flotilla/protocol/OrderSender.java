@@ -10,7 +10,6 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Caller;
-import dev.flotilla.wire.order.Moment;
 import dev.flotilla.wire.order.Order;
 import dev.flotilla.wire.order.Receipt;
 import java.time.Duration;
@@ -28,27 +27,24 @@ import java.util.concurrent.CompletableFuture;
  * is turned away, and is sent again by the receipt for that.
  */
 public final class OrderSender {
-  /** No monotonic clock runs slower than another by more than one part in this many. */
-  private static final int DRIFT_DIVISOR = 5;
-
   /** An order that was sent again with less time left would probably end unknown. */
   private static final Duration LAST_RESEND = Duration.ofMillis(200);
 
-  /** By {@code heardNanos} of this node, the other's clock had reached {@code theirs}. */
-  private record Reading(Moment theirs, long heardNanos) {
-    Moment reachedBy(long nanos) {
-      long span = nanos - heardNanos;
-      return theirs.toBuilder().setNanos(theirs.getNanos() + span - span / DRIFT_DIVISOR).build();
-    }
-  }
-
   private final Loop loop;
   private final Caller caller;
-  private final Map<String, Reading> readings = new HashMap<>();
+  private final Map<String, ClockReading> readings = new HashMap<>();
 
   public OrderSender(Loop loop, Caller caller) {
     this.loop = loop;
     this.caller = caller;
+  }
+
+  /** Takes a reading that came by another way than a receipt, unless it has a later one. */
+  public void hear(ClockReading reading) {
+    readings.merge(
+        reading.node(),
+        reading,
+        (old, _) -> reading.heardNanos() - old.heardNanos() > 0 ? reading : old);
   }
 
   /**
@@ -62,7 +58,7 @@ public final class OrderSender {
       return failedFuture(expired());
     }
     Order.Builder order = Order.newBuilder().setRequest(request.toByteString());
-    Reading reading = readings.get(node);
+    ClockReading reading = readings.get(node);
     if (reading != null) {
       order.setExpiry(reading.reachedBy(deadlineNanos));
     }
@@ -70,7 +66,7 @@ public final class OrderSender {
         .call(node, method.carrier(), order.build(), left)
         .exceptionallyCompose(thrown -> onFailure(Failure.of(thrown), order, deadlineNanos))
         .thenCompose(receipt -> {
-          readings.put(node, new Reading(receipt.getNow(), loop.nanoTime()));
+          readings.put(node, new ClockReading(node, receipt.getNow(), loop.nanoTime()));
           if (receipt.hasAnswer()) {
             return completedFuture(Records.parse(method.answer(), receipt.getAnswer()));
           }

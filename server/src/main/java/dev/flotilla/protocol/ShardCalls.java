@@ -8,6 +8,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.routing.Recall;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.AwaitEntry;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.FindByName;
@@ -38,6 +39,10 @@ public final class ShardCalls {
 
   public static final Method<Follow, Cursor> FOLLOW =
       new Method<>(302, "shard.follow", Lane.REQUEST, Follow.parser(), Cursor.parser());
+
+  /** Answers once the shard has committed the entry. {@code UNAVAILABLE} if that takes too long. */
+  public static final Method<AwaitEntry, Empty> AWAIT_ENTRY =
+      new Method<>(307, "shard.await_entry", Lane.REQUEST, AwaitEntry.parser(), Empty.parser());
 
   /**
    * {@code NOT_FOUND} if the database has been deleted. {@code UNAVAILABLE} if its create has not

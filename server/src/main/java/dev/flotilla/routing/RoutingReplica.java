@@ -150,7 +150,9 @@ public final class RoutingReplica {
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
     serve(RoutingCalls.SHARDS, (_, query) -> listings.shardsOf(query.getAccount()));
     serve(RoutingCalls.VACATED, (_, query) -> listings.vacatedBy(query.getAccount()));
-    serve(RoutingCalls.PLACEMENTS, (_, query) -> listings.placements(query));
+    serve(
+        RoutingCalls.PLACEMENTS,
+        (_, query) -> listings.placements(query).thenApply(voter::withSequencer));
     Search search = new Search(context, Space.ROUTING);
     serve(RoutingCalls.SEARCH_ACCOUNTS, (_, query) -> search.accounts(query));
     serve(RoutingCalls.SEARCH_DATABASES, (_, query) -> search.databases(query));

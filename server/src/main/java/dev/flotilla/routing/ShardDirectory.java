@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ClockReading;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ public final class ShardDirectory implements ShardClient.Directory {
   private final Set<Integer> wanted = new HashSet<>();
 
   private long version;
+  private Optional<ClockReading> sequencer = Optional.empty();
 
   public ShardDirectory(NodeContext context, RoutingClient routing) {
     this.context = context;
@@ -89,6 +92,11 @@ public final class ShardDirectory implements ShardClient.Directory {
   @Override
   public int era(int shard) {
     return requireNonNullElse(eras.get(shard), 0);
+  }
+
+  @Override
+  public Optional<ClockReading> sequencer() {
+    return sequencer;
   }
 
   /**
@@ -149,6 +157,11 @@ public final class ShardDirectory implements ShardClient.Directory {
   }
 
   private void adopt(Placements answer) {
+    if (answer.hasSequencerClock()) {
+      long now = context.loop().nanoTime();
+      sequencer =
+          Optional.of(new ClockReading(answer.getSequencer(), answer.getSequencerClock(), now));
+    }
     if (RoutingClient.isCurrent(answer.getAgeMillis())) {
       hints.clear();
     }

@@ -6,6 +6,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ClockReading;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -18,9 +19,11 @@ import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Promise;
 import dev.flotilla.wire.feed.Stretch;
+import dev.flotilla.wire.routing.Placements;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A routing replica's part in publishing: it promises epochs, and puts entries on its disk. */
 final class Voter {
@@ -41,6 +44,7 @@ final class Voter {
   private FeedStatus durable = FeedStatus.getDefaultInstance();
 
   private String sequencer = "";
+  private @Nullable ClockReading sequencerClock;
   private long heardNanos;
   private long acceptedNanos;
 
@@ -102,6 +106,7 @@ final class Voter {
       raisePromise(append.getEpoch());
       sequencer = from;
       heardNanos = context.loop().nanoTime();
+      sequencerClock = new ClockReading(from, append.getNow(), heardNanos);
       if (append.getTooFarBehind()) {
         if (heardNanos - acceptedNanos > PEERS_FIRST.toNanos()) {
           reader.offerSequencer(context.topology().node(from), append.getPublished());
@@ -168,6 +173,16 @@ final class Voter {
         .setWhole(log.isWhole())
         .setCounts(counts())
         .setSequencer(isRecent(heardNanos) ? sequencer : "");
+  }
+
+  /** Tells an edge where to send its next change, and the clock by which that must expire. */
+  Placements withSequencer(Placements answer) {
+    return sequencerClock == null || !isRecent(heardNanos)
+        ? answer
+        : answer.toBuilder()
+            .setSequencer(sequencer)
+            .setSequencerClock(sequencerClock.reachedBy(context.loop().nanoTime()))
+            .build();
   }
 
   /** An entry that came from a peer shows that its epoch has begun, as a fence would have. */

@@ -21,9 +21,14 @@ import java.util.concurrent.CompletableFuture;
  * leader. It fails as a direct call does: {@code UNREACHABLE} only if neither leg was sent.
  */
 public final class Detours {
-  /** What a query needs, from finding its database to settling it. */
+  /** What a query needs, from finding its database to settling it, and what a create waits for. */
   private static final List<Method<?, ?>> METHODS =
-      List.of(ShardCalls.QUERY, ShardCalls.SETTLE, ShardCalls.DESCRIBE, ShardCalls.FIND_BY_NAME);
+      List.of(
+          ShardCalls.QUERY,
+          ShardCalls.SETTLE,
+          ShardCalls.DESCRIBE,
+          ShardCalls.FIND_BY_NAME,
+          ShardCalls.AWAIT_ENTRY);
 
   private Detours() {}
 

@@ -9,6 +9,9 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.consensus.Replica;
 import dev.flotilla.consensus.StateMachine;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Watermark;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -16,6 +19,7 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.shard.Command;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,6 +33,9 @@ import java.util.function.Supplier;
 public abstract class Shard implements StateMachine {
   private static final char CURSOR = '^';
 
+  /** A caller that waits for an entry then asks again, and so finds any new leader. */
+  private static final Duration ENTRY_WAIT = Duration.ofMillis(500);
+
   protected final NodeContext context;
   protected final Replica replica;
 
@@ -36,6 +43,9 @@ public abstract class Shard implements StateMachine {
   private long cursor;
 
   private long storedCursor;
+
+  /** It follows the cursor, for those who wait. */
+  private final Watermark applied;
 
   /** On the leader, the last entry proposed, and the proposal that holds it. */
   private long proposedCursor;
@@ -47,6 +57,7 @@ public abstract class Shard implements StateMachine {
     this.replica = replica;
     this.cursor = storedCursor(context.store(), replica.shard());
     this.storedCursor = cursor;
+    this.applied = new Watermark(cursor);
   }
 
   /** A shard's cursor as of its last checkpoint. */
@@ -107,6 +118,27 @@ public abstract class Shard implements StateMachine {
     return lastProposal.thenApply(_ -> cursor);
   }
 
+  /**
+   * Completes once the leader has applied a published entry. A follower's word would not do, since
+   * its leader may not have applied a delete yet, and would still answer reads.
+   */
+  public final CompletableFuture<Void> applying(long sequence) {
+    if (!replica.isLeading()) {
+      return failedFuture(replica.notLeader());
+    }
+    return Futures.within(
+            context.loop(),
+            ENTRY_WAIT,
+            applied.reaching(sequence).copy(),
+            () -> Code.UNAVAILABLE.because("the shard has not committed entry " + sequence))
+        .thenComposeAsync(
+            _ ->
+                replica.isLeading()
+                    ? CompletableFuture.completedFuture(null)
+                    : failedFuture(replica.notLeader()),
+            context.loop());
+  }
+
   /** Runs {@code read} on the leader, and answers once it is sure to have seen every commit. */
   public final <T> CompletableFuture<T> readLatest(Supplier<T> read) {
     if (!replica.isLeading()) {
@@ -131,6 +163,7 @@ public abstract class Shard implements StateMachine {
     } else if (command.getEntry().getPreviousInShard() == cursor) {
       cursor = command.getEntry().getSequence();
       applyEntry(index, command.getEntry(), batch);
+      applied.raise(cursor);
     }
   }
 

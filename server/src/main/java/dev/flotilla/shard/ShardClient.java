@@ -3,6 +3,7 @@ package dev.flotilla.shard;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.ClockReading;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Records;
@@ -12,6 +13,7 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.shard.Detour;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,11 @@ public final class ShardClient {
           .mapToInt(Placement::getEra)
           .findAny()
           .orElse(0);
+    }
+
+    /** The last news of the sequencer and its clock, which comes with the places of shards. */
+    default Optional<ClockReading> sequencer() {
+      return Optional.empty();
     }
 
     default List<Integer> ledgerShards() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
 import dev.flotilla.catalog.Refusals;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.CopyCalls;
@@ -113,6 +114,7 @@ public final class FakePeers {
     routing.serve(RoutingCalls.ACCOUNT, (_, _) -> completedFuture(account()));
     Network host = world.context("host").network();
     host.serve(ShardCalls.QUERY, (_, query) -> query(query));
+    host.serve(ShardCalls.AWAIT_ENTRY, (_, _) -> completedFuture(Empty.getDefaultInstance()));
     host.serve(ShardCalls.DESCRIBE, (_, route) -> completedFuture(info(held(route))));
     host.serve(ShardCalls.FIND_BY_NAME, (_, find) -> completedFuture(find(find)));
     host.serve(CopyCalls.SNAPSHOT, (_, take) -> completedFuture(snapshot(take.getRoute())));

@@ -126,10 +126,13 @@ public final class Databases {
     } else {
       Database database = newDatabase(create, ledgerShard, group);
       int shard = database.getRoute().getShard();
-      answerOnceBorn(
-          request,
+      Entry entry =
           request.append(
-              Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key)));
+              Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key));
+      answerOnceBorn(request, entry);
+      if (create.getAwaitsShard() && !database.hasSeed()) {
+        request.tellOncePublished(entry, database);
+      }
     }
   }
 
@@ -247,9 +250,14 @@ public final class Databases {
     } else if (Moves.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
     } else {
-      request.carryOut(
-          deleting(latest, key),
-          DeletedDatabase.newBuilder().setDatabase(Changes.database(latest)).build());
+      Entry entry = request.append(deleting(latest, key));
+      DeletedDatabase deleted =
+          DeletedDatabase.newBuilder().setDatabase(Changes.database(latest)).build();
+      request.onceSettled(entry, () -> request.answer().complete(deleted));
+      if (delete.getAwaitsShard()) {
+        request.tellOncePublished(
+            entry, deleted.toBuilder().setAwaitedSequence(entry.getSequence()).build());
+      }
     }
   }
 

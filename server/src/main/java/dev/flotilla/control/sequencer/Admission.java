@@ -70,7 +70,7 @@ public final class Admission {
     }
     byDeadline.add(new Open(request, epoch.nanoTime() + DEADLINE.toNanos()));
     request.decide(() -> decision.accept(request));
-    return request.answer();
+    return keepOpenFor(request.reply());
   }
 
   /** Has {@link #close} wait for the rest of a call's work too. */
@@ -82,11 +82,7 @@ public final class Admission {
   /** Refuses new calls, and completes once the open ones are answered or have had their time. */
   public CompletableFuture<?> close() {
     closed = true;
-    return Futures.poll(
-        epoch.context.loop(),
-        CLOSING_POLL,
-        CLOSING,
-        () -> places.totalDrawn() == 0 && unfinished == 0);
+    return Futures.poll(epoch.context.loop(), CLOSING_POLL, CLOSING, () -> unfinished == 0);
   }
 
   private void sweep() {

@@ -4,6 +4,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.control.store.StoreQueue;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.OwnClock;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -22,14 +23,21 @@ public final class Epoch {
   final Trimmer trimmer;
   public final StoreQueue store;
   public final long number;
+  final OwnClock orderClock;
   private final CompletableFuture<Failure> ending = new CompletableFuture<>();
 
   public Epoch(
-      NodeContext context, CatalogLog log, Trimmer trimmer, StoreQueue store, long number) {
+      NodeContext context,
+      CatalogLog log,
+      Trimmer trimmer,
+      StoreQueue store,
+      OwnClock orderClock,
+      long number) {
     this.context = context;
     this.log = log;
     this.trimmer = trimmer;
     this.store = store;
+    this.orderClock = orderClock;
     this.number = number;
   }
 

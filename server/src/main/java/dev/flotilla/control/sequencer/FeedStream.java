@@ -220,7 +220,7 @@ final class FeedStream {
   }
 
   private void call(Append.Builder append) {
-    append.setAnnouncing(isAnnouncing.getAsBoolean());
+    append.setAnnouncing(isAnnouncing.getAsBoolean()).setNow(epoch.orderClock.now());
     if (voucher != null) {
       append.setVoucher(voucher);
       voucher = null;

@@ -7,6 +7,7 @@ import dev.flotilla.control.sequencer.FeedStream.Feeding;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.runtime.Watermark;
 import dev.flotilla.wire.catalog.Entry;
 import java.time.Duration;
 import java.util.LinkedHashMap;

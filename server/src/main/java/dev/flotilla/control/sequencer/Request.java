@@ -12,6 +12,7 @@ public final class Request<A> {
   private final Sequencer sequencer;
   private final Validity validity;
   private final CompletableFuture<A> answer = new CompletableFuture<>();
+  private final CompletableFuture<A> earlyAnswer = new CompletableFuture<>();
 
   /** The entry that carries out the call, or 0 while there is none. */
   private long sequence;
@@ -24,6 +25,25 @@ public final class Request<A> {
 
   public CompletableFuture<A> answer() {
     return answer;
+  }
+
+  /** What the caller is told: the answer, or else an earlier one by {@link #tellOncePublished}. */
+  CompletableFuture<A> reply() {
+    return answer.applyToEither(earlyAnswer, result -> result);
+  }
+
+  /**
+   * Answers a caller that will itself wait for the shard. The call keeps its place until the entry
+   * has settled, so that slow shards still hold new calls back.
+   */
+  public void tellOncePublished(Entry entry, A result) {
+    sequencer
+        .publishing(entry)
+        .thenRun(() -> {
+          if (sequencer.shardFeeder().tryLeaveToCaller(entry)) {
+            earlyAnswer.complete(result);
+          }
+        });
   }
 
   long sequence() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Watermark;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Opening;
 import java.util.HashMap;
@@ -128,12 +129,14 @@ public final class Sequencer {
     return log.last().getSequence() + 1;
   }
 
+  CompletableFuture<Void> publishing(Entry entry) {
+    return published.reaching(entry.getSequence());
+  }
+
   /** Completes once the entry is in effect, and will stay so if the centre dies. */
   public CompletableFuture<Void> settling(Entry entry) {
     CompletableFuture<Void> done =
-        entry.getShard() == 0
-            ? published.reaching(entry.getSequence())
-            : shardFeeder.committing(entry);
+        entry.getShard() == 0 ? publishing(entry) : shardFeeder.committing(entry);
     return isIgnoredInTail(entry) ? done.thenCompose(_ -> publisher.announce()) : done;
   }
 

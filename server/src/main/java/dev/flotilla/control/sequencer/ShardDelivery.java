@@ -2,6 +2,7 @@ package dev.flotilla.control.sequencer;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Watermark;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.routing.MapDirectory;
@@ -13,6 +14,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +43,9 @@ public final class ShardFeeder {
 
   /** The last entry that an earlier sequencer can have delivered. */
   private long inherited;
+
+  /** By shard, the last entry that an edge may have acknowledged on the shard's own word. */
+  private final Map<Integer, Long> leftToCallers = new HashMap<>();
 
   ShardFeeder(Epoch epoch) {
     this.epoch = epoch;
@@ -96,9 +101,21 @@ public final class ShardFeeder {
         ShardDelivery::committed);
   }
 
-  /** No entry of the shard after this one has been acknowledged, by any sequencer. */
+  /**
+   * Lets the caller wait for a published entry's commit, unless the shard is slow. If an override
+   * follows, a create that may have been acknowledged is marked as lost, and any other is made.
+   */
+  boolean tryLeaveToCaller(Entry entry) {
+    if (isSlow(entry.getShard())) {
+      return false;
+    }
+    leftToCallers.put(entry.getShard(), entry.getSequence());
+    return true;
+  }
+
+  /** No entry of the shard after this one has been acknowledged, by any sequencer or edge. */
   public long acknowledgedAtMost(int shard) {
-    return Math.max(delivery(shard).committed(), inherited);
+    return Longs.max(delivery(shard).committed(), inherited, leftToCallers.getOrDefault(shard, 0L));
   }
 
   public boolean isSlow(int shard) {

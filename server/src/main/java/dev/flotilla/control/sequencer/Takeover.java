@@ -113,7 +113,8 @@ public final class Takeover {
   private void keepAlive() {
     if (!ready) {
       epoch.trimmer.hold();
-      Append alive = Append.newBuilder().setEpoch(epoch.number).build();
+      Append alive =
+          Append.newBuilder().setEpoch(epoch.number).setNow(epoch.orderClock.now()).build();
       for (Node replica : asked) {
         epoch.context.network().call(replica.name(), FeedCalls.APPEND, alive, KEEP_ALIVE_PERIOD);
       }

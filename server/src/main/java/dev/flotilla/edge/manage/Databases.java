@@ -51,6 +51,7 @@ public final class Databases {
   private final Branches branches;
   private final Tokens tokens;
   private final Quotas quotas;
+  private final ShardCommits commits;
 
   Databases(
       NodeContext context,
@@ -67,6 +68,7 @@ public final class Databases {
     this.branches = branches;
     this.tokens = tokens;
     this.quotas = quotas;
+    this.commits = new ShardCommits(context.loop(), reads.shards());
   }
 
   public CompletableFuture<Database> create(
@@ -78,11 +80,22 @@ public final class Databases {
             wanted
                 .source()
                 .map(source -> branch(request, source, deadline))
-                .orElseGet(
-                    () -> sequencer.call(ControlCalls.CREATE_DATABASE, request.build(), deadline)))
+                .orElseGet(() -> createEmpty(request, deadline)))
         .thenApply(database -> {
           locator.remember(new DatabaseName(account.account(), wanted.name()), database.getRoute());
           return database;
+        });
+  }
+
+  private CompletableFuture<Database> createEmpty(
+      CreateDatabase.Builder request, Deadline deadline) {
+    return sequencer
+        .call(ControlCalls.CREATE_DATABASE, request.setAwaitsShard(true).build(), deadline)
+        .thenCompose(database -> {
+          Route route = database.getRoute();
+          return commits
+              .await(route.getShard(), route.getSequence(), deadline)
+              .thenApply(_ -> database);
         });
   }
 
@@ -204,13 +217,23 @@ public final class Databases {
             .setAccount(account.account())
             .setName(name)
             .setIdempotencyKey(checkKey(idempotencyKey))
+            .setAwaitsShard(true)
             .build();
     return sequencer
         .call(ControlCalls.DELETE_DATABASE, request, deadline)
+        .thenCompose(deleted -> onceCommitted(deleted, deadline))
         .thenApply(deleted -> {
           locator.forget(key, deleted.getDatabase().getRoute());
           return deleted;
         });
+  }
+
+  private CompletableFuture<DeletedDatabase> onceCommitted(
+      DeletedDatabase deleted, Deadline deadline) {
+    int shard = deleted.getDatabase().getRoute().getShard();
+    return deleted.getAwaitedSequence() == 0
+        ? completedFuture(deleted)
+        : commits.await(shard, deleted.getAwaitedSequence(), deadline).thenApply(_ -> deleted);
   }
 
   /** Starts a move to another shard. The shards finish it by themselves. */

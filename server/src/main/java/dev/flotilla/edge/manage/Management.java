@@ -34,7 +34,7 @@ public final class Management {
       Locator locator,
       AccountCache cache,
       Quotas quotas) {
-    SequencerClient sequencer = new SequencerClient(context);
+    SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.fleet = new Fleet(context, reads, sequencer);

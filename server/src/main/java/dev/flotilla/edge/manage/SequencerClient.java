@@ -3,15 +3,18 @@ package dev.flotilla.edge.manage;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.ClockReading;
 import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,10 @@ final class SequencerClient {
 
   private final NodeContext context;
   private final OrderSender orders;
+  private final ShardClient.Directory directory;
+
+  /** The sequencer that the routing replica named last. */
+  private String named = "";
 
   /** The position among the control nodes of the last one that acted as the sequencer. */
   private int active;
@@ -46,8 +53,9 @@ final class SequencerClient {
 
   private long lastFailedNanos;
 
-  SequencerClient(NodeContext context) {
+  SequencerClient(NodeContext context, ShardClient.Directory directory) {
     this.context = context;
+    this.directory = directory;
     this.orders = new OrderSender(context.loop(), Gateways.toCentre(context));
   }
 
@@ -62,9 +70,22 @@ final class SequencerClient {
     if (context.topology().with(Role.CONTROL).isEmpty()) {
       return failedFuture(Code.UNAVAILABLE.because("the cluster has no control node"));
     }
+    directory.sequencer().ifPresent(this::hear);
     Call<Q, A> call = new Call<>(method, request, deadline);
     call.send();
     return call.result;
+  }
+
+  /**
+   * The routing replica's news saves the round trips that would find the sequencer and its clock.
+   */
+  private void hear(ClockReading news) {
+    orders.hear(news);
+    if (!news.node().equals(named)) {
+      named = news.node();
+      List<Topology.Node> nodes = context.topology().with(Role.CONTROL);
+      active = Math.max(0, Iterables.indexOf(nodes, node -> node.name().equals(named)));
+    }
   }
 
   /** Notes a failed pass, and gives how long they have failed. A long lull ends the run. */

@@ -57,7 +57,7 @@ class DatabaseRebalancerTest {
           () -> HostSummary.newBuilder().addShards(load(first)).addShards(load(first + 1)).build(),
           List::of);
     }
-    Epoch epoch = new Epoch(world.context("central-a"), null, null, null, 1);
+    Epoch epoch = new Epoch(world.context("central-a"), null, null, null, null, 1);
     HostReports hostReports = new HostReports(epoch, POLICY);
     DatabaseRebalancer databaseRebalancer =
         new DatabaseRebalancer(epoch, hostReports, POLICY, this::move, _ -> "site-1");

@@ -27,6 +27,13 @@ final class FeedInvariants {
   private final Set<Route> created = new HashSet<>();
   private final Set<Route> deleted = new HashSet<>();
 
+  /**
+   * By sequence number, the creates and deletes that the sequencer has told an edge to wait for.
+   */
+  private final Map<Long, Route> awaitedCreates = new HashMap<>();
+
+  private final Map<Long, Route> awaitedDeletes = new HashMap<>();
+
   private FeedInvariants() {}
 
   static void watch(World world) {
@@ -47,17 +54,42 @@ final class FeedInvariants {
   }
 
   private void onAnswer(int method, Receipt receipt) {
-    boolean isCreate = method == ControlCalls.CREATE_DATABASE.carrier().number();
-    if (isCreate || method == ControlCalls.DELETE_DATABASE.carrier().number()) {
-      Database database =
-          isCreate
-              ? Records.parse(Database.parser(), receipt.getAnswer())
-              : Records.parse(DeletedDatabase.parser(), receipt.getAnswer()).getDatabase();
+    if (method == ControlCalls.CREATE_DATABASE.carrier().number()) {
+      Database database = Records.parse(Database.parser(), receipt.getAnswer());
+      Route route = database.getRoute();
+      if (database.hasSeed()) {
+        ONE_FEED.require(created.contains(route), "no shard was given the create of %s", database);
+      } else {
+        onAwaited(awaitedCreates, route.getSequence(), route);
+      }
+    } else if (method == ControlCalls.DELETE_DATABASE.carrier().number()) {
+      DeletedDatabase answer = Records.parse(DeletedDatabase.parser(), receipt.getAnswer());
+      Route route = answer.getDatabase().getRoute();
+      if (answer.getAwaitedSequence() == 0) {
+        ONE_FEED.require(deleted.contains(route), "no shard was given the delete of %s", answer);
+      } else {
+        onAwaited(awaitedDeletes, answer.getAwaitedSequence(), route);
+      }
+    }
+  }
+
+  private void onAwaited(Map<Long, Route> awaited, long sequence, Route route) {
+    Route first = awaited.computeIfAbsent(sequence, _ -> route);
+    ONE_FEED.require(first.equals(route), "entry %s is for %s and %s", sequence, first, route);
+    checkAwaited(sequence);
+  }
+
+  /** An edge judges by the shard's cursor, so the entry of that number must be the one it means. */
+  private void checkAwaited(long sequence) {
+    Entry entry = feed.get(sequence);
+    if (entry != null) {
+      Route made = entry.getDatabaseCreated().getRoute();
+      Route gone = entry.getDatabaseDeleted().getRoute();
       ONE_FEED.require(
-          (isCreate ? created : deleted).contains(database.getRoute()),
-          "no shard was given the %s of %s",
-          isCreate ? "create" : "delete",
-          database);
+          awaitedCreates.getOrDefault(sequence, made).equals(made)
+              && awaitedDeletes.getOrDefault(sequence, gone).equals(gone),
+          "the sequencer acknowledged another entry than %s",
+          entry);
     }
   }
 
@@ -65,6 +97,7 @@ final class FeedInvariants {
     for (Entry entry : entries) {
       Entry first = feed.computeIfAbsent(entry.getSequence(), _ -> entry);
       ONE_FEED.require(isSame(first, entry), "shards were given both %s and %s", first, entry);
+      checkAwaited(entry.getSequence());
       switch (entry.getChangeCase()) {
         case DATABASE_CREATED -> created.add(entry.getDatabaseCreated().getRoute());
         case DATABASE_DELETED -> deleted.add(entry.getDatabaseDeleted().getRoute());

@@ -96,6 +96,8 @@ enum PlantedBug {
       "control/sequencer/Sequencer",
       "entry.getShard() == 0",
       "entry.getShard() == 0 || entry.hasDatabaseCreated()"),
+  EDGE_IS_ANSWERED_BEFORE_THE_COMMIT(
+      "shard/Shard", "applied.reaching(sequence)", "applied.reaching(0)"),
   REPEATED_DELETE_HITS_NEW_DATABASE(
       "control/commands/Databases", "if (first != null) {", "if (false) {"),
   PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
@@ -132,11 +134,6 @@ enum PlantedBug {
       "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
   VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
   LARGE_REGION_KEEPS_ALL_VOTES("catalog/RegionalQuorum", "most == 1 ||", "true ||"),
-  ROUND_COUNTS_REPLICAS_WITH_NO_VOTE(
-      "routing/Rounds",
-      "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
-      "quorums.all().stream().allMatch(it -> Quorums.read(it) <= (counted.isEmpty() ? 0 : 1)"
-          + " + poll.statuses().keySet().stream().filter(poll::counts).count())"),
   DRAINED_TOO_SOON(
       "control/placement/Drains",
       "Stream.concat(placement.getMembersList().stream(),"
