@@ -127,8 +127,12 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
           "start %s, with an empty folder if need be, and "
               .formatted(String.join(" and ", absent)));
     }
+    advice.append(
+        areAllEmpty()
+            ? "restore the shard if it has a backup, since an override may found it empty"
+            : "repeat the override");
     return Code.CONFLICT.because(
-        "shard %s still has no leader, since %s; %srepeat the override"
+        "shard %s still has no leader, since %s; %s"
             .formatted(placement.getShard(), reason, advice));
   }
 

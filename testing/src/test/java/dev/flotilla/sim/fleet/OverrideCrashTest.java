@@ -108,6 +108,19 @@ class OverrideCrashTest {
     assertThat(shard.count()).isEqualTo(writes - 1);
   }
 
+  @Test
+  void onceNoCopyIsLeftTheStatusPointsToTheBackup() {
+    leaveTheLastWritesOnlyOnA();
+    messagesLeft = STEP + 1;
+    fault = () -> Stream.of(shard.a, shard.c).forEach(OneShard::restartEmpty);
+    shard.override();
+    shard.runSeconds(15);
+
+    assertThat(shard.fleet.reports().get(shard.sequencer().name()).getStuckList())
+        .anyMatch(line -> line.contains("restore the shard if it has a backup"))
+        .noneMatch(line -> line.contains("repeat the override"));
+  }
+
   private void overrideAndFailAt(int message, String victim, boolean losesPower) {
     Machine machine =
         switch (victim) {
