@@ -67,3 +67,14 @@ awaited, and visits the others once a second.
 | It is paused | 0.80, 0.71, 0.67 | 0.76, 0.69, 0.70 |
 | Its packets are dropped | 0.70, 0.67, 0.74 | 0.74, 0.71, 0.72 |
 | From the healing of a partition of 1, 1.5, 2, 2.5, 3.5 and 8.3 s | 0.81, 0.32, 0.43, 0.44, 0.48, 0.14 | 0.54, 0.39, 0.98, 0.43, 0.45, 0.39 |
+
+**The crowded start is not shown to be cured.** `FortySitesIT` started 322 nodes on eight cores of a machine that did nothing else, alternately at fe855ff3 and e1531115, which also differ in other work.
+
+| Seconds until the fleet is ready | First pair, while the host withheld CPU time | Second | Third |
+|---|---|---|---|
+| Before | Not ready when stopped, after about 95 | 67 | 49 |
+| After | The same | 56 | 51 |
+
+In the first pair, peers were taken to be down for silence 23,254 times before, and 11,338 times after. We expected the old code to fail every run. But both commits start nodes
+[more cheaply](imitating-distance.md) than the code that never became ready. With 162 nodes on four cores of a busy machine, single runs took 93 s before, and 73 and 81 s after.
+The first handshakes of 80 routing replicas with each other remain, and so do ten dials a second to each peer that has not started yet.
