@@ -21,4 +21,4 @@ Rejected:
 
 The first draft parsed the log entries that have no command, such as a new leader's first, and so failed a shard's restore. `backup.test.ts` caught that.
 
-It does not reach a source whose backup no longer has a snapshot from before the move's end, or a single shard's restore, where the live source has dropped its copy.
+It does not reach a source whose backup no longer has a snapshot from before the move's end. A single shard's restore [repeats the move](backup-last-seconds.md) instead.

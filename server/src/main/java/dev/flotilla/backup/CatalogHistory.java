@@ -13,6 +13,7 @@ import dev.flotilla.wire.catalog.Route;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,6 +54,23 @@ record CatalogHistory(Archive archive) {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** For each of these routes that a move began, the route that the database came from. */
+  Map<Route, Route> sourcesOf(Set<Route> routes) {
+    Map<Route, Route> sources = new LinkedHashMap<>();
+    long searchedAfter = Long.MAX_VALUE;
+    long first = routes.stream().mapToLong(Route::getSequence).min().orElse(0);
+    for (Point snapshot : archive.snapshots().reversed()) {
+      if (sources.size() < routes.size() && first <= searchedAfter) {
+        entries(archive.chainFrom(snapshot))
+            .map(Entry::getMoveStarted)
+            .filter(move -> routes.contains(move.getMovingTo()))
+            .forEachOrdered(move -> sources.put(move.getMovingTo(), move.getRoute()));
+        searchedAfter = snapshot.index();
+      }
+    }
+    return sources;
   }
 
   /**

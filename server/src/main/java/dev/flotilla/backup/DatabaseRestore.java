@@ -144,11 +144,7 @@ public final class DatabaseRestore {
   /** It refuses if an earlier state would pass for the one that was asked for. */
   private ShardReplay replay(Point snapshot, long lostInEra, ScratchStore store) {
     Chain chain = archive.chainFrom(snapshot).until(atMillis);
-    archive
-        .parts(snapshot)
-        .forEachOrdered(
-            part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
-    ShardReplay shard = new ShardReplay(store, stay.route().getShard());
+    ShardReplay shard = ShardReplay.fromSnapshotOf(chain, store, stay.route().getShard());
     if (!archive.entries(chain).allMatch(entry -> tryApply(shard, entry))) {
       return shard;
     }

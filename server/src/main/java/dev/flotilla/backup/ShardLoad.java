@@ -18,6 +18,9 @@ import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.shard.Command;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,10 +49,12 @@ final class ShardLoad {
   private final int shard;
   private final boolean acceptsOlder;
   private final Restoration target;
+  private final Path tempDir;
   private final Loading.Builder progress = Loading.newBuilder();
   private long index;
 
-  ShardLoad(NodeContext context, LoadBackup order, Restoration target) {
+  ShardLoad(NodeContext context, LoadBackup order, Restoration target, Path tempDir) {
+    this.tempDir = tempDir;
     this.context = context;
     this.onLoop = new LoopCalls(context.loop());
     this.shard = order.getShard();
@@ -122,7 +127,7 @@ final class ShardLoad {
       throw ofEarlierEra(chain);
     }
     load(chain, origin.cut());
-    catchUp(origin);
+    catchUp(origin, chain);
     onLoop.run(() -> {
       target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
       progress.setDone(true);
@@ -176,17 +181,36 @@ final class ShardLoad {
         });
   }
 
-  private void catchUp(Origin origin) {
+  private void catchUp(Origin origin, Chain chain) {
     long cursor = Shard.storedCursor(context.store(), shard);
     ShardFeed feed = feed(cursor);
     // The sequencer may not have left its note yet.
     if (origin.isOwn() && cursor > feed.getLast()) {
       throw aheadOfCatalog();
     }
-    apply(
-        new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed)
-            .commands().stream()
-                .map(command -> new Archive.Logged(++index, command.toByteString())));
+    CatchUp catchUp = new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed);
+    // A fleet's restore has taken such moves back: see UnfinishedMoves.
+    List<Database> moves = origin.isOwn() ? catchUp.missedMoves() : List.of();
+    if (!moves.isEmpty()) {
+      append(catchUp.removals().stream().map(Command::toByteString));
+      var stays =
+          new EarlierStays(
+              origin.backup().get(), tempDir, chain.completeMillis(), this::repeatMove);
+      stays.awaitSources(moves, context.loop().wallMillis());
+      stays.find(moves);
+    }
+    append(catchUp.commands().stream().map(Command::toByteString));
+  }
+
+  private void repeatMove(EarlierStays.Copy copy) {
+    RepeatedMove move = new RepeatedMove(context.store(), shard, copy);
+    onLoop.run(() -> target.write(move.cleanSlate()));
+    // A parcel is as much as one visit to the loop should store.
+    move.commands().forEachOrdered(command -> append(Stream.of(command)));
+  }
+
+  private void append(Stream<ByteString> commands) {
+    apply(commands.map(command -> new Archive.Logged(++index, command)));
   }
 
   private ShardFeed feed(long cursor) {

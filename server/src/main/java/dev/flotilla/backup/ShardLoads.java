@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class ShardLoads {
   private final Replicas replicas;
   private final List<ShardLoad.Origin> origins = new ArrayList<>();
   private final ThreadFactory threads;
+  private final Path tempDir;
   private final Map<Integer, Running> running = new HashMap<>();
 
   public ShardLoads(
@@ -37,7 +39,9 @@ public final class ShardLoads {
       Replicas replicas,
       @Nullable Backup own,
       @Nullable Ancestor ancestor,
-      ThreadFactory threads) {
+      ThreadFactory threads,
+      Path tempDir) {
+    this.tempDir = tempDir;
     this.context = context;
     this.replicas = replicas;
     this.threads = threads;
@@ -79,7 +83,7 @@ public final class ShardLoads {
     int shard = order.getShard();
     Restoration target = replicas.restore(shard);
     LOG.warn("Loading shard {} from its backup", shard);
-    ShardLoad load = new ShardLoad(context, order, target);
+    ShardLoad load = new ShardLoad(context, order, target, tempDir);
     return new Running(
         target,
         load,

@@ -1,6 +1,7 @@
 package dev.flotilla.backup;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Restoration;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.shard.Shard;
@@ -23,6 +24,21 @@ final class ShardReplay implements ShardState.Listener {
     this.store = store;
     this.state = new ShardState(store, shard, () -> CACHED_RECORDS, this);
     this.cursor = Shard.storedCursor(store, shard);
+  }
+
+  /** Loads the chain's snapshot into an empty store. */
+  static ShardReplay fromSnapshotOf(Chain chain, ScratchStore store, int shard) {
+    chain
+        .archive()
+        .parts(chain.snapshot())
+        .forEachOrdered(
+            part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
+    return new ShardReplay(store, shard);
+  }
+
+  /** The last entry of the feed that has been applied. */
+  long cursor() {
+    return cursor;
   }
 
   /** The feed entry that a shard's command holds, or an empty one. */

@@ -182,8 +182,8 @@ public final class Node {
     ThreadFactory threads = Thread.ofPlatform().name("backup-", 1).daemon().factory();
     roles
         .replicas()
-        .ifPresent(
-            it -> new ShardLoads(context, it, backup, fleet.restoredFrom(), threads).start());
+        .ifPresent(it ->
+            new ShardLoads(context, it, backup, fleet.restoredFrom(), threads, tempDir).start());
     if (backup != null) {
       Uploaders uploaders = new Uploaders(context, backup, threads);
       roles.host().ifPresent(it -> uploaders.addShards(it.replicas(), it.commitClock()));

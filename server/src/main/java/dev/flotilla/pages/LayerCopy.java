@@ -12,6 +12,7 @@ import dev.flotilla.wire.move.Parcel;
 import dev.flotilla.wire.move.Progress;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,12 @@ public final class LayerCopy {
     for (Revision revision : parcel.getHistoryList()) {
       batch.put(STATE, keys.history(layer, revision), revision.toByteArray());
     }
+  }
+
+  /** What the keys that {@link #unpack} stores start with. */
+  public static List<byte[]> prefixes(int shard, long layer) {
+    PageKeys keys = new PageKeys(shard);
+    return List.of(keys.records(layer), keys.written(layer), keys.history(layer));
   }
 
   public boolean hasRoom() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The commands that take a shard from its backup, or from the copy that an override went on from,
@@ -42,11 +43,38 @@ public final class CatchUp {
     this.live = Set.copyOf(feed.getLiveList());
   }
 
-  public List<Command> commands() {
-    // Removals come first, since a later database may have taken the name.
+  /** Only the first of the commands. A later database may have taken a removed one's name. */
+  public List<Command> removals() {
+    commands.clear();
     if (!Shards.isLedger(shard)) {
       new StoredRecords(store, shard).forEach(this::reconcile);
     }
+    return commands;
+  }
+
+  /** The moves to this shard that the catalog has ended, and whose handovers the store lacks. */
+  public List<Database> missedMoves() {
+    Set<Route> changed = new HashSet<>();
+    feed.getEntriesList().forEach(entry -> changed.add(entry.getDatabaseChanged().getRoute()));
+    feed.getLeavingList().forEach(leaving -> changed.add(leaving.getRoute()));
+    Stream<Database> unheardOf = feed.getEntriesList().stream().map(Entry::getMoveStarted);
+    Stream<Database> begun =
+        changed.stream()
+            .filter(this::wasArriving)
+            .flatMap(route -> new StoredRecords(store, shard).get(route.getSequence()).stream())
+            .map(record ->
+                record.getDatabase().toBuilder()
+                    .setRoute(record.getArrival().getSource())
+                    .setMovingTo(record.getDatabase().getRoute())
+                    .build());
+    return Stream.concat(begun, unheardOf)
+        .filter(it ->
+            live.contains(it.getMovingTo().getSequence()) && changed.contains(it.getMovingTo()))
+        .toList();
+  }
+
+  public List<Command> commands() {
+    removals();
     List<Entry> missed = new ArrayList<>(feed.getEntriesList());
     // The backup may lack a move's freeze. A record that shows the move answers nothing until the
     // move's end has removed or replaced it.

@@ -290,6 +290,7 @@ public final class ShardState {
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
       case DEPART -> moves.depart(index, command.getDepart(), batch);
       case UNDO_DEPARTURE -> moves.undoDeparture(index, command.getUndoDeparture(), batch);
+      case EXPECT -> moves.expect(command.getExpect(), batch);
       case UNPACK -> moves.unpack(index, command.getUnpack(), batch);
       case LOST_THROUGH -> startAnew(index, command.getLostThrough());
       case ERA -> sums.beginEra(command.getEra());
