@@ -6,7 +6,7 @@ import type { Database } from "./support/account.js";
 import { backedUp } from "./support/backup.js";
 import { Cluster, flotilla, type Status } from "./support/cluster.js";
 import { assertError, ok } from "./support/http.js";
-import { eventually } from "./support/wait.js";
+import { eventually, isWaiting } from "./support/wait.js";
 
 const cluster = await Cluster.plan("backup-moves", ["--sites=6", "--regions=2"]);
 const folder = join(cluster.dir, "backup");
@@ -113,4 +113,23 @@ it("restores databases whose sources were lost too, over any number of moves", a
     ok(await owner.tryDelete(database.name));
   }
   await owner.assertUsage({ databases: 0, storage_bytes: 0, history_bytes: 0 });
+});
+
+it("lets no database leave a new leader whose backup may have a later history", async () => {
+  const app = await cluster.newDatabase("CREATE TABLE t (a)");
+  await move(app, doomed(0));
+  await rename(folder, `${folder}.away`);
+  const leader = await cluster.leaderOf(app);
+  await leader.kill();
+  await leader.start();
+  await cluster.settled();
+
+  const moved = move(app, safe);
+  for (let i = 0; i < 4; i++) {
+    assert.ok(await isWaiting(moved));
+    await app.column("INSERT INTO t VALUES (1)");
+  }
+  await rename(`${folder}.away`, folder);
+  await moved;
+  assert.deepEqual(await app.column("SELECT count(*) FROM t"), [4]);
 });

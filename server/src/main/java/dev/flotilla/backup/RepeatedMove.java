@@ -1,6 +1,5 @@
 package dev.flotilla.backup;
 
-import java.util.List;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.move.WholeCopy;
@@ -21,6 +20,7 @@ import dev.flotilla.wire.move.Unpack;
 import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Command;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Takes a shard that is being restored through a move that its backup lacks. */

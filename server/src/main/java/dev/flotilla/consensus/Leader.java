@@ -51,6 +51,8 @@ final class Leader implements Role {
   /** The backup has the entries up to here. */
   private long released;
 
+  private boolean hasReleased;
+
   private Leader(Raft raft) {
     this.raft = raft;
     this.log = raft.log;
@@ -161,6 +163,11 @@ final class Leader implements Role {
 
   void release(long through) {
     released = through;
+    hasReleased = true;
+  }
+
+  boolean hasReleased() {
+    return hasReleased;
   }
 
   /** Sends what the turn's proposals and replies have made possible. */

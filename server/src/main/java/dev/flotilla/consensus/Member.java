@@ -114,6 +114,12 @@ final class Member implements Replica {
   }
 
   @Override
+  public boolean awaitsBackup() {
+    return raft.keepsLogUntilReleased
+        && !(raft.role() instanceof Leader leader && leader.hasReleased());
+  }
+
+  @Override
   public List<String> membersWithoutRoom() {
     return raft.role() instanceof Leader leader
         ? leader.followers().stream().filter(Progress::lacksRoom).map(Progress::follower).toList()

@@ -44,6 +44,12 @@ public interface Replica {
   /** The members that stay behind for lack of room on their disks. Only a leader knows of any. */
   List<String> membersWithoutRoom();
 
+  /**
+   * Whether the shard has a backup that has not taken up this leader's log yet. That backup may
+   * have a later history than the shard.
+   */
+  boolean awaitsBackup();
+
   /** A {@code NOT_LEADER} failure that hints at the leader, if this member knows one. */
   Failure notLeader();
 

@@ -302,6 +302,11 @@ final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public boolean awaitsBackup() {
+    return shard.replica().awaitsBackup();
+  }
+
+  @Override
   public boolean isOutOfDisk() {
     return restrictions.isOutOfDisk();
   }

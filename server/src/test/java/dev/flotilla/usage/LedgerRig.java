@@ -152,6 +152,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
+  public boolean awaitsBackup() {
+    return false;
+  }
+
+  @Override
   public List<String> membersWithoutRoom() {
     return List.of();
   }

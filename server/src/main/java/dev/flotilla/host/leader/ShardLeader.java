@@ -94,4 +94,7 @@ public interface ShardLeader {
   boolean isShortOfDisk();
 
   boolean isOutOfDisk();
+
+  /** Whether this leader has yet to find that the shard's backup is of its own history. */
+  boolean awaitsBackup();
 }

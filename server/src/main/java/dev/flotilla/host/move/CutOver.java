@@ -75,6 +75,10 @@ final class CutOver {
     if (!backlog.isWithin(MAX_BACKLOG_BYTES, progress)) {
       return completedFuture("");
     }
+    // Restores would take the target's copy, though this shard's backup may have a later one.
+    if (leader.awaitsBackup()) {
+      return completedFuture("its shard's backup is out of reach, or has a later history");
+    }
     if (leader.isBeingCopiedTo(sequence)) {
       return completedFuture("a file is being uploaded to it");
     }
