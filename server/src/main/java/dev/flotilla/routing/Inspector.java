@@ -33,7 +33,10 @@ final class Inspector {
 
   private static final Duration LONG_PAUSE = Duration.ofSeconds(30);
 
-  private record Report(String finding, long untilNanos) {}
+  /** Three heartbeats. After that, the shard's leader is taken to report to another replica. */
+  private static final Duration LAPSE = Duration.ofSeconds(6);
+
+  private record Report(String finding, long untilNanos, long confirmedNanos) {}
 
   private final NodeContext context;
   private final CatalogLog log;
@@ -51,16 +54,20 @@ final class Inspector {
 
   void onMismatch(int shard, String leader) {
     Report last = reports.get(shard);
-    if (!busy && (last == null || context.loop().nanoTime() - last.untilNanos() >= 0)) {
+    long now = context.loop().nanoTime();
+    if (last != null) {
+      reports.put(shard, new Report(last.finding(), last.untilNanos(), now));
+    }
+    if (!busy && (last == null || now - last.untilNanos() >= 0)) {
       busy = true;
       fetch(new Comparison(log, shard), leader);
     }
   }
 
-  /** A report that is not renewed lapses, since the shard's leader may now report elsewhere. */
+  /** A report stands only while heartbeats confirm that the digests differ. */
   void describe(NodeStatus.Builder status) {
     long now = context.loop().nanoTime();
-    reports.values().removeIf(report -> now - report.untilNanos() > LONG_PAUSE.toNanos());
+    reports.values().removeIf(report -> now - report.confirmedNanos() > LAPSE.toNanos());
     reports.forEach((shard, report) -> status.addStuck("shard " + shard + " " + report.finding()));
   }
 
@@ -107,7 +114,8 @@ final class Inspector {
   }
 
   private void report(int shard, String finding, Duration pause) {
-    reports.put(shard, new Report(finding, context.loop().nanoTime() + pause.toNanos()));
+    long now = context.loop().nanoTime();
+    reports.put(shard, new Report(finding, now + pause.toNanos(), now));
   }
 
   private static int findings(Drift drift) {
