@@ -75,6 +75,9 @@ So the leader notes in the membership whether the fleet has a routing replica ou
 a damaged leader took an absent member's vote while the other voter waited for a snapshot. A leader now takes no vote then.
 On five sites of real processes, the shard took a write again 3.4 s after the second fault, in one run on a busy machine.
 
+A fourth wrong guess was left for an independent test to find: **"a later era means that an operator has accepted a loss."** The witness and the backup relied on that, so
+[a healing hid a set-back](bugs/healing-hides-set-back.md) from both. The heir's membership now names the era since which nothing was given up. That also replaced a field of the placement, which had told only the sequencer.
+
 What healing costs:
 
 - In a larger fleet, a reboot among two voters waits while both the third member and a quorum of routing replicas are out of reach.

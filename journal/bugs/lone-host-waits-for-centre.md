@@ -32,3 +32,4 @@ A control node that has restarted is in the host's position: with no store it ca
 | Tell a copy from the original by its inodes | An image of the disk keeps them, so the loss would be back. |
 | Grow only once the host has a new fleet file | The old file comes back with the old disk. |
 | Other routing replicas vouch | A fleet of one host seldom has any, and with under three of them an entry may be on the host's alone. |
+| Ask or tell sooner | The host already asks five times a second. In seeds 2266 and 3261, no sequencer answered it and a control node would not vouch, until the centre was lost. |

@@ -48,6 +48,11 @@ record ShardSource(
   }
 
   @Override
+  public long wholeSinceEra() {
+    return log.wholeSinceEra();
+  }
+
+  @Override
   public boolean continues(Position position) {
     return log.continues(position);
   }

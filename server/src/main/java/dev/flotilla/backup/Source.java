@@ -1,6 +1,7 @@
 package dev.flotilla.backup;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.consensus.Positions;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -49,6 +50,11 @@ interface Source extends History {
 
   /** The last entry that is committed. Every acknowledged change is at or before it. */
   Position last();
+
+  /** An operator has accepted the loss of entries of the eras before this one. */
+  default long wholeSinceEra() {
+    return Positions.eraOf(last());
+  }
 
   /** Whether the log has led through this position, and still has every entry after it. */
   boolean continues(Position position);

@@ -244,12 +244,13 @@ final class Uploader {
    */
   private void checkIsOwn(ArchiveEnd end) {
     Point self = new Point(fromSource(source::last), source.nowMillis());
+    long era = fromSource(source::wholeSinceEra);
     if (!catalog.forks().isEmpty()
-        || archive.forks().stream().anyMatch(fork -> fork.era() >= self.era())) {
+        || archive.forks().stream().anyMatch(fork -> fork.era() >= era)) {
       throw foreign();
     }
     boolean isKnown = tail != null && end.isAt(tail.end());
-    if (!isKnown && !end.isIn(this::termIdAt, self.era())) {
+    if (!isKnown && !end.isIn(this::termIdAt, era)) {
       confirmLeadership();
       archive.noteFork(self);
       throw foreign();

@@ -36,6 +36,10 @@ final class HardState {
     return term >>> ERA_SHIFT;
   }
 
+  static boolean beginsEra(long term) {
+    return term == firstTermOf(era(term));
+  }
+
   static long firstTermOf(long era) {
     return era << ERA_SHIFT;
   }

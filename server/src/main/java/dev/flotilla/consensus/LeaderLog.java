@@ -72,6 +72,11 @@ public final class LeaderLog {
     return log.positionAt(log.applied());
   }
 
+  /** See {@link Replica#wholeSinceEra}. */
+  public long wholeSinceEra() {
+    return member.wholeSinceEra();
+  }
+
   public Position positionAt(long index) {
     return log.positionAt(index);
   }
@@ -88,7 +93,7 @@ public final class LeaderLog {
 
   /**
    * The id of the term in which the shard applied an entry of that index. It is empty if the
-   * position is of another era, or shows by itself that the shard has not come through it.
+   * position is from before an override, or shows by itself that the shard has not come through it.
    */
   public OptionalLong termIdAt(Position position) {
     Stamp own = member.stampOf(position);

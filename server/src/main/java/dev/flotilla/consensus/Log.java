@@ -299,7 +299,7 @@ final class Log {
    */
   private long provenCommit() {
     return memberships.descendingKeySet().stream()
-        .dropWhile(index -> termAt(index) == HardState.firstTermOf(HardState.era(termAt(index))))
+        .dropWhile(index -> HardState.beginsEra(termAt(index)))
         .skip(1)
         .findFirst()
         .orElse(0L);

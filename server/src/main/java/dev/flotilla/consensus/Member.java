@@ -12,6 +12,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
@@ -94,7 +95,8 @@ final class Member implements Replica {
   @Override
   public boolean hasApplied(Stamp stamp) {
     Position applied = raft.log.positionAt(raft.log.applied());
-    return Terms.eraOf(stamp) == HardState.era(applied.getTerm())
+    return Terms.eraOf(stamp) >= wholeSinceEra()
+        && Terms.eraOf(stamp) <= Positions.eraOf(applied)
         && stamp.getPosition().getIndex() <= applied.getIndex()
         && stampOf(stamp.getPosition()).equals(stamp);
   }
@@ -106,6 +108,14 @@ final class Member implements Replica {
         raft.role() instanceof Leader leader && position.getTerm() == raft.term()
             ? leader.termId
             : Terms.idAt(context.store(), shard(), position.getIndex()));
+  }
+
+  @Override
+  public long wholeSinceEra() {
+    Membership members = raft.log.membershipAt(raft.log.applied());
+    return members.hasHealedFrom()
+        ? members.getHealedFrom()
+        : Positions.eraOf(raft.log.positionAt(raft.log.applied()));
   }
 
   @Override
@@ -399,7 +409,7 @@ final class Member implements Replica {
     hasUnstagedState = false;
     if (entry.isCommand()) {
       machine.apply(index, entry.payload(), batch);
-    } else if (entry.isOpening()) {
+    } else if (Terms.isOpenedBy(entry)) {
       Terms.apply(shard(), index, entry, batch);
     }
     raft.log.markApplied(batch);

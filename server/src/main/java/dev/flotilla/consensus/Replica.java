@@ -28,13 +28,21 @@ public interface Replica {
   /** It rises whenever an override or a restore may have cost the log committed entries. */
   long era();
 
+  /**
+   * The era that the last override or restore began. A healing gives nothing up, so it does not
+   * count.
+   */
+  default long wholeSinceEra() {
+    return era();
+  }
+
   /** Names the last entry that this member has applied, which is therefore committed. */
   Stamp appliedStamp();
 
   /**
    * Whether this member's state has come through the entry that a stamp names. It needs no log. It
-   * is false for an entry that is still to be applied here, and for any of another era than the
-   * last applied one, since an override or a restore may have given that entry up.
+   * is false for an entry that is still to be applied here, and for any of an era before {@link
+   * #wholeSinceEra}, since an override or a restore may have given that entry up.
    */
   boolean hasApplied(Stamp stamp);
 

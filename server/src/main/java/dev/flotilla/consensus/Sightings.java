@@ -48,9 +48,11 @@ final class Sightings {
     }
   }
 
-  /** Whether the sighted entry is of an earlier era, or was applied here before {@code index}. */
+  /**
+   * Whether the sighted entry is from before an override, or was applied here before {@code index}.
+   */
   private static boolean isBefore(Member member, Stamp sighted, long index) {
-    return Terms.eraOf(sighted) < member.era()
+    return Terms.eraOf(sighted) < member.wholeSinceEra()
         || (sighted.getPosition().getIndex() < index && member.hasApplied(sighted));
   }
 }

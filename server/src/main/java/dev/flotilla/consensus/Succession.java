@@ -33,6 +33,7 @@ final class Succession {
         .setIncarnation(raft.node.incarnation())
         .setEra(Math.toIntExact(HardState.era(raft.term())))
         .setKnowsLeader(raft.knowsLeader())
+        .setHalted(halt != null)
         .setTakesPart(raft.takesPart())
         .setFloor(raft.hardState.floor())
         .setInLatestLife(raft.isInLatestLife)

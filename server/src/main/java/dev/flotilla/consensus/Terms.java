@@ -36,9 +36,15 @@ public final class Terms {
     return random.nextLong(NO_ID + 1, Long.MAX_VALUE);
   }
 
+  /** An heir's membership is the only entry of its term, and must not pass for one of the last. */
+  static boolean isOpenedBy(Entry entry) {
+    return entry.isOpening() || (entry.isMembership() && HardState.beginsEra(entry.term));
+  }
+
   /** Applies the entry that opens a term. */
   static void apply(int shard, long index, Entry entry, Batch batch) {
-    Stamp first = stamp(Positions.of(entry.term, index), entry.opening().getId());
+    Stamp first =
+        stamp(Positions.of(entry.term, index), entry.isOpening() ? entry.opening().getId() : NO_ID);
     batch.put(Space.STATE, Keys.termOpenedAt(shard, index), first.toByteArray());
   }
 

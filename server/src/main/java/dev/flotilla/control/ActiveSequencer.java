@@ -19,8 +19,10 @@ import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.status.NodeStatus;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /** What a node runs while it is the active sequencer. */
 final class ActiveSequencer {
@@ -39,7 +41,12 @@ final class ActiveSequencer {
   final BirthClock births;
 
   /** The sequencer must have opened its epoch. */
-  ActiveSequencer(Epoch epoch, Sequencer sequencer, int operationsPerSecond, Policy policy) {
+  ActiveSequencer(
+      Epoch epoch,
+      Sequencer sequencer,
+      int operationsPerSecond,
+      Policy policy,
+      IntFunction<Stamp> sightings) {
     HostReports hostReports = new HostReports(epoch, policy);
     Pins pins = new Pins(epoch);
     ShardChooser chooser =
@@ -63,6 +70,7 @@ final class ActiveSequencer {
             pins,
             chooser,
             moves::move,
+            sightings,
             moves::endAllTo,
             handover);
 

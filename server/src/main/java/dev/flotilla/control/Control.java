@@ -87,6 +87,7 @@ public final class Control {
   private final int operationsPerSecond;
   private final Policy policy;
   private final NodeNames names;
+  private final Witness witness;
   private BiConsumer<String, Database> onExpired = (_, _) -> {};
   private @Nullable Standby standby;
   private @Nullable ActiveSequencer active;
@@ -99,6 +100,7 @@ public final class Control {
     this.context = context;
     this.names = new NodeNames(context);
     this.revocations = Revocations.withoutBackup(context.loop());
+    this.witness = new Witness(context);
     this.orders = new OrderReceiver(context);
     this.log = new CatalogLog(context, Space.CONTROL);
     this.trimmer = new Trimmer(context.loop(), log);
@@ -157,7 +159,7 @@ public final class Control {
     context.network().serve(FeedCalls.SUCCEED, (predecessor, _) -> succeed(predecessor));
 
     trimmer.start();
-    new Witness(context).start();
+    witness.start();
     standBy();
   }
 
@@ -268,7 +270,8 @@ public final class Control {
     sequencer.open(() -> {
       LOG.info("Now the sequencer of epoch {}", epoch.number);
       names.onInOffice();
-      active = new ActiveSequencer(epoch, sequencer, operationsPerSecond, policy);
+      active =
+          new ActiveSequencer(epoch, sequencer, operationsPerSecond, policy, witness::sighting);
       active.start(storeHorizon, onExpired);
     });
   }

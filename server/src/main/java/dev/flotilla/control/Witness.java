@@ -65,6 +65,11 @@ final class Witness {
     context.loop().repeat(phase, PERIOD, this::poll);
   }
 
+  /** The last entry that the shard was seen to commit. It has no position if there is none. */
+  Stamp sighting(int shard) {
+    return sightings.getOrDefault(shard, Sighting.getDefaultInstance()).getStamp();
+  }
+
   private void poll() {
     Futures.on(context.loop(), polls.take(this::onAnswer), _ -> pollsTaken.increment());
   }

@@ -54,7 +54,6 @@ final class EraStart {
         FeedQuery.newBuilder()
             .setShard(shard.replica().shard())
             .setAfter(shard.cursor())
-            .setCaughtUpEra(Math.toIntExact(caughtUpEra))
             .setEra(Math.toIntExact(shard.replica().era()))
             .build();
     for (Topology.Node control : context.topology().with(Role.CONTROL)) {
@@ -81,8 +80,11 @@ final class EraStart {
     }
     catchingUp = true;
     Store.Snapshot snapshot = context.store().snapshot();
+    // A shard that was only healed has lost no create, so those that it lacks are new.
+    long lostThrough =
+        caughtUpEra >= shard.replica().wholeSinceEra() ? shard.cursor() : feed.getCommitted();
     CatchUp catchUp =
-        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), feed.getCommitted(), feed);
+        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), lostThrough, feed);
     Futures.on(
         context.loop(),
         context.offload(() -> {

@@ -5,6 +5,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.PendingOverride;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.Stamp;
 
 /**
  * Plays a sequencer that heals a shard whenever it may. It waits for no earlier attempt, and no
@@ -16,7 +17,10 @@ record Healer(Rig rig, int shard) {
     rig.steps(node)
         .survey(surveyed)
         .thenAccept(copies -> {
-          boolean isNeeded = surveyed.hasPending() ? !copies.haveLeader() : copies.needHealing();
+          boolean isNeeded =
+              surveyed.hasPending()
+                  ? !copies.haveLeader()
+                  : copies.needHealing(Stamp.getDefaultInstance());
           if (isNeeded && surveyed.equals(rig.placement(shard).build())) {
             rig.steps(node).carryOut(publish(copies), copies);
           }

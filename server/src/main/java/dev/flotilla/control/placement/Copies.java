@@ -30,10 +30,12 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   /**
    * Whether an override would lose nothing, and yet these nodes can elect no leader without one.
    */
-  public boolean needHealing() {
+  public boolean needHealing(Stamp sighted) {
     Copies able = withoutHungDisks();
     return !haveLeader()
+        && byNode.values().stream().noneMatch(Copy::getHalted)
         && able.best()
+            .filter(node -> mayHave(of(node), sighted))
             .map(node -> new NoLoss(able, of(node)))
             .filter(proof -> proof.isProven() && !proof.wouldWinElection())
             .isPresent();
@@ -163,6 +165,20 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
                 isSound(other)
                     && Positions.eraOf(other.getLast()) == Positions.eraOf(copy.getLast())
                     && !Positions.isBefore(other.getCommit(), copy.getBase()));
+  }
+
+  /** The era that the last override or restore of this copy's history began. */
+  static long wholeSinceEra(Copy copy) {
+    return copy.getLatest().hasHealedFrom()
+        ? copy.getLatest().getHealedFrom()
+        : Positions.eraOf(copy.getLast());
+  }
+
+  /** False if the copy lacks an entry that the witness has seen, and no operator has given up. */
+  private static boolean mayHave(Copy copy, Stamp sighted) {
+    return !sighted.hasPosition()
+        || copy.hasFound()
+        || Positions.eraOf(sighted.getPosition()) < wholeSinceEra(copy);
   }
 
   private static boolean isSound(Copy copy) {

@@ -42,7 +42,7 @@ public record OverrideSteps(Caller network) {
             first.lacked().map(it -> survey(placement, it)).orElse(completedFuture(first)));
   }
 
-  private CompletableFuture<Copies> survey(Placement placement, Stamp sought) {
+  CompletableFuture<Copies> survey(Placement placement, Stamp sought) {
     CopyQuery query =
         CopyQuery.newBuilder().setShard(placement.getShard()).setSought(sought).build();
     return Futures.gather(
@@ -101,7 +101,11 @@ public record OverrideSteps(Caller network) {
       copy.getLivesMap().forEach((node, life) -> lives.merge(node, life, Math::max));
     }
     List<String> target = Spread.target(placement);
-    return Membership.newBuilder()
+    Membership.Builder first = Membership.newBuilder();
+    if (placement.getPending().getHeals()) {
+      first.setHealedFrom(Math.toIntExact(Copies.wholeSinceEra(fenced.of(heir))));
+    }
+    return first
         .setPosition(
             Positions.startOfEra(placement.getEra()).toBuilder()
                 .setIndex(fenced.of(heir).getLast().getIndex() + 1))

@@ -17,6 +17,7 @@ import dev.flotilla.wire.catalog.PendingOverride;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.Overridden;
 import dev.flotilla.wire.control.OverrideShard;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -26,7 +27,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +75,7 @@ public final class Overrides {
   private final Sequencer sequencer;
   private final HostReports hostReports;
   private final Relocations relocations;
+  private final IntFunction<Stamp> sightings;
   private final IntConsumer onFoundedEmpty;
   private final OverrideSteps steps;
   private final Refounding refounding;
@@ -82,11 +86,13 @@ public final class Overrides {
       Sequencer sequencer,
       HostReports hostReports,
       Relocations relocations,
+      IntFunction<Stamp> sightings,
       IntConsumer onFoundedEmpty) {
     this.epoch = epoch;
     this.sequencer = sequencer;
     this.hostReports = hostReports;
     this.relocations = relocations;
+    this.sightings = sightings;
     this.onFoundedEmpty = onFoundedEmpty;
     this.steps = new OverrideSteps(epoch.context.network());
     this.refounding = new Refounding(epoch, sequencer);
@@ -207,11 +213,6 @@ public final class Overrides {
         copies.placement().toBuilder()
             .setEra(copies.nextEra(epoch.context.loop().wallMillis()))
             .setPending(accepted.toBuilder().setLedEra(Shards.ledEra(copies.placement())));
-    if (!accepted.getHeals()) {
-      decided.clearWholeSince();
-    } else if (!decided.hasWholeSince()) {
-      decided.setWholeSince(Shards.ledEra(copies.placement()));
-    }
     // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.
     return inOffice(
         relocations
@@ -234,29 +235,38 @@ public final class Overrides {
     if (placed.getPlacement().getPending().getFoundsEmpty()) {
       onFoundedEmpty.accept(shard);
     }
-    Placement.Builder closed = placed.getPlacement().toBuilder().clearPending();
-    return relocations.publish(
-        era == closed.getEra() ? closed : closed.setEra(era).clearWholeSince());
+    return relocations.publish(placed.getPlacement().toBuilder().setEra(era).clearPending());
   }
 
   private void resumeIfDue(Placement placement) {
-    attemptIfDue(placement, placement.getPending(), copies -> !copies.haveLeader());
+    attemptIfDue(
+        placement,
+        placement.getPending(),
+        () -> steps.survey(placement),
+        copies -> !copies.haveLeader());
   }
 
   private void heal(Placement placement) {
+    Stamp sighted = sightings.apply(placement.getShard());
     attemptIfDue(
-        placement, PendingOverride.newBuilder().setHeals(true).build(), Copies::needHealing);
+        placement,
+        PendingOverride.newBuilder().setHeals(true).build(),
+        () -> steps.survey(placement, sighted),
+        copies -> copies.needHealing(sighted));
   }
 
   private void attemptIfDue(
-      Placement placement, PendingOverride accepted, Predicate<Copies> isNeeded) {
+      Placement placement,
+      PendingOverride accepted,
+      Supplier<CompletableFuture<Copies>> survey,
+      Predicate<Copies> isNeeded) {
     Attempts attempts = attempts(placement.getShard());
     if (attempts.running > 0 || epoch.nanoTime() - attempts.dueNanos < 0) {
       return;
     }
     track(
         attempts,
-        inOffice(steps.survey(placement))
+        inOffice(survey.get())
             .thenCompose(copies ->
                 isNeeded.test(copies) && isUnchanged(placement)
                     ? goOnFromBest(copies, accepted)

@@ -4,9 +4,11 @@ import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
 /** Looks after the fleet's shape. After each host poll it lets every part of the placer act. */
 public final class Placer {
@@ -33,6 +35,7 @@ public final class Placer {
       Pins pins,
       ShardChooser chooser,
       DatabaseRebalancer.Mover mover,
+      IntFunction<Stamp> sightings,
       IntConsumer onFoundedEmpty,
       SequencerHandover handover) {
     this.epoch = epoch;
@@ -43,7 +46,12 @@ public final class Placer {
     this.replicaRebalancer = new ReplicaRebalancer(epoch, sequencer, hostReports, policy, pins);
     this.overrides =
         new Overrides(
-            epoch, sequencer, hostReports, replicaRebalancer.relocations(), onFoundedEmpty);
+            epoch,
+            sequencer,
+            hostReports,
+            replicaRebalancer.relocations(),
+            sightings,
+            onFoundedEmpty);
     this.databaseRebalancer =
         new DatabaseRebalancer(epoch, hostReports, policy, mover, this::homeSite);
     this.proximity = new Proximity(epoch, hostReports, policy, chooser, mover);

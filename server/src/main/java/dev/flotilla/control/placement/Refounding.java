@@ -49,12 +49,7 @@ final class Refounding {
   /** What a shard that may have lost entries needs to know of the catalog. */
   CompletableFuture<ShardFeed> feed(FeedQuery query, Placement placement) {
     long last = epoch.log.tallies().of(query.getShard()).getLast();
-    boolean lostNothing =
-        placement.hasWholeSince() && query.getCaughtUpEra() >= placement.getWholeSince();
-    long committed =
-        lostNothing
-            ? query.getAfter()
-            : sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
+    long committed = sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
     CatalogSnapshot snapshot = epoch.log.snapshot();
     return epoch.context.offload(() -> {
       try (snapshot) {

@@ -110,6 +110,36 @@ class HealingTest {
     assertThat(shard.count()).isEqualTo(9);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDoesNotHideThatBothVotersHaveGoneBack(boolean onlyTheStandbyKnows) {
+    Image oldA = a.disk().copy();
+    Image oldB = b.disk().copy();
+    shard.write(5);
+    shard.runSeconds(3);
+    Stream.concat(centre.stream(), Stream.of(a, b)).forEach(Machine::powerLoss);
+    a.disk().restore(oldA);
+    b.disk().restore(oldB);
+    Stream.of(a, b).forEach(Machine::restart);
+    shard.runSeconds(10);
+    assertThat(shard.count()).isEqualTo(8);
+    a.crash();
+    if (onlyTheStandbyKnows) {
+      centre.getFirst().disk().wipe();
+    }
+    centre.getFirst().restart();
+    c.restart();
+    shard.runSeconds(20);
+    assertThat(shard.eraAt(b) > 0).as("healed").isEqualTo(onlyTheStandbyKnows);
+
+    centre.getLast().restart();
+    a.restart();
+    shard.runSeconds(10);
+
+    assertThat(shard.fleet.reports().get(b.name()).getStuckList())
+        .anyMatch(line -> line.startsWith("shard " + shard.number + " is halted"));
+  }
+
   @Test
   void theyStillOutlastAPowerCutWithoutCAndTheCentre() {
     centre.forEach(Machine::crash);

@@ -42,7 +42,7 @@ enum PlantedBug {
   WITNESS_GOES_BY_THE_INDEX("control/Witness", "stamp.getTermId() == last.getTermId()", "true"),
   WITNESS_FORGETS_AT_A_RESTART("control/Witness", "sightings.put(stored.getShard(), stored);", ""),
   SIGHTING_OF_AN_EARLIER_ERA_COUNTS(
-      "consensus/Sightings", "Terms.eraOf(sighted) < member.era()", "false"),
+      "consensus/Sightings", "Terms.eraOf(sighted) < member.wholeSinceEra()", "false"),
   FOLLOWER_IGNORES_THE_TERMS_ID("consensus/Follower", "ownId == leadersId ||", "true ||"),
   READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
   READ_TAKES_AN_EARLIER_ROUND(
