@@ -101,3 +101,25 @@ One of seed 61's is another fault. A request of 0.35 s got 503 when its leader c
 after 40 ms on a worker by the clock, which a starved worker probably spent waiting for a core. Counting its CPU time instead was not tried.
 
 A `flotilla warm` ran beside the last four for 30 s. The waits that were read in seeds 61 and 171 overlapped it or began 30 s after it, so it may have caused them.
+
+## A holder whose edge has died
+
+**Problem.** A WebSocket's batons stay in its edge's process. When that process died, the transaction kept the write lock until the idle limit of 10 s,
+although nobody could ever go on with it. The host could not tell such a transaction from one over HTTP, whose client may take the baton to another edge.
+
+**Design.** A query now says whether its stream ends with its edge. While such a stream is idle with the lock and a writer waits, the host asks the edge every 100 ms
+whether it is still the same process. The transaction ends once a second has passed without a yes, if the edge has restarted or no connection to it is left.
+A follower that passed the query on as a detour passes the question on too.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| End it when a question fails | Calls fail after 0.7 s of silence, so a slow link or a short pause would cost the transaction. |
+| A lease that the edge renews | It has the same fault, and it sends messages when nobody waits. |
+| `onPeerGone`, which fires when the edge's port refuses | It misses a machine that has lost its power, an edge that the host has never dialled, and one that is back before the redial. |
+| Ask over the edge's own connection, as for queued requests | An edge whose connection has broken does not dial again until its next query, so it would look dead. |
+| Ask, and on a failure look at the connections | Chosen. The kernel of a paused process still acknowledges bytes, and that of a dead machine does not. |
+
+**Measured** once, on real processes with `@libsql/client`, on a busy machine: a waiting write was answered 1,012 ms after the edge was killed. A pause of 2.5 s cost no transaction.
+
+**What is left.** A machine that falls silent is known as dead after the kernel's third resend. By arithmetic that is about 1.7 s nearby, and about 3 s at a round trip of 150 ms.
+Only the simulator has run that case. The transport redials a peer that has been silent for 5 s, so a longer pause can end a transaction that a writer waits for.

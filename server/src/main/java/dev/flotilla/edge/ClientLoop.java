@@ -90,7 +90,8 @@ public final class ClientLoop {
   public CompletableFuture<Queries.Result> run(
       Access access, String baton, Buffer requests, Queries.Caller caller) {
     FutureAnswer client = new FutureAnswer(context.loop(), caller);
-    new ClientQuery(this, client).start(access, baton, requests, caller.idempotencyKey());
+    new ClientQuery(this, client, caller.endsWithEdge())
+        .start(access, baton, requests, caller.idempotencyKey());
     return client.result;
   }
 

@@ -24,11 +24,17 @@ public final class ClientQuery {
   private long startNanos;
 
   public ClientQuery(ClientLoop clientLoop, QueryListener client) {
+    this(clientLoop, client, /* endsWithEdge= */ false);
+  }
+
+  ClientQuery(ClientLoop clientLoop, QueryListener client, boolean endsWithEdge) {
     this.clientLoop = clientLoop;
     this.client = client;
     this.crossing =
         clientLoop.reading == null ? null : new Crossing(clientLoop.bridge(), clientLoop.reading);
-    this.routed = new RoutedQuery(clientLoop.queries, crossing == null ? new Direct() : crossing);
+    this.routed =
+        new RoutedQuery(
+            clientLoop.queries, crossing == null ? new Direct() : crossing, endsWithEdge);
   }
 
   /**

@@ -76,6 +76,11 @@ final class Deliveries implements EdgeInquiries.Edge {
   }
 
   @Override
+  public boolean hasMade(Attempt attempt) {
+    return attempt.getEdge() == edge;
+  }
+
+  @Override
   public boolean awaits(Attempt attempt) {
     Delivery delivery = deliveryOf(attempt);
     return delivery != null && delivery.isAwaited();
@@ -116,6 +121,6 @@ final class Deliveries implements EdgeInquiries.Edge {
   }
 
   private @Nullable Delivery deliveryOf(Attempt attempt) {
-    return attempt.getEdge() == edge ? underWay.get(attempt.getNumber()) : null;
+    return hasMade(attempt) ? underWay.get(attempt.getNumber()) : null;
   }
 }

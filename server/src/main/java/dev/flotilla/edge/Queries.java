@@ -35,10 +35,20 @@ public final class Queries {
    *
    * @param idempotencyKey empty if it gave none
    * @param waits false once it has hung up, so that a write that is still queued may be dropped
+   * @param endsWithEdge whether the edge keeps its batons, so that no other edge can go on
    */
-  public record Caller(String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck) {
+  public record Caller(
+      String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck, boolean endsWithEdge) {
+    public Caller(String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck) {
+      this(idempotencyKey, waits, hangUpCheck, /* endsWithEdge= */ false);
+    }
+
     public Caller(String idempotencyKey, BooleanSupplier waits) {
       this(idempotencyKey, waits, HangUpCheck.NONE);
+    }
+
+    public static Caller onWebSocket(BooleanSupplier isOpen) {
+      return new Caller("", isOpen, HangUpCheck.NONE, /* endsWithEdge= */ true);
     }
   }
 
@@ -136,7 +146,7 @@ public final class Queries {
       Access access, String baton, Buffer requests, Caller caller) {
     Loop loop = deliveries.context.loop();
     FutureAnswer client = new FutureAnswer(loop, caller);
-    RoutedQuery query = new RoutedQuery(this, client);
+    RoutedQuery query = new RoutedQuery(this, client, caller.endsWithEdge());
     query.prepare(access, baton, requests, caller.idempotencyKey());
     query.submit(loop.nanoTime());
     return client.result;

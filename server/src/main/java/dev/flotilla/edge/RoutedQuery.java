@@ -33,11 +33,12 @@ final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   /** Why the last route failed, so that a search that starts with it need not try it again. */
   private @Nullable Failure refusal;
 
-  RoutedQuery(Queries queries, QueryListener client) {
+  RoutedQuery(Queries queries, QueryListener client, boolean endsWithEdge) {
     this.queries = queries;
     this.loop = queries.deliveries.context.loop();
     this.client = client;
     this.delivery = new Delivery(queries.deliveries, this);
+    delivery.endsWithEdge = endsWithEdge;
   }
 
   /** If a pipeline with the same key and requests has written, its answer is given again. */

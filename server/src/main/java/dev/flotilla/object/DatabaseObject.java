@@ -575,6 +575,10 @@ public final class DatabaseObject {
         request.stream.leftByAttempt = request.call.attempt;
       }
       streams().suspend(request.stream);
+      if (request.stream.holdsLock && request.call.endsWithEdge) {
+        request.stream.edgeWatch =
+            new EdgeWatch(node.resources.context, request.call, engine, request.stream.expire);
+      }
     }
     database.activity.onAnswer(request.rowsRead);
     retire(request);

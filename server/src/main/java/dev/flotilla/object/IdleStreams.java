@@ -229,6 +229,9 @@ final class IdleStreams {
   private void remove(Stream stream) {
     streams.remove(stream.baton);
     stream.expiry.cancel();
+    if (stream.edgeWatch != null) {
+      stream.edgeWatch.cancel();
+    }
     shares.remove(stream);
   }
 }

@@ -50,6 +50,10 @@ final class Stream {
 
   long leftByEdge;
   long leftByAttempt;
+
+  /** Set if it has the write lock, and only the edge that it was left with has its baton. */
+  @Nullable EdgeWatch edgeWatch;
+
   Runnable expire = () -> {};
   Loop.Timer expiry = () -> {};
 

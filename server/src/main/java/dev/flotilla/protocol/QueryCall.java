@@ -44,6 +44,7 @@ public abstract class QueryCall {
   public String edgeNode = "";
   public int patienceMillis = Integer.MAX_VALUE;
   public int era;
+  public boolean endsWithEdge;
 
   /**
    * Takes an encoded {@code Answer}. The host reuses the buffer once this returns, so whoever needs

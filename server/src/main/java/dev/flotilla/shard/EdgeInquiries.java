@@ -1,11 +1,15 @@
 package dev.flotilla.shard;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.google.protobuf.Empty;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.shard.Attempt;
@@ -24,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 public final class EdgeInquiries {
   /** This node's edge. */
   public interface Edge {
+    /** Whether the attempt was made since this edge's process started, and by this edge. */
+    boolean hasMade(Attempt attempt);
+
     /** Whether the attempt's client still waits. */
     boolean awaits(Attempt attempt);
 
@@ -58,6 +65,7 @@ public final class EdgeInquiries {
   EdgeInquiries(Network network) {
     this.network = network;
     network.serve(EdgeCalls.AWAITED, (_, asked) -> awaited(asked));
+    network.serve(EdgeCalls.RUNS, (_, attempt) -> answerRuns(attempt));
     network.listen(EdgeCalls.HEAVY, (_, told) -> byNode(told).forEach(this::tellHeavy));
   }
 
@@ -67,6 +75,31 @@ public final class EdgeInquiries {
 
   void onDetour(long edge, String node) {
     senders.put(edge, node);
+  }
+
+  /**
+   * Asks the node from which an attempt came whether its edge still runs. It fails with {@code
+   * NOT_FOUND} if the edge has restarted, or if not even a connection to it is left. Any other
+   * failure means that the edge may only be slow or paused.
+   */
+  public static CompletableFuture<Empty> checkRuns(Network network, String node, Attempt attempt) {
+    return network
+        .call(node, EdgeCalls.RUNS, attempt, TIMEOUT)
+        .exceptionallyCompose(thrown ->
+            failedFuture(
+                network.isConnected(node)
+                    ? thrown
+                    : Code.NOT_FOUND.because("no connection to " + node + " is left")));
+  }
+
+  private CompletableFuture<Empty> answerRuns(Attempt attempt) {
+    if (own.stream().anyMatch(edge -> edge.hasMade(attempt))) {
+      return completedFuture(Empty.getDefaultInstance());
+    }
+    String sender = senders.getIfPresent(attempt.getEdge());
+    return sender == null
+        ? failedFuture(Code.NOT_FOUND.because("the edge has restarted"))
+        : checkRuns(network, sender, attempt);
   }
 
   private CompletableFuture<Attempts> awaited(Attempts asked) {

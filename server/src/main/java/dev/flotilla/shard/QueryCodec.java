@@ -36,6 +36,9 @@ public final class QueryCodec {
     if (call.era != 0) {
       WireWriter.number(out, Query.ERA_FIELD_NUMBER, call.era);
     }
+    if (call.endsWithEdge) {
+      WireWriter.number(out, Query.ENDS_WITH_EDGE_FIELD_NUMBER, 1);
+    }
     int attempt = WireWriter.begin(out, Query.ATTEMPT_FIELD_NUMBER);
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
     WireWriter.number(out, Attempt.NUMBER_FIELD_NUMBER, call.attempt);
@@ -54,6 +57,7 @@ public final class QueryCodec {
     call.attempt = 0;
     call.patienceMillis = Integer.MAX_VALUE;
     call.era = 0;
+    call.endsWithEdge = false;
     int requestsEnd = 0;
     try {
       for (query.open(bytes); query.next(); ) {
@@ -67,6 +71,7 @@ public final class QueryCodec {
           case Query.EDGE_NODE_FIELD_NUMBER -> call.edgeNode = query.string();
           case Query.PATIENCE_MILLIS_FIELD_NUMBER -> call.patienceMillis = (int) query.number();
           case Query.ERA_FIELD_NUMBER -> call.era = (int) query.number();
+          case Query.ENDS_WITH_EDGE_FIELD_NUMBER -> call.endsWithEdge = query.number() != 0;
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}
         }

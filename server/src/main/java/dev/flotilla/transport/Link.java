@@ -210,7 +210,10 @@ final class Link {
 
   /** A busy process's kernel still acknowledges the pings, and a broken network does not. */
   private void probe(Connection open) {
-    if (suspendedTicks >= MAX_SUSPENDED_TICKS || open.isCutOff()) {
+    if (open.isCutOff()) {
+      peer.setCutOff(true);
+      onLost(SILENT);
+    } else if (suspendedTicks >= MAX_SUSPENDED_TICKS) {
       onLost(SILENT);
     } else if (suspendedTicks++ % PROBE_TICKS == 0) {
       open.signal(Connection.PING);
@@ -240,6 +243,7 @@ final class Link {
     roundTripTicks = (int) Math.min(roundTripNanos / NettyNetwork.TICK.toNanos(), SILENT_TICKS);
     silentTicks = 0;
     shakingHands = true;
+    peer.setCutOff(false);
   }
 
   void onOpen(Connection opened) {

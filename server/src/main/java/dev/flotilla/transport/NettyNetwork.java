@@ -182,6 +182,12 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public boolean isConnected(String node) {
+    Peer peer = peers.get(node);
+    return node.equals(self) || (peer != null && peer.isConnected());
+  }
+
+  @Override
   public void onPeerGone(Consumer<String> listener) {
     handlers.goneListeners.add(listener);
   }

@@ -62,6 +62,12 @@ public interface Network extends Caller {
   <Q extends MessageLite> void listen(Method<Q, ?> method, Listener<Q> listener);
 
   /**
+   * Whether a connection to the node is open, and its kernel is not known to have fallen silent. A
+   * slow or paused process keeps its connections, though calls to it fail.
+   */
+  boolean isConnected(String node);
+
+  /**
    * Names each node that this one had reached, once its connections have ended and its port refuses
    * new ones. Its process has then very likely died. But a firewall can look the same, so no safety
    * argument may rest on it.

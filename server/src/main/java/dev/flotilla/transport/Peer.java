@@ -37,6 +37,9 @@ final class Peer {
   /** It has been reached since it was last said to be gone. */
   private boolean known;
 
+  /** Its kernel has stopped acknowledging one link's bytes, and has not been heard from since. */
+  private boolean isCutOff;
+
   private boolean isWatched;
   private boolean hasLeft;
   private long downTicks;
@@ -70,6 +73,14 @@ final class Peer {
 
   boolean isDown() {
     return trouble != null;
+  }
+
+  boolean isConnected() {
+    return !isCutOff && Iterables.any(links.values(), Link::hasSocket);
+  }
+
+  void setCutOff(boolean isCutOff) {
+    this.isCutOff = isCutOff;
   }
 
   void send(Call call) {
@@ -176,6 +187,7 @@ final class Peer {
 
   void onReached() {
     known = true;
+    isCutOff = false;
     if (isDown()) {
       LOG.info("Node {} is within reach", name);
       trouble = null;

@@ -171,6 +171,11 @@ final class Endpoint implements Network {
   }
 
   @Override
+  public boolean isConnected(String node) {
+    return network.link(machine, node).isConnected();
+  }
+
+  @Override
   public void onPeerGone(Consumer<String> listener) {
     goneListeners.add(listener);
   }

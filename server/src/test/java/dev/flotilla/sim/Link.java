@@ -43,6 +43,11 @@ final class Link {
     return believedToWork;
   }
 
+  /** The kernel of a paused process keeps its connections. */
+  boolean isConnected() {
+    return believedToWork || (to.isUp() && !isCut(from, to) && !isCut(to, from));
+  }
+
   /** One-way messages still cross a cut that stops only the opposite direction. */
   boolean takesOneWayMessages() {
     return believedToWork || (isCut(to, from) && !isCut(from, to));

@@ -64,7 +64,7 @@ public final class SocketEndpoint {
               clientLoop,
               budget,
               address,
-              new Queries.Caller("", channel::isActive));
+              Queries.Caller.onWebSocket(channel::isActive));
       Socket socket = new Socket(context, budget, channel, encoding, conversation);
       socket.start();
       return socket;

@@ -15,8 +15,11 @@ import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Heap;
+import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Query;
 import java.math.BigInteger;
@@ -143,6 +146,21 @@ class SocketTest {
     assertThat(statements()).containsExactly("BEGIN");
     assertThat(queries.getLast().getBaton()).isEqualTo("baton-1");
     assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
+  }
+
+  @Test
+  void aHostLearnsThatTheStreamEndsWithThisStartOfTheEdge() {
+    greet();
+    send(OPEN, execute("BEGIN"));
+    receive(2);
+    Attempt made = queries.getFirst().getAttempt();
+    Attempt earlier = made.toBuilder().setEdge(made.getEdge() + 1).build();
+    Network host = rig.world.context("host").network();
+
+    assertThat(queries.getFirst().getEndsWithEdge()).isTrue();
+    rig.world.await(EdgeInquiries.checkRuns(host, "edge", made));
+    assertThat(rig.world.awaitFailure(EdgeInquiries.checkRuns(host, "edge", earlier)).code())
+        .isEqualTo(Code.NOT_FOUND);
   }
 
   @Test
