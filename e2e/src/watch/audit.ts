@@ -17,7 +17,9 @@ export async function audited(query: string, cursor = ""): Promise<AuditPage["en
 
 /** The entries, once so many have reached the ledger. */
 export async function auditedOnce(count: number, query: string): Promise<AuditPage["entries"]> {
-  await eventually(async () => assert.ok((await audited(query)).length >= count));
+  await eventually(async () => {
+    assert.ok((await audited(query)).length >= count);
+  });
   return audited(query);
 }
 
