@@ -4,13 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.google.common.base.CharMatcher;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,43 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retentionSeconds how far back a database can be restored
  */
-public record BackupSettings(@Nullable String folder, @Nullable Bucket s3, Long retentionSeconds) {
+public record BackupSettings(
+    @Nullable String folder, @Nullable S3Bucket s3, Long retentionSeconds) {
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   private static final Duration MIN_RETENTION = Duration.ofMinutes(1);
   private static final Duration MAX_RETENTION = Duration.ofDays(3_650);
-
-  /**
-   * A place in an S3-compatible store.
-   *
-   * @param endpoint absent for Amazon's own
-   */
-  public record Bucket(
-      @JsonProperty(value = "bucket", required = true) String name,
-      String prefix,
-      String region,
-      @Nullable URI endpoint,
-      @JsonProperty(required = true) String accessKeyId,
-      @JsonProperty(required = true) String secretAccessKey) {
-
-    public Bucket {
-      prefix = CharMatcher.is('/').trimFrom(requireNonNullElse(prefix, ""));
-      region = requireNonNullElse(region, "us-east-1");
-      checkArgument(
-          Stream.of(name, region, accessKeyId, secretAccessKey).noneMatch(String::isBlank),
-          "the bucket, its region and its keys must not be empty");
-      checkArgument(
-          endpoint == null
-              || (endpoint.getHost() != null
-                  && String.valueOf(endpoint.getScheme()).matches("https?")),
-          "endpoint must be a URL such as https://s3.example.com");
-    }
-
-    /** Leaves the keys out. */
-    @Override
-    public String toString() {
-      return "s3://" + name + "/" + prefix;
-    }
-  }
 
   public BackupSettings {
     retentionSeconds = requireNonNullElse(retentionSeconds, DEFAULT_RETENTION.toSeconds());
@@ -80,7 +45,7 @@ public record BackupSettings(@Nullable String folder, @Nullable Bucket s3, Long 
     if (s3 == null) {
       return requireNonNull(folder);
     }
-    URI at = s3.endpoint;
+    URI at = s3.endpoint();
     return at == null
         ? s3.toString()
         : s3 + " at " + at.getHost() + (at.getPort() < 0 ? "" : ":" + at.getPort());

@@ -55,11 +55,11 @@ final class S3Store implements BlobStore {
   private final String bucket;
   private final String prefix;
 
-  S3Store(BackupSettings.Bucket settings) {
+  S3Store(S3Bucket settings) {
     this(settings, bytes -> SILENCE.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI));
   }
 
-  S3Store(BackupSettings.Bucket settings, IntFunction<Duration> putTime) {
+  S3Store(S3Bucket settings, IntFunction<Duration> putTime) {
     this.putTime = putTime;
     this.bucket = settings.name();
     this.prefix = settings.prefix().isEmpty() ? "" : settings.prefix() + "/";

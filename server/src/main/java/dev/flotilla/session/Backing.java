@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * or the turn's own. In a brief turn, whatever reads a page or reports progress may throw {@link
  * NeedsWorker}.
  */
-public interface Backing {
+public interface Backing extends DiskUser {
   int PAGE_BYTES = Page.BYTES;
 
   /** In place of a commit's count of rows: it is ours, and no part of the tenant's usage. */
@@ -104,24 +104,11 @@ public interface Backing {
   /** A commit is made while the database may grow. */
   void liftDeleteCeiling();
 
-  /** What the disk that takes scratch files and temporary files tries to keep free. */
-  default long diskReserveBytes() {
-    return 0;
-  }
-
-  /** What that disk has free above its reserve. It may be negative. */
-  default long spareDiskBytes() {
-    return Long.MAX_VALUE;
-  }
-
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();
 
   /** The most bytes in use that the database's configuration lets it grow to. */
   long sizeLimitBytes();
-
-  /** The database's account, whose other databases may use its connections. */
-  long account();
 
   /** A statement has run for long, whether or not it succeeded. Its text has no literals. */
   default void onSlow(String sql, long nanos, long rowsRead) {}

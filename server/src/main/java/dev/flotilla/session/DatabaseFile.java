@@ -42,7 +42,7 @@ final class DatabaseFile implements VfsFile {
   /** The header's 16 bytes from the change counter on, as no database has them. */
   private static final byte[] IMPOSSIBLE_COUNTERS = "\177".repeat(16).getBytes(US_ASCII);
 
-  private final Sessions.Shared shared;
+  private final SessionResources shared;
   private final Gate gate;
   private final StagedPages staged;
 
@@ -82,7 +82,7 @@ final class DatabaseFile implements VfsFile {
   private boolean cacheIsSuspect;
 
   DatabaseFile(
-      Sessions.Shared shared, Backing backing, SchemaMemo schema, Gate gate, StagedPages staged) {
+      SessionResources shared, Backing backing, SchemaMemo schema, Gate gate, StagedPages staged) {
     this.shared = shared;
     this.backing = backing;
     this.seenSchema = schema;
@@ -371,7 +371,7 @@ final class DatabaseFile implements VfsFile {
   }
 
   /** For the snapshot that {@code backing} holds. */
-  static Bucket bucketOf(Backing backing, Sessions.Shared shared) {
+  static Bucket bucketOf(Backing backing, SessionResources shared) {
     try {
       return backing.schema().bucket(backing, shared);
     } catch (RuntimeException e) {

@@ -15,20 +15,6 @@ import org.slf4j.LoggerFactory;
  * same, and its indexes are left to the {@link IndexBacklog}.
  */
 final class IndexUpgrade {
-  /** Why one is due. */
-  enum Need {
-    NONE,
-    /**
-     * Release 0.2.0 wrote the database with this very SQLite, and may have missed indexes from an
-     * older one.
-     */
-    SECOND_LOOK,
-    /**
-     * Release 0.3.0 wrote it with this very SQLite, so only {@link PatternIndexes} are in doubt.
-     */
-    PATTERNS,
-    OLDER_SQLITE
-  }
 
   private static final Logger LOG = LoggerFactory.getLogger(IndexUpgrade.class);
 
@@ -74,7 +60,7 @@ final class IndexUpgrade {
     if (terms.isUpgradeDeferred()) {
       runner.reloadSchema();
     }
-    onlyPatterns = runner.schema().upgradeNeed() == Need.PATTERNS;
+    onlyPatterns = runner.schema().upgradeNeed() == UpgradeNeed.PATTERNS;
     computed.setOnlyPatterns(onlyPatterns);
     List<String> indexes = computed.names();
     if (indexes.isEmpty() && fullTextInDoubt().isEmpty()) {

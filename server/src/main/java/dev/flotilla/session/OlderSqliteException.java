@@ -9,29 +9,10 @@ import dev.flotilla.sqlite.WriterMark;
  * its indexes, so it runs nothing there.
  */
 public final class OlderSqliteException extends RuntimeException {
-  private OlderSqliteException(int writer, int own) {
+  OlderSqliteException(int writer, int own) {
     super(
         "SQLite %s has written it, and the host has only %s; upgrade the host's SQLite"
             .formatted(spell(writer), spell(own)));
-  }
-
-  /**
-   * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
-   * replicas, branches and other shards. {@code backing} must hold a snapshot.
-   */
-  static IndexUpgrade.Need check(Backing backing, Schema schema, WriterMark own) {
-    WriterMark writer =
-        backing.pageCount() == 0 ? own : new WriterMark(Header.writerVersion(backing.header()));
-    if (writer.version() > own.version()) {
-      throw new OlderSqliteException(writer.version(), own.version());
-    }
-    if (writer.version() < own.version()) {
-      return IndexUpgrade.Need.OLDER_SQLITE;
-    }
-    if (writer.isOfRelease03()) {
-      return schema.mayStorePatterns() ? IndexUpgrade.Need.PATTERNS : IndexUpgrade.Need.NONE;
-    }
-    return writer.equals(own) ? IndexUpgrade.Need.NONE : IndexUpgrade.Need.SECOND_LOOK;
   }
 
   /** For a database that is about to arrive, with this first page. */

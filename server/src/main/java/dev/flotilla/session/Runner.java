@@ -53,7 +53,7 @@ final class Runner {
 
   private long changesBeforeCompiling;
 
-  private Runner(Sessions.Shared shared, Sandbox sandbox, Bucket bucket) {
+  private Runner(SessionResources shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
     this.limits = shared.limits();
     this.sandbox = sandbox;
@@ -80,7 +80,7 @@ final class Runner {
   }
 
   /** A connection for a new stream, from the pool if that has one for the database's schema. */
-  static Runner borrow(Sessions.Shared shared, Backing backing, Terms terms) {
+  static Runner borrow(SessionResources shared, Backing backing, Terms terms) {
     SchemaMemo memo;
     Bucket bucket;
     int pageCount;

@@ -25,7 +25,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   /** A journal's share of memory, as a part of the share for changed pages. */
   private static final int JOURNAL_SHARE_DIVISOR = 32;
 
-  private final Sessions.Shared shared;
+  private final SessionResources shared;
   private final Guard guard = new Guard();
   private final Allowance memory;
   private final Allowance stagedPages;
@@ -44,7 +44,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   /** Of the latest statement's transaction. It outlasts {@link #relax}, as a commit's files do. */
   private boolean onlyDeletes;
 
-  Sandbox(Sessions.Shared shared, Backing backing, Terms terms, SchemaMemo memo) {
+  Sandbox(SessionResources shared, Backing backing, Terms terms, SchemaMemo memo) {
     this.shared = shared;
     this.backing = backing;
     this.terms = terms;

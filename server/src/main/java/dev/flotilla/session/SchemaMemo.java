@@ -1,5 +1,6 @@
 package dev.flotilla.session;
 
+import dev.flotilla.pages.Header;
 import dev.flotilla.sqlite.WriterMark;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
-  private volatile IndexUpgrade.Need upgradeNeed = IndexUpgrade.Need.NONE;
+  private volatile UpgradeNeed upgradeNeed = UpgradeNeed.NONE;
   private volatile boolean hasUpgradeFailed;
   private volatile boolean hasBacklog;
   private volatile @Nullable Long backlogResumesNanos;
@@ -21,11 +22,11 @@ public final class SchemaMemo {
   }
 
   /** {@code backing} must hold a snapshot that has this memo. */
-  ConnectionPool.Bucket bucket(Backing backing, Sessions.Shared shared) {
+  ConnectionPool.Bucket bucket(Backing backing, SessionResources shared) {
     ConnectionPool.Bucket known = bucket;
     if (known == null) {
       Schema schema = SchemaReader.read(backing);
-      upgradeNeed = OlderSqliteException.check(backing, schema, WriterMark.of(shared.library()));
+      upgradeNeed = upgradeNeedOf(backing, schema, WriterMark.of(shared.library()));
       known = shared.connections().bucket(backing.account(), schema);
       hasBacklog = known.schema.hasBacklog();
       bucket = known;
@@ -33,12 +34,31 @@ public final class SchemaMemo {
     return known;
   }
 
-  /** Whether an {@link IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
-  boolean indexesMayBeStale() {
-    return upgradeNeed != IndexUpgrade.Need.NONE;
+  /**
+   * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
+   * replicas, branches and other shards. {@code backing} must hold a snapshot.
+   */
+  private static UpgradeNeed upgradeNeedOf(Backing backing, Schema schema, WriterMark own) {
+    WriterMark writer =
+        backing.pageCount() == 0 ? own : new WriterMark(Header.writerVersion(backing.header()));
+    if (writer.version() > own.version()) {
+      throw new OlderSqliteException(writer.version(), own.version());
+    }
+    if (writer.version() < own.version()) {
+      return UpgradeNeed.OLDER_SQLITE;
+    }
+    if (writer.isOfRelease03()) {
+      return schema.mayStorePatterns() ? UpgradeNeed.PATTERNS : UpgradeNeed.NONE;
+    }
+    return writer.equals(own) ? UpgradeNeed.NONE : UpgradeNeed.SECOND_LOOK;
   }
 
-  IndexUpgrade.Need upgradeNeed() {
+  /** Whether an {@link IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
+  boolean indexesMayBeStale() {
+    return upgradeNeed != UpgradeNeed.NONE;
+  }
+
+  UpgradeNeed upgradeNeed() {
     return upgradeNeed;
   }
 
@@ -71,6 +91,6 @@ public final class SchemaMemo {
   }
 
   void onNoIndexToUpgrade() {
-    upgradeNeed = IndexUpgrade.Need.NONE;
+    upgradeNeed = UpgradeNeed.NONE;
   }
 }

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * reserve, so the statement that fails is one of the account that has taken the room. Thread-safe.
  */
 public final class Scratch {
+  /** A stream gets this much of temporary files whatever others hold, if the disk has room. */
+  static final long MODEST_TEMPORARY_BYTES = 16 << 20;
+
   /** Makes empty files, which vanish when they are closed or the process ends. */
   public interface Disk {
     VfsFile create() throws IOException;
@@ -55,24 +58,24 @@ public final class Scratch {
     return memoryShareBytes;
   }
 
-  ScratchFile create(Backing backing, BooleanSupplier onlyDeletes) throws IOException {
-    return new ScratchFile(this, disk.create(), backing, onlyDeletes);
+  ScratchFile create(DiskUser user, BooleanSupplier onlyDeletes) throws IOException {
+    return new ScratchFile(this, disk.create(), user, onlyDeletes);
   }
 
   /** What to throw for a file that could not be made or written. */
-  static RuntimeException failureToWrite(IOException cause, Backing backing) {
-    return backing.spareDiskBytes() < -backing.diskReserveBytes() / 2
+  static RuntimeException failureToWrite(IOException cause, DiskUser user) {
+    return user.spareDiskBytes() < -user.diskReserveBytes() / 2
         ? BLOCKED.because(
             "the host's disk is full, so a transaction cannot outgrow memory; change fewer rows at"
                 + " a time, or wait until there is room again")
         : new UncheckedIOException(cause);
   }
 
-  synchronized void draw(long account, long bytes, Backing backing, boolean onlyDeletes) {
+  synchronized void draw(long account, long bytes, DiskUser user, boolean onlyDeletes) {
     long held = heldBytes.getOrDefault(account, 0L) + bytes;
     if (held > MODEST_BYTES
-        && held / 2 > backing.spareDiskBytes()
-        && !(onlyDeletes && leavesAsMuch(held, backing))) {
+        && held / 2 > user.spareDiskBytes()
+        && !(onlyDeletes && leavesAsMuch(held, user))) {
       throw SQLITE_FULL.because(
           "the account's large transactions have taken their part of the free room on the host's"
               + " disk; change fewer rows at a time");
@@ -85,28 +88,27 @@ public final class Scratch {
    * reads work on a full disk, files that end with their statement may take half of the reserve,
    * and an account's first few megabytes another quarter.
    */
-  void checkTemporary(Backing backing, long bytes, boolean lasting) {
-    long held = heldTemporaryBytes(backing.account()) + bytes;
-    if (!lasting && leavesAsMuch(held, backing)) {
+  void checkTemporary(DiskUser user, long bytes, boolean lasting) {
+    long held = heldTemporaryBytes(user.account()) + bytes;
+    if (!lasting && leavesAsMuch(held, user)) {
       return;
     }
-    long spareBytes = backing.spareDiskBytes();
-    long reserveBytes = backing.diskReserveBytes();
+    long spareBytes = user.spareDiskBytes();
+    long reserveBytes = user.diskReserveBytes();
     if (spareBytes < -reserveBytes / 4 * 3) {
       throw SQLITE_FULL.because("the host's disk is too full for temporary files");
     }
-    if (held > Sessions.MODEST_TEMPORARY_BYTES
-        && spareBytes < (lasting ? held / 2 : -reserveBytes / 2)) {
+    if (held > MODEST_TEMPORARY_BYTES && spareBytes < (lasting ? held / 2 : -reserveBytes / 2)) {
       throw SQLITE_FULL.because(
           "the host's disk is almost full, or the account's temporary files have taken their part"
               + " of it, which is at least "
-              + SqlFailure.size(Sessions.MODEST_TEMPORARY_BYTES));
+              + SqlFailure.size(MODEST_TEMPORARY_BYTES));
     }
   }
 
   /** Reads and deletes may take as much as they leave free, however full the disk is. */
-  private static boolean leavesAsMuch(long heldBytes, Backing backing) {
-    return heldBytes - backing.diskReserveBytes() <= backing.spareDiskBytes();
+  private static boolean leavesAsMuch(long heldBytes, DiskUser user) {
+    return heldBytes - user.diskReserveBytes() <= user.spareDiskBytes();
   }
 
   private synchronized long heldTemporaryBytes(long account) {

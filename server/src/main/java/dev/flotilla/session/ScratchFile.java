@@ -16,19 +16,19 @@ public final class ScratchFile implements VfsFile {
 
   private final Scratch scratch;
   private final VfsFile file;
-  private final Backing backing;
+  private final DiskUser user;
   private final BooleanSupplier onlyDeletes;
   private final long account;
   private long usedBytes;
   private long drawnBytes;
   private boolean closed;
 
-  ScratchFile(Scratch scratch, VfsFile file, Backing backing, BooleanSupplier onlyDeletes) {
+  ScratchFile(Scratch scratch, VfsFile file, DiskUser user, BooleanSupplier onlyDeletes) {
     this.scratch = scratch;
     this.file = file;
-    this.backing = backing;
+    this.user = user;
     this.onlyDeletes = onlyDeletes;
-    this.account = backing.account();
+    this.account = user.account();
   }
 
   /** Null once it has been closed. */
@@ -62,14 +62,14 @@ public final class ScratchFile implements VfsFile {
   synchronized void write(MemorySegment from, long offset, long newBytes) {
     if (usedBytes + newBytes > drawnBytes) {
       long more = Math.max(newBytes, DRAW_BYTES);
-      scratch.draw(account, more, backing, onlyDeletes.getAsBoolean());
+      scratch.draw(account, more, user, onlyDeletes.getAsBoolean());
       drawnBytes += more;
     }
     usedBytes += newBytes;
     try {
       file.write(from, offset);
     } catch (IOException e) {
-      throw Scratch.failureToWrite(e, backing);
+      throw Scratch.failureToWrite(e, user);
     }
   }
 

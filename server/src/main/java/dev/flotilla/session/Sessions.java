@@ -21,23 +21,7 @@ public final class Sessions implements Session.Factory {
   /** All transactions' changed pages on the heap. One that finds no room there spills. */
   private static final long STAGED_BYTES = 256 * MIB;
 
-  /** A stream gets this much of temporary files whatever others hold, if the disk has room. */
-  static final long MODEST_TEMPORARY_BYTES = 16 * MIB;
-
-  /** What the sessions of one node have in common. */
-  record Shared(
-      Sqlite library,
-      Limits limits,
-      LongSupplier nanoClock,
-      Path tempDir,
-      Scratch scratch,
-      Allowance.Pool memory,
-      Allowance.Pool stagedPages,
-      Allowance.Pool temporaryFiles,
-      Allowance.Pool answers,
-      ConnectionPool connections) {}
-
-  private final Shared shared;
+  private final SessionResources shared;
 
   public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
     this(library, limits, nanoClock, tempDir, DEFAULT_IDLE_BYTES);
@@ -73,7 +57,7 @@ public final class Sessions implements Session.Factory {
     long memoryBytes = limits.queryMemoryBytes();
     long temporaryBytes = 2 * memoryBytes;
     shared =
-        new Shared(
+        new SessionResources(
             library,
             limits,
             nanoClock,
@@ -89,7 +73,7 @@ public final class Sessions implements Session.Factory {
             new Allowance.Pool(
                 "a stream's temporary files",
                 SQLITE_FULL,
-                MODEST_TEMPORARY_BYTES,
+                Scratch.MODEST_TEMPORARY_BYTES,
                 temporaryBytes,
                 4 * temporaryBytes),
             new Allowance.Pool(

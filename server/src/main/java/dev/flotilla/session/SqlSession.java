@@ -24,7 +24,7 @@ final class SqlSession implements Session {
     RUNNING
   }
 
-  private final Sessions.Shared shared;
+  private final SessionResources shared;
   private final Backing backing;
   private final StoredSql storedSql;
   private final Terms terms;
@@ -38,7 +38,7 @@ final class SqlSession implements Session {
   private @Nullable Runner runner;
   private boolean abandoned;
 
-  SqlSession(Sessions.Shared shared, Backing backing) {
+  SqlSession(SessionResources shared, Backing backing) {
     this.shared = shared;
     this.backing = backing;
     this.storedSql = new StoredSql(shared.limits().requestBytes());

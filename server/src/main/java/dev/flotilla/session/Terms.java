@@ -34,7 +34,7 @@ final class Terms {
   private volatile @Nullable String interruption;
   private long rowsRead;
 
-  Terms(Sessions.Shared shared, Backing backing) {
+  Terms(SessionResources shared, Backing backing) {
     this.backing = backing;
     this.requestMillis = shared.limits().requestMillis();
     this.nanoClock = shared.nanoClock();

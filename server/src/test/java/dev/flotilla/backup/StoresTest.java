@@ -49,7 +49,7 @@ class StoresTest {
   }
 
   private static String placeAt(String endpoint) {
-    var bucket = new BackupSettings.Bucket("b", "", "r", URI.create(endpoint), "id", "secret");
+    var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), "id", "secret");
     return new BackupSettings(null, bucket, 60L).place();
   }
 
@@ -158,8 +158,7 @@ class StoresTest {
     server.createContext("/", handler);
     URI endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
     return new S3Store(
-        new BackupSettings.Bucket("backups", "", "here", endpoint, "id", "secret"),
-        _ -> Duration.ofSeconds(4));
+        new S3Bucket("backups", "", "here", endpoint, "id", "secret"), _ -> Duration.ofSeconds(4));
   }
 
   private static String page(boolean isTruncated, String... names) {
