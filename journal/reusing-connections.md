@@ -77,7 +77,7 @@ A whole stream, from its request's bytes to its answer's, over pages in memory:
 ```sh
 bin/flotilla --version && mvn -q -Dquick test-compile
 "$(bin/find-jdk)/bin/java" --enable-native-access=ALL-UNNAMED \
-  -cp 'target/test-classes:target/program/*' dev.flotilla.session.SessionBenchmark
+  -cp 'target/test-classes:target/program/*' dev.flotilla.sql.SessionBenchmark
 ```
 
 One run on the machine of the benchmarks, at a load average of about 30, with SQLite 3.54.1. Runs differ by up to a half.

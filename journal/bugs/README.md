@@ -14,7 +14,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
-| [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
+| [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | open | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
@@ -36,20 +36,20 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
 | [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` and `aSortThatNeedsOverHalfOfTheFreeRoomWorks` are expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
-| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | partly fixed | `StoredColumnsTest.anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`; expected to fail: `session.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson` | none |
+| [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | partly fixed | `StoredColumnsTest.anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`; expected to fail: `sql.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson` | none |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
 | [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | partly fixed | `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes |
 | [One JSON column left a trigger's copy unprotected, and makes an UPDATE be refused](sql11-json-guess-unprotects.md) | D4, O19, P19 | partly fixed | `StoredColumnsTest.aTriggersCopyIsProtectedBesideWhatMayBeWrittenJson`; `anyUpdateWorksBesideAnInputThatOnlyLooksLikeJson`, expected to fail | such a table [refuses](last8-stored-column-refusals.md) an `UPDATE` of a stale row if a trigger may read a stored column, as other tables do |
-| [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
-| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
-| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `session.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
+| [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `sql.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
+| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
+| [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `sql.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [A busy WebSocket with no open stream was cut at a clean stop, with no goodbye](streams10-open-loop-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail | no socket runs anything new in a stop's last second |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
-| [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
-| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | fixed, but for a limit | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `consensus.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
-| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | fixed, but for a limit | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine). |
+| [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `sql.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
+| [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | fixed, but for a limit | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `raft.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
+| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | fixed, but for a limit | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `raft.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine). |
 | [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | fixed, but for a stated limit | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `SqliteLimitsTest` | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
 | [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | a limit | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
 | [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | a limit | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
@@ -62,7 +62,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | fixed, but for a limit | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
 | [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | fixed, but for a stated limit | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `SqliteLimitsTest` | a table with such a conflict is updated up to nine times; not measured |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | fixed, but for a limit | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
-| [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | fixed, but for a limit | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
+| [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | fixed, but for a limit | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `sql.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
 | [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
 | [A new default was refused for rows that already broke a foreign key](alter-column-old-foreign-key.md) | P17 | fixed | `AlterColumnTest.onlyReferencesThatItWouldBreakStopIt` | not measured |
 | [ALTER COLUMN could not retype a column of a table with 2,000 columns](alter-column-widest-table.md) | P17 | fixed | `AlterColumnTest.theWidestTableIsRetypedAndKeepsItsRowids` | such a table's rows are written twice |
@@ -70,7 +70,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [An import succeeded, and then every insert failed](app-import-unknown-function.md) | P21 | fixed | RequirementsTest | An import compiles five statements for each table and view. Not measured. |
 | [A join with USING was billed no reads](app-join-using-unbilled.md) | U5 | fixed | UnreportedReadsTest | About 25 µs when such a statement is compiled. |
 | [LIKE and GLOB matched no blob, so NOT LIKE deleted rows that match](app-like-blob.md) | P15 | fixed | PatternsTest, PatternDifferentialTest, PatternUpgradeTest | 43 ns for each row that a pattern is tested on, and about 18 µs for a pattern that an index serves. |
-| ['localtime' followed the leader's time zone](app-localtime.md) | none listed | fixed | session.EnvironmentTest | none |
+| ['localtime' followed the leader's time zone](app-localtime.md) | none listed | fixed | sql.EnvironmentTest | none |
 | [On Arm's SQLite, an upgrade threw, and a dump's extreme reals lost their last bit](arm-sqlite-untested.md) | O19, P20 | fixed | `IndexUpgradeTest` and `ConversionTest.everyRealAndEveryByteSurvivesADump`, run by `bin/test-arm-sqlite` | a dump writes a real above about 1e60 or below about 1e-60 as a product |
 | [After the override, an export gave a database as it was at its move](backup-export-after-override.md) | O30 | fixed | RestoreTest.databaseThatItsShardLostHasItsLastStateFromTheEraBefore, earlierStayNeverStandsInForOneThatWasLost | none |
 | [A restored fleet kept a database frozen for a move that it had lost](backup-fleet-frozen-move.md) | O33, C2, B4 | fixed | CatchUpTest.freezeForMoveThatTheCatalogLacksIsUndone | none |
@@ -194,7 +194,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [Over HTTPS, a client that shut down its sending side got no answer](edge-tls-half-close.md) | P10 | fixed | `e2e/src/deployment.test.ts`, "answers a client that ends its side of TLS after the request" | clients' TLS runs on the JDK's engine, not BoringSSL; not measured |
 | [Half an emoji in a cursor closed the whole WebSocket](edge-unusable-cursor.md) | P7 | fixed | `SocketTest.orItsOwnCursor` | none |
 | [A rotated group token could still fill a database by upload](edge-upload-after-rotation.md) | S8 | fixed | `LongTransfersTest.noPartPassesAfterAGroupsRotation`, `norAfterItsTokensExpiry` | an upload fails if its token expires before its last part |
-| [A leader's clock that jumped ahead while a member was down gave a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | fixed | `CommitTimeTest`, `WrongClocksTest`, `backup.RestoreTest.timeThatAWrongClockLeavesInDoubtIsRefused` | A host's first term after its start serves one round trip later, or 1 s if two clocks disagree and the third is silent. A doubtful commit makes restores to the time between the two clocks get 400. |
+| [A leader's clock that jumped ahead while a member was down gave a wrong past](fast-leader-beside-silent-member.md) | C16, C17 | fixed | `CommitTimeTest`, `WrongClocksTest`, `backup.upload.RestoreTest.timeThatAWrongClockLeavesInDoubtIsRefused` | A host's first term after its start serves one round trip later, or 1 s if two clocks disagree and the third is silent. A doubtful commit makes restores to the time between the two clocks get 400. |
 | [Three routing replicas in one or two sites could not spare one](fleet-clean-status-no-spare.md) | O10, F8 | fixed | `QuorumsTest` | in one site a create waits for two disks, not one. In two sites of which one has a single replica, an entry can be published without reaching that one, so it cannot answer a list alone. Not measured. |
 | [Draining an edge took its calls off the audit list](fleet-drained-audit.md) | S26, S27 | fixed | `AuditTest.anEdgesCallsOutlastTheDisksOfAllEdgesAndOfEachHostInTurn` | See [the audit list in the ledger](../audit-in-the-ledger.md). |
 | [A forgotten routing node captured the edge of its site](fleet-forgotten-replica.md) | S8, O4, O6, O9 | fixed | `StaleRoutingTest.anEdgeTurnsToTheNextReplicaForRotationsAndRevocations`, `aNodeHearsOfTheFleetFromACurrentReplicaAndThenAsksThatFirst` | while replicas are out of date, a question about an account or the shards goes to up to three. Not measured. |
@@ -203,7 +203,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A restarted edge refused API tokens just after it was ready](fleet-ready-before-tokens.md) | B7 | fixed | `StaleRoutingTest`, as in [the main entry](routing-revoked-token-after-pause.md) | none of its own |
 | [A refused fleet apply had been half carried out](fleet-refused-apply.md) | O5, O4 | fixed | `e2e/src/elastic.alone.ts` | none |
 | [One site's loss stopped a shard for good, if a replica was moving between two of its hosts](fleet-site-lost-in-move.md) | F8, F9, B7 | fixed | `HealingTest.aLeaverAndItsReplacementMayFailTogether`, `MembershipsTest`, the simulator's `OUTLASTS_A_SITE` | A new field in a shard's membership, which older releases would misread: one reason for protocol 3 and store format 3 |
-| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `noStatementUsesAnIndexUntilItHasBeenRebuilt`, `IndexBacklogTest`, `StaleIndexesTest`; for the refusal, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then |
+| [A partial index from an older SQLite kept rows that it should not have](fleet-stale-partial-index.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `noStatementUsesAnIndexUntilItHasBeenRebuilt`, `IndexBacklogTest`, `StaleIndexesTest`; for the refusal, `sql.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail | one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then |
 | [A second routing node in one of three sites made that site's loss stop all changes](fleet-uneven-sites.md) | F8, F9, O4 | fixed | `VotersTest.aSecondReplicaInOneOfThreeSitesDoesNotMakeThatSiteIndispensable`, `thatReplicaTakesTheVoteOfItsNeighbourWhenThatIsAway`, `QuorumsTest` | none |
 | [The systemd unit did not let a control node write the embedded store](fleet-unit-embedded-store.md) | none listed; the default of `catalog_url` | fixed | none: it takes a machine that runs systemd | a node may write its own folder in `/etc/flotilla` |
 | [flotilla up overwrote an operator's fleet folder](fleet-up-in-fleet-folder.md) | O2, O5 | fixed | `e2e/src/elastic.alone.ts`, "keeps `flotilla up` out of its folder" | none |
@@ -278,10 +278,10 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A plain drain left gaps in the backup](ops5-drain-leaves-gap.md) | O27, O30, F21 | fixed | `LeaderLogTest.newcomerLeadsOnlyOnceTheBackupHasPassedItsSnapshot`, `leaderThatStopsSoonAfterARefillLeavesNoGap` | In a fleet with a backup, a newcomer gets its vote up to 4 s later, and 10 s later if the store is down. |
 | [The status is clean while a certificate has expired](ops5-expired-certificate-clean-status.md) | O10 | fixed | `node.CertificateWatchTest.oneThatHasExpiredIsMoreThanAWarning` | that node's `/ready` fails until the certificate is renewed |
 | [A `fleet restore` that was cut short among the nodes' folders could not be run again](ops5-fleet-restore-cut-short.md) | O33 | fixed | `backup-s3.test.ts`, "brings back the fleet" | none |
-| [A list of the bucket that breaks off is not asked for again](ops5-list-breaks-off.md) | O30 | fixed | `backup.StoresTest.answerThatBreaksOffIsAskedForAgain` | one more copy in memory of each object that is read |
+| [A list of the bucket that breaks off is not asked for again](ops5-list-breaks-off.md) | O30 | fixed | `backup.blob.StoresTest.answerThatBreaksOffIsAskedForAgain` | one more copy in memory of each object that is read |
 | [With one host on an old fleet file, the backup claimed writes that it lacked](ops5-old-file-splits-backup.md) | O27, O6, O29, O30 | fixed | `FleetStatusTest.aBackupThatGoesToTwoPlacesCoversNothing`, `VerifierTest.aLogThatEndsLongBeforeTheCatalogsIsAFault` | `backup verify` exits with 3 while a shard's backup is over 20 s behind the catalog's. |
-| [A restored fleet shut out a node that the lost fleet had forgotten](ops5-restore-with-forgotten-node.md) | O33 | fixed | `backup.RestoreTest.andThoseThatTheLostFleetHadForgotten` | none |
-| [A time before the backup began is refused with a wrong reason](ops5-time-before-backup.md) | O30 | fixed | `backup.RestoreTest.timeBeforeTheBackupBeganIsRefusedWithItsStart` | none |
+| [A restored fleet shut out a node that the lost fleet had forgotten](ops5-restore-with-forgotten-node.md) | O33 | fixed | `backup.upload.RestoreTest.andThoseThatTheLostFleetHadForgotten` | none |
+| [A time before the backup began is refused with a wrong reason](ops5-time-before-backup.md) | O30 | fixed | `backup.upload.RestoreTest.timeBeforeTheBackupBeganIsRefusedWithItsStart` | none |
 | [`backup verify` reported faults in a sound backup while old objects expired](ops5-verify-races-retention.md) | O29 | fixed | `VerifierTest.whatExpiresMeanwhileIsNoFault` | one more look-up for each log |
 | [One fast clock made a restore from the backup give an older state](ops6-fast-clock-cuts-backup.md) | O27, O30 | fixed | `UploaderTest.objectsAreDatedByTheAgreedClockAndNotByTheNodes`, `RestoreTest.fastClockOfTheFirstReleaseThatWasPutRightHidesNoWrite` | A new leader's first upload waits up to 2 s for the first comparison of clocks. A restore to a time reads 10 s more of the log. |
 | [After a fleet's restore, a database that had just moved was in the usage list twice](ops6-restore-lists-moved-twice.md) | O33 | fixed | `BillingTest.aMoveWhoseSourceNeverFrozeIsNoDelete` | None. |
@@ -428,7 +428,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A waiting request's stored SQL was charged to nobody](tenant-waiting-writers-keep-stored-sql.md) | S15, O26 | fixed | `WaitingRequestsTest.storedSqlCountsAgainstTheAccountButLeavesRoomForTheCommit`, which measures the heap; `StreamHandoffTest.whatIsHeldBackCountsAgainstItsAccount` | a request on an open stream can get 429 when its own account has its share of the host |
 | [Small answers piled up on WebSockets, outside their account's share](tenant-ws-slow-reader.md) | S15 | fixed | `SocketTest.aClientThatTakesNoAnswersHasNoMoreOfItsRequestsRun`; `BudgetTest.smallAnswersThatPileUpOnOneConnectionCountAgainstTheirAccount` | two updates of a shared map for each message and answer; not measured |
 | [A WebSocket's stored SQL was multiplied outside the edge's budget](tenant-ws-stored-sql.md) | S15, O26 | fixed | `SocketTest.storedTextsAreChargedForEachUse` | not measured |
-| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | refused loudly | `consensus.OldDiskTest`; for rebooted machines, `sim.fleet.WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard` and `e2e/src/set-back.test.ts` | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
+| [Two old disks of one shard lose writes unnoticed](two-old-disks.md) | B8, F12 | refused loudly | `raft.recovery.OldDiskTest`; for rebooted machines, `sim.fleet.WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard` and `e2e/src/set-back.test.ts` | two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override. |
 | [An unfinished commit's parts were removed in one step](unfinished-commit-one-step.md) | F3, D28 | fixed | `SpilledCommitTest.whatALostLeaderLeftOfItGoesInSteps` | that database's next write waits one round of the log for each 16 MiB that was left; a new command |
 | [The upgrade from 0.3.0 could drop audit entries](upgrade-drops-audit-entries.md) | S26, S27 | fixed, and never released | `AuditTest.anUpgradeKeepsMoreEntriesThanTheLedgerHasRoomFor` | Until new calls replace them, the ledger's shards hold what the edges had held, which is at most about 100 MB for each edge. |
 | [The upgrade emptied an FTS4 index that it had just rebuilt](upgrade-empties-fts4.md) | O19, D4 | fixed | `IndexUpgradeTest.aRebuiltFts4IndexOutlastsALaterStepThatIsUndone` | none |

@@ -2,7 +2,7 @@
 
 - **Promise:** none listed
 - **State:** fixed
-- **Test:** session.EnvironmentTest
+- **Test:** sql.EnvironmentTest
 - **Cost:** none
 
 A review of the code found it.

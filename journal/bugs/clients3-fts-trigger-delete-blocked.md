@@ -9,7 +9,7 @@ Found by an independent test of clients. With the triggers of SQLite's manual fo
 
 **Cause.** FTS5's command to take a row out is spelled as an `INSERT`, and a trigger's insert into a virtual table counted as adding rows.
 
-**Fix.** The schema's reader notes each trigger whose inserts into a table are all `INSERT INTO t (t, ...) VALUES ('delete', ...)` (`session/Unindexing`). The authorizer names
+**Fix.** The schema's reader notes each trigger whose inserts into a table are all `INSERT INTO t (t, ...) VALUES ('delete', ...)` (`sql/schema/Unindexing`). The authorizer names
 the trigger of each write, and those count as deletes. Other spellings, such as `INSERT ... SELECT 'delete'`, still count as inserts.
 The authorizer gives only the name, so a temporary trigger, or one made in the same transaction, can pass for its namesake. [The ceiling](clients3-delete-grows-past-limit.md) bounds what that takes.
 

@@ -2,7 +2,7 @@
 
 - **Promise:** P15, P19
 - **State:** open
-- **Test:** `session.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt`
+- **Test:** `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt`
 - **Cost:** none
 
 An independent test of clients found it. The ordinary table `pages_content`, behind the FTS5 table `pages`, gets "may not be modified".

@@ -11,7 +11,7 @@ mark in shared memory still vouched for the old disk. It voted at once, with a l
 **Cause.** Only the machine was asked whether the disk was current, and it could not know of the run elsewhere.
 
 **Fix.** The peers can know. The run elsewhere had no mark, so it recovered, and a recovery asks every other voter. Each recovery now begins a numbered *life*, which
-those voters store before they answer. They ignore a member that speaks from an earlier one and tell it so, and it then recovers as after a reboot (`consensus/Lives`).
+those voters store before they answer. They ignore a member that speaks from an earlier one and tell it so, and it then recovers as after a reboot (`raft/log/Lives`).
 
 | Try | Result |
 |---|---|

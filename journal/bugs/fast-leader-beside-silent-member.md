@@ -2,7 +2,7 @@
 
 - **Promise:** C16, C17
 - **State:** fixed
-- **Test:** `CommitTimeTest`, `WrongClocksTest`, `backup.RestoreTest.timeThatAWrongClockLeavesInDoubtIsRefused`
+- **Test:** `CommitTimeTest`, `WrongClocksTest`, `backup.upload.RestoreTest.timeThatAWrongClockLeavesInDoubtIsRefused`
 - **Cost:** A host's first term after its start serves one round trip later, or 1 s if two clocks disagree and the third is silent. A doubtful commit makes restores to the time between the two clocks get 400.
 
 The soak of seed 64 showed it once. A leader's clock was six hours ahead while another host was lost. A restore to a time after the first write got 200, and gave the empty database.

@@ -2,7 +2,7 @@
 
 - **Promise:** O19, D4
 - **State:** fixed
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `noStatementUsesAnIndexUntilItHasBeenRebuilt`, `IndexBacklogTest`, `StaleIndexesTest`; for the refusal, `session.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `noStatementUsesAnIndexUntilItHasBeenRebuilt`, `IndexBacklogTest`, `StaleIndexesTest`; for the refusal, `sql.KnownBugsTest.anIndexThatRelease020LeftStaleIsMendedBeforeTheFirstStatementHoweverLongThatTakes`, expected to fail
 - **Cost:** one check and one commit for each database with such indexes, and page 1 is copied at each commit; not measured. Where the check does not fit in one request, every computed index is rewritten, and requests are slow until then
 
 **Found by** an independent test of upgrades.

@@ -2,7 +2,7 @@
 
 - **Promise:** B8, F14
 - **State:** fixed, but for a limit
-- **Test:** `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `consensus.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail
+- **Test:** `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `raft.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail
 - **Cost:** A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed.
   A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine).
 
@@ -11,7 +11,7 @@ The follower copied the leader, and the next scrub replaced the third copy by tw
 
 **Cause.** Only pages have a checksum of their own, so other damage is found only by comparing copies. A copy of a copy counted as a second witness.
 
-**Fix.** A replica stores the nodes through which its state has come by snapshot (`consensus/Lineage`), until a scrub finds it right.
+**Fix.** A replica stores the nodes through which its state has come by snapshot (`raft/core/DamageSources`), until a scrub finds it right.
 
 - A majority prevails only if it is unanimous, or has two copies with no node in common. Otherwise nothing is replaced, and the status names the sides.
 - A voter is not removed if no two of the remaining copies are unrelated. The leader scrubs at once, with the leaver, and goes on if that clears them. It does not wait while some voter has been unfit for 1.5 s, since that scrub could not end.

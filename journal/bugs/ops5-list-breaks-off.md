@@ -2,7 +2,7 @@
 
 - **Promise:** O30
 - **State:** fixed
-- **Test:** `backup.StoresTest.answerThatBreaksOffIsAskedForAgain`
+- **Test:** `backup.blob.StoresTest.answerThatBreaksOffIsAskedForAgain`
 - **Cost:** one more copy in memory of each object that is read
 
 An independent test of the operator's tools left this as a lead. With MinIO behind a proxy that cut each answer once, `backup export` failed with "Could not parse XML response" or "Premature EOF". Every restore lists through the same code.

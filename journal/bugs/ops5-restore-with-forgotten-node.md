@@ -2,7 +2,7 @@
 
 - **Promise:** O33
 - **State:** fixed
-- **Test:** `backup.RestoreTest.andThoseThatTheLostFleetHadForgotten`
+- **Test:** `backup.upload.RestoreTest.andThoseThatTheLostFleetHadForgotten`
 - **Cost:** none
 
 An independent test of backups found it, with a topology that still listed a forgotten edge. The others refused that edge, and the CLI, which used it, saw a dead fleet.

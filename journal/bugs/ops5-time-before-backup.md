@@ -2,7 +2,7 @@
 
 - **Promise:** O30
 - **State:** fixed
-- **Test:** `backup.RestoreTest.timeBeforeTheBackupBeganIsRefusedWithItsStart`
+- **Test:** `backup.upload.RestoreTest.timeBeforeTheBackupBeganIsRefusedWithItsStart`
 - **Cost:** none
 
 An independent test of the operator's tools left this as a lead. `backup export --at` with such a time said "the backup has no organization acme", though the backup had it.

@@ -2,7 +2,7 @@
 
 - **Promise:** P24, O19
 - **State:** partly fixed
-- **Test:** `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `session.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail
+- **Test:** `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `sql.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail
 - **Cost:** none
 
 **Found by** an independent test of this round's SQL fixes. Both give an error, and lose nothing.

@@ -2,7 +2,7 @@
 
 - **Promise:** U19, S15
 - **State:** partly fixed
-- **Test:** `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `session.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail
+- **Test:** `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail
 - **Cost:** none
 
 Known bug 4.6. One expression with many slow calls, such as `length` of megabytes, reaches none of SQLite's checks. Its request is answered a second after its time, and the database's other streams end. Its worker ran on.

@@ -2,7 +2,7 @@
 
 - **Promise:** O17, O19
 - **State:** partly fixed
-- **Test:** `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `session.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail
+- **Test:** `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `sql.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail
 - **Cost:** none
 
 An independent test of upgrades saw it once. SQLite 3.40 did not hold generated columns to a `STRICT` table's types. 3.54 does whenever it computes one, so `SELECT *` and the dump failed,

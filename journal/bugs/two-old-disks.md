@@ -2,7 +2,7 @@
 
 - **Promise:** B8, F12
 - **State:** refused loudly
-- **Test:** `consensus.OldDiskTest`; for rebooted machines, `sim.fleet.WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard` and `e2e/src/set-back.test.ts`
+- **Test:** `raft.recovery.OldDiskTest`; for rebooted machines, `sim.fleet.WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard` and `e2e/src/set-back.test.ts`
 - **Cost:** two provably old disks stop their shards even if the third member has every write. So does a whole fleet that is set back under its marks, until an override.
 
 The manual admits it (known bug 1.2). A write is acknowledged on two disks. If both are replaced by older copies before the third has it, no copy of it exists.

@@ -2,7 +2,7 @@
 
 - **Promise:** U5
 - **State:** fixed, but for a limit
-- **Test:** BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `session.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail
+- **Test:** BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `sql.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail
 - **Cost:** One update of a record on each replica for each database that was read in a second. Not measured.
 
 The manual stated it (known bug 2.7). There is no script.

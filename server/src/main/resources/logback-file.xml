@@ -11,7 +11,7 @@
       <checkIncrement>1 second</checkIncrement>
     </triggeringPolicy>
     <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
-      <layout class="dev.flotilla.node.JsonLines"/>
+      <layout class="dev.flotilla.node.JsonLog"/>
     </encoder>
   </appender>
   <!-- A node's last words also go to standard error, in case the file's disk is the trouble. -->

@@ -1,5 +1,6 @@
 package dev.flotilla;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -13,10 +14,12 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.flotilla.raft.core.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The shape of the program. */
@@ -27,7 +30,7 @@ class ArchitectureTest {
           List.of("wire", "runtime"),
           List.of("limits", "storage", "transport"),
           List.of("fleet", "protocol"),
-          List.of("consensus", "sqlite", "session", "pages", "catalog"),
+          List.of("raft", "sqlite", "sql", "pages", "catalog"),
           List.of("shard"),
           List.of("routing", "usage"),
           List.of("control", "object", "host"),
@@ -41,7 +44,7 @@ class ArchitectureTest {
       List.of(
           "fleet",
           "protocol",
-          "consensus",
+          "raft",
           "pages",
           "catalog",
           "shard",
@@ -116,7 +119,52 @@ class ArchitectureTest {
         List.of(
             List.of("host.state"),
             List.of("host.leader"),
-            List.of("host.move", "host.copy", "host.history")));
+            List.of("host.move", "host.copy", "host.history", "host.dedup", "host.disk"),
+            List.of("host.services"),
+            List.of("host.usage"),
+            List.of("host.query")));
+  }
+
+  @Test
+  void sqlIsLayered() {
+    checkOrder("sql", "text", "schema", "resource", "sandbox", "connection", "alter", "pipeline");
+  }
+
+  @Test
+  void raftIsLayered() {
+    checkOrder("raft", "log", "core", "driver", "snapshot", "recovery");
+  }
+
+  @Test
+  void backupIsLayered() {
+    checkOrder("backup", "blob", "archive", "upload", "restore");
+  }
+
+  @Test
+  void apiIsLayered() {
+    checkOrder("edge.api", "route", "hrana", "rest");
+  }
+
+  /** The roles of Raft are public only for its own packages. */
+  @Test
+  void othersLeaveRaftsCoreAlone() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.flotilla.raft..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(packages(List.of("raft.core", "raft.snapshot")))
+                .and(DescribedPredicate.not(equivalentTo(Tuning.class))))
+        .check(PROGRAM);
+  }
+
+  @Test
+  void eachClassNameHasOneMeaning() {
+    assertThat(PROGRAM.that(JavaClass.Predicates.TOP_LEVEL_CLASSES))
+        .filteredOn(type -> !type.getPackageName().startsWith("dev.flotilla.wire"))
+        .map(JavaClass::getSimpleName)
+        .filteredOn(name -> !name.equals("package-info"))
+        .doesNotHaveDuplicates();
   }
 
   /** A leader's helpers see it as a {@code ShardLeader}, and an object sees a {@code ShardPort}. */
@@ -190,6 +238,10 @@ class ArchitectureTest {
                 "a call that hides errors, in place of FileChecks",
                 access -> SILENT_FILE_CALLS.matcher(access.getTarget().getFullName()).lookingAt()))
         .check(PROGRAM);
+  }
+
+  private static void checkOrder(String parent, String... lowestFirst) {
+    checkLayers(Stream.of(lowestFirst).map(name -> List.of(parent + "." + name)).toList());
   }
 
   private static void checkLayers(List<List<String>> layers) {

@@ -19,7 +19,7 @@ final class ApiTokenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     String token = own.apiToken();
-    own.print(Api.object().put("api_token", token), token);
+    own.print(ManagementClient.object().put("api_token", token), token);
     return 0;
   }
 
@@ -29,7 +29,7 @@ final class ApiTokenCommand implements Callable<Integer> {
           String name,
       @Mixin Target target)
       throws IOException {
-    JsonNode created = tokens(target, name).post(Api.object());
+    JsonNode created = tokens(target, name).post(ManagementClient.object());
     target.print(created, created.path("token").asText());
   }
 
@@ -49,14 +49,14 @@ final class ApiTokenCommand implements Callable<Integer> {
       @Mixin Prompt prompt,
       @Mixin Target target)
       throws IOException {
-    Api api = tokens(target, name);
+    ManagementClient api = tokens(target, name);
     prompt.confirm("Whoever holds the API token " + name + " will be locked out.", name);
     target.print(api.delete(), "Revoked the API token " + name + ".");
   }
 
-  private static Api tokens(Target target, String... name) throws IOException {
+  private static ManagementClient tokens(Target target, String... name) throws IOException {
     Target.Organization organization = target.organization();
-    return new Api(target.edge(), "/v1/auth/api-tokens", organization.token())
+    return new ManagementClient(target.edge(), "/v1/auth/api-tokens", organization.token())
         .at(name)
         .with(Map.of("organization", organization.slug()));
   }

@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import dev.flotilla.backup.Backup;
-import dev.flotilla.backup.DatabaseRestore;
-import dev.flotilla.backup.Verifier;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Verifier;
+import dev.flotilla.backup.restore.DatabaseRestore;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.wire.catalog.Group;
 import java.io.IOException;
@@ -112,7 +112,7 @@ final class BackupCommand {
     DatabaseRestore.Restored restored = wanted.writeTo(partial, target);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     target.print(
-        Api.object()
+        ManagementClient.object()
             .put("id", restored.id())
             .put("last_commit", restored.lastCommit().toString())
             .put("bytes", restored.bytes()),
@@ -128,7 +128,7 @@ final class BackupCommand {
   int verify(@Mixin Target target) throws IOException {
     List<Verifier.Report> reports = Verifier.verify(backupOf(target));
     Table table = new Table().row("LOG", "FROM", "LAST CHANGE", "OBJECTS", "SIZE");
-    ArrayNode logs = Api.object().arrayNode();
+    ArrayNode logs = ManagementClient.object().arrayNode();
     StringBuilder notes = new StringBuilder();
     for (Verifier.Report it : reports) {
       table.row(
@@ -150,7 +150,7 @@ final class BackupCommand {
     }
     boolean sound = reports.stream().allMatch(it -> it.faults().isEmpty());
     target.print(
-        Api.object().put("sound", sound).set("logs", logs),
+        ManagementClient.object().put("sound", sound).set("logs", logs),
         table + "\n\n" + notes + (sound ? "The backup is sound." : "The backup has faults."));
     return sound ? 0 : FAULTY;
   }

@@ -50,7 +50,10 @@ final class DbCommand {
       throws IOException {
     checkArgument(time == null || source != null, "--at needs --from, the database to branch");
     ObjectNode body =
-        Api.object().put("name", name).put("group", group).put("expiration", expiration);
+        ManagementClient.object()
+            .put("name", name)
+            .put("group", group)
+            .put("expiration", expiration);
     if (source != null) {
       body.putObject("seed").put("type", "database").put("name", source).put("timestamp", time);
     }
@@ -130,7 +133,7 @@ final class DbCommand {
       @Mixin Target target)
       throws IOException {
     ObjectNode changes =
-        Api.object()
+        ManagementClient.object()
             .put("block_reads", blockReads)
             .put("block_writes", blockWrites)
             .put("delete_protection", deleteProtection)
@@ -140,7 +143,7 @@ final class DbCommand {
       Long bytes = Sizes.parseLimit(sizeLimit);
       changes.put("size_limit", bytes == null ? "0" : bytes.toString());
     }
-    Api configuration = target.account().at("databases", name, "configuration");
+    ManagementClient configuration = target.account().at("databases", name, "configuration");
     JsonNode answer = changes.isEmpty() ? configuration.get() : configuration.patch(changes);
     long limit = answer.path("size_limit").asLong();
     target.print(
@@ -165,7 +168,7 @@ final class DbCommand {
       @Mixin Target target)
       throws IOException {
     checkArgument(time != null || source != null, "say what to restore, with --at, --from or both");
-    ObjectNode body = Api.object().put("source", source).put("timestamp", time);
+    ObjectNode body = ManagementClient.object().put("source", source).put("timestamp", time);
     JsonNode answer =
         target.account().at("databases", name, "restore").within(Duration.ofHours(1)).post(body);
     target.print(answer, "Restored database " + name + ". Its history can undo that.");
@@ -177,7 +180,7 @@ final class DbCommand {
       @Mixin Prompt prompt,
       @Mixin Target target)
       throws IOException {
-    Api database = target.account().at("databases", name);
+    ManagementClient database = target.account().at("databases", name);
     prompt.confirm("This deletes " + name + " and all its data, for good.", name);
     target.print(database.idempotent(HttpMethod.DELETE, null), "Deleted database " + name + ".");
   }

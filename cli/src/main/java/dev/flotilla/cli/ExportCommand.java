@@ -65,7 +65,7 @@ final class ExportCommand implements Callable<Integer> {
     try (FileOutputStream output = new FileOutputStream(partial.toFile())) {
       exportTo(output);
       if (!isDump() && !noVectorGraphs) {
-        try (var _ = new Progress("Finishing the file")) {
+        try (var _ = new ProgressBar("Finishing the file")) {
           VectorExport.addGraphs(partial);
         }
       }
@@ -74,7 +74,10 @@ final class ExportCommand implements Callable<Integer> {
     long bytes = Files.size(partial);
     Files.move(partial, path, ATOMIC_MOVE);
     target.print(
-        Api.object().put("database", name).put("file", path.toString()).put("bytes", bytes),
+        ManagementClient.object()
+            .put("database", name)
+            .put("file", path.toString())
+            .put("bytes", bytes),
         "Exported %s to %s (%s).".formatted(name, file, Sizes.format(bytes)));
     return 0;
   }
@@ -102,7 +105,7 @@ final class ExportCommand implements Callable<Integer> {
 
   private void exportTo(OutputStream output) throws IOException {
     try (DatabaseStreams streams = new DatabaseStreams(target, name);
-        Progress progress = new Progress("Taking a snapshot")) {
+        ProgressBar progress = new ProgressBar("Taking a snapshot")) {
       HttpResponse<InputStream> response = streams.download(isDump() ? "dump" : "export");
       long total = response.headers().firstValueAsLong("Flotilla-File-Bytes").orElse(0);
       try {

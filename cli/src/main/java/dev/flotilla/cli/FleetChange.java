@@ -27,7 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Takes a running fleet and its folder from one fleet file to the next, with a call a node. */
-record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile fleet) {
+record FleetChange(ManagementClient admin, FleetFolder folder, FleetFile earlier, FleetFile fleet) {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(2);
 
@@ -106,7 +106,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
 
   /** By a drain, which is short for a node that has never run, and safe for any. */
   private JsonNode takeBack(String name, ObjectNode sent) throws InterruptedException {
-    Api node = admin.at("nodes", name);
+    ManagementClient node = admin.at("nodes", name);
     var _ = node.put(sent.put("revision", fleet.revision()).put("drain", true));
     Stopwatch waited = Stopwatch.createStarted();
     while (!State.DRAINED.equals(running().get(name))) {
@@ -160,7 +160,7 @@ record FleetChange(Api admin, FleetFolder folder, FleetFile earlier, FleetFile f
   }
 
   private JsonNode body(NodeEntry node) {
-    return Api.object()
+    return ManagementClient.object()
         .put("site", node.site())
         .put("region", node.region())
         .putPOJO("roles", ClusterFiles.roles(node))

@@ -155,7 +155,7 @@ final class FleetCommand {
       text.append("Start each new node from its folder in %s/nodes.%n".formatted(folder.dir()));
     }
     text.append("Follow the fleet with `flotilla status`.");
-    target.print(Api.object().putPOJO("nodes", changed), text);
+    target.print(ManagementClient.object().putPOJO("nodes", changed), text);
   }
 
   private static Set<Topology.Node> shape(FleetFile fleet) {

@@ -3,7 +3,7 @@ package dev.flotilla.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.flotilla.backup.CatalogRestore;
+import dev.flotilla.backup.restore.CatalogRestore;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;

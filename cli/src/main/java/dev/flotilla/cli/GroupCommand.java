@@ -25,7 +25,7 @@ final class GroupCommand {
           @Nullable String location,
       @Mixin Target target)
       throws IOException {
-    JsonNode body = Api.object().put("name", name).put("location", location);
+    JsonNode body = ManagementClient.object().put("name", name).put("location", location);
     target.print(target.account().at("groups").post(body), "Created group " + name + ".");
   }
 

@@ -74,11 +74,11 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private void importFrom(InputStream input, long length) throws IOException {
-    ObjectNode body = Api.object().put("name", name).put("group", group);
+    ObjectNode body = ManagementClient.object().put("name", name).put("group", group);
     body.putObject("seed").put("type", "database_upload");
     JsonNode created = target.account().at("databases").idempotent(HttpMethod.POST, body);
     try (DatabaseStreams streams = new DatabaseStreams(target, name);
-        Progress progress = new Progress("Uploading")) {
+        ProgressBar progress = new ProgressBar("Uploading")) {
       streams.upload(progress.watch(input, length, "Uploading", "Checking and storing"), length);
     } catch (IOException e) {
       if (e instanceof DatabaseStreams.RefusedException refusal && refusal.appliedNothing()) {
@@ -95,7 +95,7 @@ final class ImportCommand implements Callable<Integer> {
 
   /** An upload is also refused because someone else has written to the database meanwhile. */
   private void deleteIfEmpty() throws IOException {
-    Api database = target.account().at("databases", name);
+    ManagementClient database = target.account().at("databases", name);
     if (database.at("usage").get().at("/database/usage/storage_bytes").asLong(1) == 0) {
       database.idempotent(HttpMethod.DELETE, null);
     }

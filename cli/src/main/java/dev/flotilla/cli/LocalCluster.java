@@ -82,7 +82,8 @@ final class LocalCluster {
   void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
     await(http, cluster, status -> status.hasNonNull("sequencer") && hasEveryReplica(status));
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
-    new ShardRestores(new Api(edge, "/admin/v1", cluster.adminToken()), /* acceptOlder= */ false)
+    new ShardRestores(
+            new ManagementClient(edge, "/admin/v1", cluster.adminToken()), /* acceptOlder= */ false)
         .restoreAll();
   }
 

@@ -34,9 +34,9 @@ final class MoveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Api move =
+    ManagementClient move =
         target.admin().at("organizations", target.organization().slug(), "databases", name, "move");
-    JsonNode state = move.post(Api.object().put("shard", shard));
+    JsonNode state = move.post(ManagementClient.object().put("shard", shard));
     while (!noWait && isMoving(state)) {
       Thread.sleep(POLL);
       state = move.get();

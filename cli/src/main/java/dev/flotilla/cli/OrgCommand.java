@@ -36,7 +36,7 @@ final class OrgCommand {
     private @Nullable Long historySeconds;
 
     ObjectNode toJson() {
-      ObjectNode body = Api.object();
+      ObjectNode body = ManagementClient.object();
       if (storageLimit != null) {
         body.put("storage_limit_bytes", Sizes.parseLimit(storageLimit));
       }

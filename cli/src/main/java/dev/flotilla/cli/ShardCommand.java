@@ -40,7 +40,7 @@ final class ShardCommand {
           target
               .admin()
               .at("shards", Integer.toString(shard), "override")
-              .post(Api.object().put("accept_data_loss", true));
+              .post(ManagementClient.object().put("accept_data_loss", true));
       target.print(
           answer, "Shard " + shard + " has a leader. `flotilla status` names what it has lost.");
     }
@@ -72,7 +72,7 @@ final class ShardCommand {
     Collection<JsonNode> answers =
         shards == null ? restores.restoreAll() : restores.restore(shards);
     target.print(
-        Api.object().putPOJO("shards", answers),
+        ManagementClient.object().putPOJO("shards", answers),
         "Restored " + answers.size() + " shards. `flotilla status` names what they have lost.");
   }
 }

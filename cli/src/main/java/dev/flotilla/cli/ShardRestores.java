@@ -18,13 +18,13 @@ final class ShardRestores {
   /** How long it bears refusals and lost answers in a row. Hosts that load backups are busy. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  private final Api admin;
+  private final ManagementClient admin;
   private final boolean acceptOlder;
   private final Map<Integer, JsonNode> restored = new TreeMap<>();
   private final Set<Integer> refused = new HashSet<>();
   private long progressNanos = System.nanoTime();
 
-  ShardRestores(Api admin, boolean acceptOlder) {
+  ShardRestores(ManagementClient admin, boolean acceptOlder) {
     this.acceptOlder = acceptOlder;
     this.admin = admin;
   }
@@ -53,7 +53,10 @@ final class ShardRestores {
       JsonNode answer =
           admin
               .at("shards", Integer.toString(shard), "restore")
-              .post(Api.object().put("accept_data_loss", true).put("accept_older", acceptOlder));
+              .post(
+                  ManagementClient.object()
+                      .put("accept_data_loss", true)
+                      .put("accept_older", acceptOlder));
       progressNanos = System.nanoTime();
       if (answer.path("done").asBoolean()) {
         restored.put(shard, answer);

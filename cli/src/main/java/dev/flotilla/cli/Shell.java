@@ -170,7 +170,7 @@ final class Shell implements AutoCloseable {
   }
 
   private static ObjectNode toJson(Result.Rows result) {
-    ObjectNode json = Api.object();
+    ObjectNode json = ManagementClient.object();
     result.columns().forEach(json.putArray("columns")::add);
     ArrayNode rows = json.putArray("rows");
     result.rows().forEach(rows::addPOJO);

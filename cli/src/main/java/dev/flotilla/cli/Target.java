@@ -95,10 +95,10 @@ final class Target {
   }
 
   /** The calls below {@code /admin/v1}. */
-  Api admin() throws IOException {
+  ManagementClient admin() throws IOException {
     checkArgument(isOperator(), "this needs the admin token; set FLOTILLA_ADMIN_TOKEN");
     String token = adminToken != null ? checked(adminToken) : cluster().adminToken();
-    return new Api(edge(), "/admin/v1", token);
+    return new ManagementClient(edge(), "/admin/v1", token);
   }
 
   /** The API token that was given, or else the one that the operator hands out. */
@@ -106,13 +106,14 @@ final class Target {
     if (apiToken != null) {
       return organization().token();
     }
-    Api tokens = admin().at("organizations", organization().slug(), "auth", "tokens");
-    return tokens.post(Api.object()).path("api_token").asText();
+    ManagementClient tokens = admin().at("organizations", organization().slug(), "auth", "tokens");
+    return tokens.post(ManagementClient.object()).path("api_token").asText();
   }
 
   /** The calls below {@code /v1/organizations/{org}}. */
-  Api account() throws IOException {
-    return new Api(edge(), "/v1/organizations", organization().token()).at(organization().slug());
+  ManagementClient account() throws IOException {
+    return new ManagementClient(edge(), "/v1/organizations", organization().token())
+        .at(organization().slug());
   }
 
   Organization organization() throws IOException {
@@ -143,7 +144,7 @@ final class Target {
   /** With the admin token itself, so that the audit list names the operator. */
   private Organization asOperator() throws IOException {
     checkArgument(isOperator(), "this needs an organization's API token; set FLOTILLA_TOKEN");
-    Api admin = admin();
+    ManagementClient admin = admin();
     return new Organization(slug(), admin.token());
   }
 
@@ -159,7 +160,7 @@ final class Target {
     if (slug != null) {
       return new Organization(slug, token);
     }
-    JsonNode own = new Api(edge(), "/v1/organizations", token).get();
+    JsonNode own = new ManagementClient(edge(), "/v1/organizations", token).get();
     return new Organization(own.at("/organizations/0/slug").asText(), token);
   }
 

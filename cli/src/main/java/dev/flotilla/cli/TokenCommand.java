@@ -50,15 +50,15 @@ final class TokenCommand {
             ? account.mintGroupToken(owner.name, grant)
             : account.mintDatabaseToken(owner.name, grant);
     String token = minted.join().value();
-    target.print(Api.object().put("jwt", token), token);
+    target.print(ManagementClient.object().put("jwt", token), token);
   }
 
   @Command(name = "rotate", description = "Revoke every token of a database or group.")
   void rotate(@Mixin Owner owner, @Mixin Prompt prompt, @Mixin Target target) throws IOException {
-    Api api =
+    ManagementClient api =
         target.account().at(owner.group ? "groups" : "databases", owner.name, "auth", "rotate");
     prompt.confirm("Apps that hold a token of " + owner.name + " will be locked out.", owner.name);
-    JsonNode answer = api.post(Api.object());
+    JsonNode answer = api.post(ManagementClient.object());
     target.print(answer, "Revoked the tokens of " + owner.name + ".");
   }
 }

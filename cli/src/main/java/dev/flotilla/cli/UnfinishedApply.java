@@ -20,7 +20,7 @@ record UnfinishedApply(Path file) {
   ObjectNode newcomers() throws IOException {
     return exists() && JSON.readTree(file.toFile()) instanceof ObjectNode noted
         ? noted
-        : Api.object();
+        : ManagementClient.object();
   }
 
   void begin(ObjectNode newcomers) throws IOException {

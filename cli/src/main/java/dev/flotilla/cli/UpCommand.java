@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.flotilla.backup.Ancestor;
-import dev.flotilla.backup.BackupSettings;
+import dev.flotilla.backup.archive.BackupSettings;
+import dev.flotilla.backup.restore.Ancestor;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Reply;

@@ -37,7 +37,7 @@ public final class Http implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("client", /* daemon= */ true), EpollIoHandler.newFactory());
   private final EventLoop loop = group.next();
-  private final Map<String, ConnectionPool> pools = new HashMap<>();
+  private final Map<String, ServerConnections> pools = new HashMap<>();
   private final ToIntFunction<URI> connectionsPerServer;
 
   public Http() {
@@ -74,7 +74,7 @@ public final class Http implements AutoCloseable {
   CompletableFuture<Reply<byte[]>> send(URI server, FullHttpRequest request, Duration timeout) {
     request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
     SslContext tls = server.getScheme().equals("https") ? Trust.CONTEXT.get() : null;
-    ConnectionPool.Exchange exchange = new ConnectionPool.Exchange(request);
+    ServerConnections.Exchange exchange = new ServerConnections.Exchange(request);
     if (loop.inEventLoop()) {
       start(server, tls, exchange, timeout);
     } else {
@@ -84,11 +84,11 @@ public final class Http implements AutoCloseable {
   }
 
   private void start(
-      URI server, @Nullable SslContext tls, ConnectionPool.Exchange exchange, Duration timeout) {
-    ConnectionPool pool =
+      URI server, @Nullable SslContext tls, ServerConnections.Exchange exchange, Duration timeout) {
+    ServerConnections pool =
         pools.computeIfAbsent(
             server.getRawAuthority(),
-            _ -> new ConnectionPool(loop, server, tls, connectionsPerServer.applyAsInt(server)));
+            _ -> new ServerConnections(loop, server, tls, connectionsPerServer.applyAsInt(server)));
     Future<?> timer =
         loop.schedule(() -> pool.expire(exchange, timeout), timeout.toNanos(), NANOSECONDS);
     exchange.reply.thenRun(() -> timer.cancel(false));

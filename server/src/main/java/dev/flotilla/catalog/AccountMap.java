@@ -18,16 +18,16 @@ public final class AccountMap {
   }
 
   public @Nullable Entry account(long id) {
-    return subjects.latest(Keys.account(id));
+    return subjects.latest(CatalogKeys.account(id));
   }
 
   public @Nullable Entry account(String slug) {
-    return subjects.latest(Keys.slug(slug));
+    return subjects.latest(CatalogKeys.slug(slug));
   }
 
   /** The last entry about a group. */
   public @Nullable Entry groupEntry(long account, String name) {
-    return subjects.latest(Keys.group(account, name));
+    return subjects.latest(CatalogKeys.group(account, name));
   }
 
   /** A group that is alive, given that its account is. */
@@ -43,7 +43,7 @@ public final class AccountMap {
 
   /** The default group, and then the others in order of name. */
   public List<Group> groups(long account) {
-    byte[] prefix = Keys.group(account, "");
+    byte[] prefix = CatalogKeys.group(account, "");
     Stream<Group> others =
         subjects.range(prefix, Entry::hasGroupCreated, Integer.MAX_VALUE).stream()
             .map(Changes::group)
@@ -54,7 +54,10 @@ public final class AccountMap {
   /** The location of every group of every account that has one. */
   public List<String> locations() {
     return subjects
-        .range(Keys.GROUPS, it -> !it.getGroupCreated().getLocation().isEmpty(), Integer.MAX_VALUE)
+        .range(
+            CatalogKeys.GROUPS,
+            it -> !it.getGroupCreated().getLocation().isEmpty(),
+            Integer.MAX_VALUE)
         .stream()
         .map(entry -> entry.getGroupCreated().getLocation())
         .toList();
@@ -62,7 +65,8 @@ public final class AccountMap {
 
   /** The sequence number of the last entry about an account or any of its groups, or 0. */
   public long lastChange(long account) {
-    List<Entry> groups = subjects.range(Keys.group(account, ""), _ -> true, Integer.MAX_VALUE);
+    List<Entry> groups =
+        subjects.range(CatalogKeys.group(account, ""), _ -> true, Integer.MAX_VALUE);
     return Stream.concat(Stream.ofNullable(account(account)), groups.stream())
         .mapToLong(Entry::getSequence)
         .max()

@@ -58,7 +58,7 @@ public final class CatalogLog {
     this.loop = context.loop();
     this.store = context.store();
     this.space = space;
-    LogHeader stored = Records.get(store, space, Keys.HEADER, LogHeader.parser());
+    LogHeader stored = Records.get(store, space, CatalogKeys.HEADER, LogHeader.parser());
     this.header = stored == null ? LogHeader.newBuilder().setFormat(FORMAT) : stored.toBuilder();
     checkState(header.getFormat() <= FORMAT, "the catalog on disk is from a later release");
     header.setFormat(FORMAT);
@@ -92,7 +92,7 @@ public final class CatalogLog {
 
   public Position last() {
     Entry last = tail.last();
-    return last == null ? published() : Positions.of(last);
+    return last == null ? published() : CatalogPositions.of(last);
   }
 
   public Horizon horizon() {
@@ -107,35 +107,35 @@ public final class CatalogLog {
 
   /** False in the middle of a copy, when the map may show what never was at any one time. */
   public boolean isWhole() {
-    return Positions.isPast(horizon(), published().getSequence());
+    return CatalogPositions.isPast(horizon(), published().getSequence());
   }
 
   /** Whether the log is whole, and at least as far on as it has ever been. */
   public boolean isAboveFloor() {
-    return isWhole() && !Positions.isAfter(header.getFloor(), last());
+    return isWhole() && !CatalogPositions.isAfter(header.getFloor(), last());
   }
 
   public void raiseFloor(Position floor) {
-    header.setFloor(Positions.later(header.getFloor(), floor));
+    header.setFloor(CatalogPositions.later(header.getFloor(), floor));
     write(new Batch());
   }
 
   public @Nullable Entry entry(long sequence) {
     return sequence > published().getSequence()
         ? tail.entry(sequence)
-        : Records.get(store, space, Keys.entry(sequence), Entry.parser());
+        : Records.get(store, space, CatalogKeys.entry(sequence), Entry.parser());
   }
 
   /** The position of an entry, unless it has been trimmed or has not come yet. */
   public @Nullable Position position(long sequence) {
     if (sequence == 0) {
-      return Positions.START;
+      return CatalogPositions.START;
     }
     if (sequence == published().getSequence()) {
       return published();
     }
     Entry entry = entry(sequence);
-    return entry == null ? null : Positions.of(entry);
+    return entry == null ? null : CatalogPositions.of(entry);
   }
 
   public boolean holds(Position position) {
@@ -182,9 +182,10 @@ public final class CatalogLog {
     }
     long previous = after;
     try (View.Scan scan =
-        store.scan(space, Keys.inShard(shard, after + 1), Keys.inShard(shard, last + 1))) {
+        store.scan(
+            space, CatalogKeys.inShard(shard, after + 1), CatalogKeys.inShard(shard, last + 1))) {
       while (entries.size() < limit && scan.next()) {
-        Entry entry = entry(Keys.sequenceOf(scan.key()));
+        Entry entry = entry(CatalogKeys.sequenceOf(scan.key()));
         checkState(entry != null, "shard %s lists an entry that the log lacks", shard);
         long named = entry.getPreviousInShard();
         boolean trimmed = named > previous && named <= horizon().getTrimmed();
@@ -212,7 +213,7 @@ public final class CatalogLog {
           sequence == agreed + 1 || sequence <= horizon().getTrimmed() + 1,
           "the feed has a gap before entry %s",
           sequence);
-      if (sequence > last || !holds(Positions.of(entry))) {
+      if (sequence > last || !holds(CatalogPositions.of(entry))) {
         if (sequence <= published().getSequence()) {
           return false;
         }
@@ -242,7 +243,7 @@ public final class CatalogLog {
     List<Entry> entries = new ArrayList<>();
     for (Tail.Item item : publish(through, batch)) {
       entries.add(item.entry());
-      batch.put(space, Keys.entry(item.entry().getSequence()), item.encoded());
+      batch.put(space, CatalogKeys.entry(item.entry().getSequence()), item.encoded());
     }
     write(batch);
     return entries;
@@ -256,12 +257,12 @@ public final class CatalogLog {
 
   /** Forgets everything, in order to copy a log that has this horizon. */
   public void restart(Horizon horizon) {
-    Position floor = Positions.later(header.getFloor(), last());
+    Position floor = CatalogPositions.later(header.getFloor(), last());
     header.clear().setFormat(FORMAT).setHorizon(horizon).setFloor(floor);
     tail.removeAfter(0);
     tallies.clear();
     map.clear();
-    write(new Batch().deleteRange(space, Keys.FIRST, Keys.END));
+    write(new Batch().deleteRange(space, CatalogKeys.FIRST, CatalogKeys.END));
   }
 
   /** How far the log has been pruned, if that is under way. */
@@ -274,12 +275,12 @@ public final class CatalogLog {
   /** Takes a horizon that is beyond the log's end, in order to go on from a log that has it. */
   public void beginPruning(Horizon horizon) {
     checkState(
-        Positions.covers(horizon, horizon())
-            && !Positions.isPast(horizon, published().getSequence()),
+        CatalogPositions.covers(horizon, horizon())
+            && !CatalogPositions.isPast(horizon, published().getSequence()),
         "pruning must lead into a copy");
     Horizon from = header.hasPruning() ? header.getPruning().getFrom() : horizon();
     header
-        .setFloor(Positions.later(header.getFloor(), last()))
+        .setFloor(CatalogPositions.later(header.getFloor(), last()))
         .setHorizon(horizon)
         .setPruning(Pruning.newBuilder().setFrom(from));
     dropTail();
@@ -296,8 +297,8 @@ public final class CatalogLog {
       long sequence = entry.getSequence();
       if (!kept.test(sequence)) {
         batch
-            .delete(space, Keys.entry(sequence))
-            .delete(space, Keys.inShard(entry.getShard(), sequence));
+            .delete(space, CatalogKeys.entry(sequence))
+            .delete(space, CatalogKeys.inShard(entry.getShard(), sequence));
         map.remove(entry, batch);
         tallies.uncount(entry);
         continue;
@@ -329,9 +330,10 @@ public final class CatalogLog {
       Inventory.Builder inventory = Inventory.newBuilder();
       long last = after;
       try (snapshot;
-          View.Scan scan = snapshot.scan(space, Keys.entry(after + 1), Keys.entry(through + 1))) {
+          View.Scan scan =
+              snapshot.scan(space, CatalogKeys.entry(after + 1), CatalogKeys.entry(through + 1))) {
         while (inventory.getStepsCount() < limit && scan.next()) {
-          long sequence = Keys.sequenceOf(scan.key());
+          long sequence = CatalogKeys.sequenceOf(scan.key());
           inventory.addSteps(sequence - last);
           last = sequence;
         }
@@ -345,9 +347,9 @@ public final class CatalogLog {
     Batch batch = new Batch();
     for (Entry entry : entries) {
       for (long sequence : sweep.obsolete(entry)) {
-        batch.delete(space, Keys.entry(sequence));
+        batch.delete(space, CatalogKeys.entry(sequence));
         if (entry.getShard() != 0) {
-          batch.delete(space, Keys.inShard(Changes.shardOfObsolete(entry), sequence));
+          batch.delete(space, CatalogKeys.inShard(Changes.shardOfObsolete(entry), sequence));
         }
       }
       map.forget(sweep, entry, batch);
@@ -362,13 +364,13 @@ public final class CatalogLog {
   private void add(Entry entry, Batch batch) {
     Tail.Item item = new Tail.Item(entry);
     tail.add(item);
-    batch.put(space, Keys.entry(entry.getSequence()), item.encoded());
+    batch.put(space, CatalogKeys.entry(entry.getSequence()), item.encoded());
     listener.accept(entry);
   }
 
   private void truncate(long after, Batch batch) {
     for (Tail.Item dropped : tail.removeAfter(after)) {
-      batch.delete(space, Keys.entry(dropped.entry().getSequence()));
+      batch.delete(space, CatalogKeys.entry(dropped.entry().getSequence()));
     }
   }
 
@@ -379,12 +381,12 @@ public final class CatalogLog {
       map.apply(item, horizon(), batch);
       tallies.count(entry);
       if (entry.getShard() != 0) {
-        batch.put(space, Keys.inShard(entry.getShard(), entry.getSequence()), NOTHING);
+        batch.put(space, CatalogKeys.inShard(entry.getShard(), entry.getSequence()), NOTHING);
       }
     }
     if (!items.isEmpty()) {
       Entry last = items.getLast().entry();
-      header.setPublished(Positions.of(last));
+      header.setPublished(CatalogPositions.of(last));
       header.setPublishedClockMillis(last.getClockMillis());
       publishedAtNanos = loop.nanoTime();
       if (header.getUntallied() == 0) {
@@ -403,13 +405,14 @@ public final class CatalogLog {
   }
 
   private void write(Batch batch) {
-    store.write(batch.put(space, Keys.HEADER, header.build().toByteArray()));
+    store.write(batch.put(space, CatalogKeys.HEADER, header.build().toByteArray()));
   }
 
   private List<Entry> scan(long after, long through, int limit) {
     List<Entry> entries = new ArrayList<>();
     if (after < through) {
-      try (View.Scan scan = store.scan(space, Keys.entry(after + 1), Keys.entry(through + 1))) {
+      try (View.Scan scan =
+          store.scan(space, CatalogKeys.entry(after + 1), CatalogKeys.entry(through + 1))) {
         while (entries.size() < limit && scan.next()) {
           entries.add(Records.parse(Entry.parser(), scan.value()));
         }

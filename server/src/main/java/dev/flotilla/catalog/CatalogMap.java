@@ -50,10 +50,12 @@ public final class CatalogMap {
     this.accounts = new AccountMap(subjects);
     this.publishedAccounts = new AccountMap(new Subjects(context.store(), space, new Tail()));
     this.fleet = new FleetMap(context, tail);
-    subjects.range(Keys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
-    subjects.range(Keys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
-    subjects.range(Keys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE).forEach(this::remember);
-    Entry checkpoint = subjects.stored(Keys.CHECKPOINT);
+    subjects.range(CatalogKeys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
+    subjects.range(CatalogKeys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
+    subjects
+        .range(CatalogKeys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE)
+        .forEach(this::remember);
+    Entry checkpoint = subjects.stored(CatalogKeys.CHECKPOINT);
     if (checkpoint != null) {
       remember(checkpoint);
     }
@@ -73,18 +75,18 @@ public final class CatalogMap {
   }
 
   public boolean hasDatabases(Group group) {
-    byte[] prefix = Keys.inGroup(group.getId(), "");
+    byte[] prefix = CatalogKeys.inGroup(group.getId(), "");
     return !subjects.range(prefix, Changes::isLiveDatabase, 1).isEmpty();
   }
 
   /** The last entry about a name. */
   public @Nullable Entry database(long account, String name) {
-    return subjects.latest(Keys.database(account, name));
+    return subjects.latest(CatalogKeys.database(account, name));
   }
 
   /** Whether the published entries leave this very database alive. */
   public boolean isPublishedAlive(Database database) {
-    Entry entry = subjects.stored(Keys.database(database.getAccount(), database.getName()));
+    Entry entry = subjects.stored(CatalogKeys.database(database.getAccount(), database.getName()));
     return entry != null
         && Changes.isLiveDatabase(entry)
         && Changes.database(entry).getRoute().equals(database.getRoute());
@@ -92,7 +94,7 @@ public final class CatalogMap {
 
   /** Whether an entry is the last published one about something that is alive. */
   public boolean isCurrent(Entry entry) {
-    List<byte[]> keys = Keys.subjects(entry);
+    List<byte[]> keys = CatalogKeys.subjects(entry);
     return !keys.isEmpty()
         && !Changes.leavesNothing(entry)
         && entry.equals(subjects.stored(keys.getFirst()));
@@ -105,8 +107,8 @@ public final class CatalogMap {
    */
   public CompletableFuture<List<Entry>> databases(
       long account, String afterName, Predicate<Database> filter, int limit) {
-    byte[] from = Keys.database(account, afterName + '\0');
-    byte[] until = Key.after(Keys.database(account, ""));
+    byte[] from = CatalogKeys.database(account, afterName + '\0');
+    byte[] until = Key.after(CatalogKeys.database(account, ""));
     SortedMap<byte[], Entry> unpublished = new TreeMap<>(tail.subjects().subMap(from, until));
     long tailStart = tail.firstSequence();
     Predicate<Entry> wanted =
@@ -118,9 +120,9 @@ public final class CatalogMap {
 
   /** The live databases past {@code last} that have had an expiry, without the tail. */
   public CompletableFuture<List<Database>> expiring(Database last, int limit) {
-    byte[] from = Bytes.concat(Keys.expiring(last), new byte[1]);
+    byte[] from = Bytes.concat(CatalogKeys.expiring(last), new byte[1]);
     SortedMap<byte[], Entry> none = new TreeMap<>(Arrays::compareUnsigned);
-    return scan(from, Key.after(Keys.EXPIRING), none, Changes::isLiveDatabase, limit)
+    return scan(from, Key.after(CatalogKeys.EXPIRING), none, Changes::isLiveDatabase, limit)
         .thenApply(entries -> entries.stream().map(Changes::database).toList());
   }
 
@@ -141,30 +143,32 @@ public final class CatalogMap {
 
   /** The entry that a request with this key made in the last day. */
   public @Nullable Entry request(ByteString requestKey) {
-    return subjects.latest(Keys.request(requestKey));
+    return subjects.latest(CatalogKeys.request(requestKey));
   }
 
   /**
    * Bits of the id of the last permanent opening up to an entry. They are 0 only if there is none.
    */
   long epochIdAt(long sequence) {
-    return subjects.range(Keys.opening(sequence), Key.after(Keys.OPENINGS), _ -> true, 1).stream()
+    return subjects
+        .range(CatalogKeys.opening(sequence), Key.after(CatalogKeys.OPENINGS), _ -> true, 1)
+        .stream()
         .mapToLong(it -> UUID.fromString(it.getOpening().getId()).getLeastSignificantBits())
         .findFirst()
         .orElse(0);
   }
 
   public @Nullable Entry checkpoint() {
-    return subjects.latest(Keys.CHECKPOINT);
+    return subjects.latest(CatalogKeys.CHECKPOINT);
   }
 
   public @Nullable Entry lastEntries(int block) {
-    return subjects.latest(Keys.lastEntries(block));
+    return subjects.latest(CatalogKeys.lastEntries(block));
   }
 
   /** The last published entry about the numbers of shards. */
   public @Nullable Entry shardNumbers() {
-    return subjects.stored(Keys.SHARD_NUMBERS);
+    return subjects.stored(CatalogKeys.SHARD_NUMBERS);
   }
 
   /** The published entry that last placed each shard. */
@@ -204,7 +208,7 @@ public final class CatalogMap {
       }
     }
     if (!entry.getRequestKey().isEmpty() && entry.getSequence() > horizon.getExpired()) {
-      batch.put(space, Keys.request(entry.getRequestKey()), value);
+      batch.put(space, CatalogKeys.request(entry.getRequestKey()), value);
     }
     remember(entry);
   }
@@ -212,15 +216,15 @@ public final class CatalogMap {
   /** Drops the subjects of a trimmed delete, and the request key of an expired entry. */
   void forget(Sweep sweep, Entry entry, Batch batch) {
     if (sweep == Sweep.TRIM && Changes.leavesNothing(entry)) {
-      Keys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
+      CatalogKeys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
     } else if (sweep == Sweep.EXPIRE && !entry.getRequestKey().isEmpty()) {
-      drop(Keys.request(entry.getRequestKey()), entry, batch);
+      drop(CatalogKeys.request(entry.getRequestKey()), entry, batch);
     }
   }
 
   /** Drops whatever still shows an entry that has left the log. */
   void remove(Entry entry, Batch batch) {
-    Keys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
+    CatalogKeys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
     forget(Sweep.EXPIRE, entry, batch);
   }
 

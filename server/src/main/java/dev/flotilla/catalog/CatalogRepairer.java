@@ -38,7 +38,7 @@ public final class CatalogRepairer {
   /** Names whose entry is not in this log. The sample that covers the entry will decide. */
   private final TreeMap<Long, Entry> suspects = new TreeMap<>();
 
-  private byte[] nextName = Keys.NAMES;
+  private byte[] nextName = CatalogKeys.NAMES;
 
   public CatalogRepairer(NodeContext context, Space space, CatalogLog log) {
     this.loop = context.loop();
@@ -90,9 +90,9 @@ public final class CatalogRepairer {
   private void restore(Entry entry, long asOf, Batch batch) {
     int changesBefore = batch.changes().size();
     if (!entry.equals(log.entry(entry.getSequence()))) {
-      batch.put(space, Keys.entry(entry.getSequence()), entry.toByteArray());
+      batch.put(space, CatalogKeys.entry(entry.getSequence()), entry.toByteArray());
     }
-    for (byte[] subject : Keys.subjects(entry)) {
+    for (byte[] subject : CatalogKeys.subjects(entry)) {
       Entry stored = log.map().stored(subject);
       if (stored == null || (stored.getSequence() <= asOf && !stored.equals(entry))) {
         batch.put(space, subject, entry.toByteArray());
@@ -105,7 +105,7 @@ public final class CatalogRepairer {
 
   private void remove(Entry suspect) {
     Batch batch = new Batch();
-    for (byte[] subject : Keys.subjects(suspect)) {
+    for (byte[] subject : CatalogKeys.subjects(suspect)) {
       if (suspect.equals(log.map().stored(subject))) {
         batch.delete(space, subject);
       }
@@ -117,10 +117,10 @@ public final class CatalogRepairer {
   }
 
   private void findSuspects() {
-    try (View.Scan scan = store.scan(space, nextName, Key.after(Keys.NAMES))) {
+    try (View.Scan scan = store.scan(space, nextName, Key.after(CatalogKeys.NAMES))) {
       for (int i = 0; i < STEP; i++) {
         if (!scan.next()) {
-          nextName = Keys.NAMES;
+          nextName = CatalogKeys.NAMES;
           return;
         }
         nextName = Key.next(scan.key());

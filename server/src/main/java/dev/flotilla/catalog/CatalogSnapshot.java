@@ -30,10 +30,11 @@ public final class CatalogSnapshot implements AutoCloseable {
   /** About {@code maxBytes} of the encoded entries that it has not given yet. */
   public List<ByteString> next(int maxBytes) {
     List<ByteString> entries = new ArrayList<>();
-    try (View.Scan scan = snapshot.scan(space, Keys.entry(given + 1), Keys.entry(published + 1))) {
+    try (View.Scan scan =
+        snapshot.scan(space, CatalogKeys.entry(given + 1), CatalogKeys.entry(published + 1))) {
       for (long bytes = 0; bytes < maxBytes && scan.next(); bytes += entries.getLast().size()) {
         entries.add(unsafeWrap(scan.value()));
-        given = Keys.sequenceOf(scan.key());
+        given = CatalogKeys.sequenceOf(scan.key());
       }
     }
     return entries;
@@ -43,9 +44,10 @@ public final class CatalogSnapshot implements AutoCloseable {
   public List<Entry> entriesOf(int shard) {
     List<Entry> entries = new ArrayList<>();
     try (View.Scan scan =
-        snapshot.scan(space, Keys.inShard(shard, 0), Keys.inShard(shard, published + 1))) {
+        snapshot.scan(
+            space, CatalogKeys.inShard(shard, 0), CatalogKeys.inShard(shard, published + 1))) {
       while (scan.next()) {
-        byte[] key = Keys.entry(Keys.sequenceOf(scan.key()));
+        byte[] key = CatalogKeys.entry(CatalogKeys.sequenceOf(scan.key()));
         entries.add(requireNonNull(Records.get(snapshot, space, key, Entry.parser())));
       }
     }
@@ -59,7 +61,7 @@ public final class CatalogSnapshot implements AutoCloseable {
       Route joined = Changes.joining(entry);
       if (joined != null) {
         Database database = Changes.database(entry);
-        byte[] key = Keys.database(database.getAccount(), database.getName());
+        byte[] key = CatalogKeys.database(database.getAccount(), database.getName());
         Entry latest = Records.get(snapshot, space, key, Entry.parser());
         if (latest != null && latest.getMoveStarted().getRoute().equals(joined)) {
           leaving.add(latest.getMoveStarted());

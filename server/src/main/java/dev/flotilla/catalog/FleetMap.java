@@ -26,7 +26,7 @@ public final class FleetMap {
 
   /** The last entry about a node, published or not. */
   public @Nullable Entry node(String name) {
-    return tail.subjects().getOrDefault(Keys.node(name), nodes.get(name));
+    return tail.subjects().getOrDefault(CatalogKeys.node(name), nodes.get(name));
   }
 
   /** The published records that are newer than {@code sequence}, oldest first. */
@@ -36,7 +36,7 @@ public final class FleetMap {
 
   /** The last entry about voters, published or not. A new fleet has none. */
   public @Nullable Entry voters() {
-    return tail.subjects().getOrDefault(Keys.VOTERS, publishedVoters);
+    return tail.subjects().getOrDefault(CatalogKeys.VOTERS, publishedVoters);
   }
 
   /** Until the first sequencer has recorded them, the voters are those of the fleet file. */

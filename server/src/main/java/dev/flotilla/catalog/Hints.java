@@ -42,7 +42,7 @@ public final class Hints {
     Batch batch = new Batch();
     for (Entry entry : entries) {
       last = Math.max(last, entry.getSequence());
-      for (byte[] subject : Keys.subjects(entry)) {
+      for (byte[] subject : CatalogKeys.subjects(entry)) {
         if (entry.equals(later(entry, subject))) {
           batch.put(space, Bytes.concat(TAG, subject), entry.toByteArray());
         }
@@ -61,17 +61,17 @@ public final class Hints {
 
   /** The entry about a name, if it is later than {@code logged}. Otherwise {@code logged}. */
   public @Nullable Entry database(@Nullable Entry logged, long account, String name) {
-    return later(logged, Keys.database(account, name));
+    return later(logged, CatalogKeys.database(account, name));
   }
 
   /** Likewise. */
   public @Nullable Entry account(@Nullable Entry logged, long id) {
-    return later(logged, Keys.account(id));
+    return later(logged, CatalogKeys.account(id));
   }
 
   /** Likewise. */
   public @Nullable Entry account(@Nullable Entry logged, String slug) {
-    return later(logged, Keys.slug(slug));
+    return later(logged, CatalogKeys.slug(slug));
   }
 
   /** The account's groups that have been made or changed since the log's published end. */
@@ -80,7 +80,9 @@ public final class Hints {
       return List.of();
     }
     return new Subjects(store, space, new Tail())
-        .range(Bytes.concat(TAG, Keys.group(account, "")), this::isNews, Integer.MAX_VALUE).stream()
+            .range(
+                Bytes.concat(TAG, CatalogKeys.group(account, "")), this::isNews, Integer.MAX_VALUE)
+            .stream()
             .map(Changes::group)
             .toList();
   }

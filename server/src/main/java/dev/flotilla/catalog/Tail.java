@@ -16,7 +16,7 @@ final class Tail {
   @SuppressWarnings("ArrayRecordComponent") // Items are never compared.
   record Item(Entry entry, byte[] encoded, List<byte[]> subjects) {
     Item(Entry entry) {
-      this(entry, entry.toByteArray(), Keys.subjects(entry));
+      this(entry, entry.toByteArray(), CatalogKeys.subjects(entry));
     }
   }
 
@@ -85,7 +85,7 @@ final class Tail {
       action.accept(subject, entry);
     }
     if (!entry.getRequestKey().isEmpty()) {
-      action.accept(Keys.request(entry.getRequestKey()), entry);
+      action.accept(CatalogKeys.request(entry.getRequestKey()), entry);
     }
   }
 }

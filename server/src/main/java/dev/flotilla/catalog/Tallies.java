@@ -26,9 +26,9 @@ public final class Tallies {
 
   Tallies(View view, Space space) {
     this.space = space;
-    try (View.Scan scan = view.scanPrefix(space, Keys.TALLIES)) {
+    try (View.Scan scan = view.scanPrefix(space, CatalogKeys.TALLIES)) {
       while (scan.next()) {
-        int shard = ByteBuffer.wrap(scan.key()).getInt(Keys.TALLIES.length);
+        int shard = ByteBuffer.wrap(scan.key()).getInt(CatalogKeys.TALLIES.length);
         byShard.put(shard, Records.parse(ShardTally.parser(), scan.value()));
       }
     }
@@ -106,7 +106,7 @@ public final class Tallies {
 
   void save(Batch batch) {
     for (int shard : unsaved) {
-      batch.put(space, Keys.tally(shard), of(shard).toByteArray());
+      batch.put(space, CatalogKeys.tally(shard), of(shard).toByteArray());
     }
     unsaved.clear();
   }

@@ -1,10 +1,10 @@
 package dev.flotilla.control;
 
-import dev.flotilla.control.commands.Accounts;
+import dev.flotilla.control.commands.AccountCommands;
 import dev.flotilla.control.commands.BirthClock;
-import dev.flotilla.control.commands.Databases;
+import dev.flotilla.control.commands.DatabaseCommands;
 import dev.flotilla.control.commands.Expiries;
-import dev.flotilla.control.commands.Moves;
+import dev.flotilla.control.commands.MoveCommands;
 import dev.flotilla.control.placement.HostReports;
 import dev.flotilla.control.placement.Pins;
 import dev.flotilla.control.placement.Placer;
@@ -29,9 +29,9 @@ final class ActiveSequencer {
 
   final Admission admission;
   final SequencerHandover handover;
-  final Accounts accounts;
-  final Databases databases;
-  final Moves moves;
+  final AccountCommands accounts;
+  final DatabaseCommands databases;
+  final MoveCommands moves;
   final Repairs repairs;
   final Placer placer;
   private final Epoch epoch;
@@ -55,10 +55,10 @@ final class ActiveSequencer {
     this.sequencer = sequencer;
     this.admission = new Admission(epoch, sequencer, operationsPerSecond);
     this.handover = new SequencerHandover(epoch, admission);
-    this.accounts = new Accounts(epoch, sequencer, chooser, pins);
-    this.moves = new Moves(epoch, sequencer, pins);
+    this.accounts = new AccountCommands(epoch, sequencer, chooser, pins);
+    this.moves = new MoveCommands(epoch, sequencer, pins);
     this.births = new BirthClock(epoch);
-    this.databases = new Databases(epoch, sequencer, chooser, moves, births);
+    this.databases = new DatabaseCommands(epoch, sequencer, chooser, moves, births);
     this.repairs = new Repairs(epoch, sequencer);
 
     this.placer =

@@ -9,8 +9,8 @@ import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedSource;
 import dev.flotilla.control.placement.Policy;
+import dev.flotilla.control.sequencer.AdmittedCall;
 import dev.flotilla.control.sequencer.Epoch;
-import dev.flotilla.control.sequencer.Request;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.Standby;
@@ -296,20 +296,20 @@ public final class Control {
   private <Q extends MessageLite, A extends MessageLite> void serve(
       OrderMethod<Q, A> method,
       ToLongFunction<Q> account,
-      Function<ActiveSequencer, BiConsumer<Request<A>, Q>> decision) {
+      Function<ActiveSequencer, BiConsumer<AdmittedCall<A>, Q>> decision) {
     serve(method, account, decision, _ -> false);
   }
 
   private <Q extends MessageLite, A extends MessageLite> void serve(
       OrderMethod<Q, A> method,
       ToLongFunction<Q> account,
-      Function<ActiveSequencer, BiConsumer<Request<A>, Q>> decision,
+      Function<ActiveSequencer, BiConsumer<AdmittedCall<A>, Q>> decision,
       Predicate<Q> revokes) {
     orders.serve(
         method,
         (call, validity) -> {
           ActiveSequencer current = active();
-          BiConsumer<Request<A>, Q> decide = decision.apply(current);
+          BiConsumer<AdmittedCall<A>, Q> decide = decision.apply(current);
           CompletableFuture<A> answer =
               current.admission.admit(
                   account.applyAsLong(call), validity, request -> decide.accept(request, call));

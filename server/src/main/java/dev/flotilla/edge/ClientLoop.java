@@ -2,6 +2,10 @@ package dev.flotilla.edge;
 
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Address;
+import dev.flotilla.edge.query.FutureAnswer;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.limits.QueryScheduler;

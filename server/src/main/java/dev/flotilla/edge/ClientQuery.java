@@ -3,6 +3,9 @@ package dev.flotilla.edge;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.QueryListener;
+import dev.flotilla.edge.query.RoutedQuery;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;

@@ -6,6 +6,8 @@ import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.query.Deliveries;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.QueryPort;

@@ -3,12 +3,17 @@ package dev.flotilla.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.consensus.Replica;
+import dev.flotilla.host.dedup.RecentWrites;
+import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.query.StreamHandoff;
+import dev.flotilla.host.services.Restrictions;
+import dev.flotilla.host.services.Services;
+import dev.flotilla.host.state.AccountTotals;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.ShardState;
-import dev.flotilla.host.state.Totals;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Shard;
@@ -273,7 +278,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void close() {}
 
   @Override
-  public void onTotal(Totals.Running total) {
+  public void onTotal(AccountTotals.Running total) {
     if (leadership != null) {
       leadership.totals.onChanged(total);
     }

@@ -2,9 +2,9 @@ package dev.flotilla.host;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.flotilla.consensus.Replicas;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.raft.Replicas;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.catalog.Entry;

@@ -4,29 +4,35 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
-import dev.flotilla.consensus.Replica;
-import dev.flotilla.consensus.Replicas;
-import dev.flotilla.consensus.StateMachine;
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.host.disk.DiskWatch;
+import dev.flotilla.host.disk.OwnCopies;
+import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
+import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.query.QueryGates;
+import dev.flotilla.host.services.Services;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
-import dev.flotilla.object.Workers;
+import dev.flotilla.object.TurnRunners;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.raft.Replicas;
+import dev.flotilla.raft.core.Tuning;
+import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.raft.driver.StateMachine;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.Session;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.transport.Network;
 import dev.flotilla.usage.Ledger;
 import dev.flotilla.usage.LedgerShard;
@@ -73,7 +79,7 @@ public final class Host {
   public Host(
       NodeContext context,
       Session.Factory sessions,
-      Workers sqlWorkers,
+      TurnRunners sqlWorkers,
       long objectMemoryBytes,
       Tuning tuning,
       RoutingClient routing,

@@ -9,7 +9,7 @@ public sealed interface ClientMessage {
   record Hello(String token) implements ClientMessage {}
 
   /** Gets exactly one response, which has the same id. */
-  record Request(int id, Operation operation) implements ClientMessage {}
+  record Request(int id, SocketOperation operation) implements ClientMessage {}
 
   /**
    * A request whose text cannot be stored, such as half an emoji. It fails alone, with the cursor

@@ -56,7 +56,7 @@ final class JsonMessages {
         results.errorField(at(error));
       }
       case ServerMessage.Failed(int id, SqlError error) -> failed(out, results, id, at(error));
-      case ServerMessage.Done(int id, Operation.Plain operation) ->
+      case ServerMessage.Done(int id, SocketOperation.Plain operation) ->
           succeeded(out, id).put(TYPE).string(type(operation)).put('}');
       case ServerMessage.Ran(int id, StreamRequest request, EncodedResult result) -> {
         WireReader outcome = result.open(new WireReader());
@@ -98,31 +98,31 @@ final class JsonMessages {
         : OptionalInt.empty();
   }
 
-  private static Operation operation(JsonInput in, JsonRequests requests, int request) {
+  private static SocketOperation operation(JsonInput in, JsonRequests requests, int request) {
     int type = in.required(request, JsonRequests.TYPE);
     Buffer encoded = new Buffer();
     return switch (in.string(type)) {
-      case "open_stream" -> new Operation.OpenStream(id(in, request, STREAM_ID));
-      case "close_stream" -> new Operation.CloseStream(id(in, request, STREAM_ID));
+      case "open_stream" -> new SocketOperation.OpenStream(id(in, request, STREAM_ID));
+      case "close_stream" -> new SocketOperation.CloseStream(id(in, request, STREAM_ID));
       case "execute", "batch", "sequence", "describe", "get_autocommit" -> {
         requests.request(request, encoded);
-        yield new Operation.Run(id(in, request, STREAM_ID), decode(encoded));
+        yield new SocketOperation.Run(id(in, request, STREAM_ID), decode(encoded));
       }
       case "open_cursor" -> {
         requests.batchOf(request, encoded);
-        yield new Operation.OpenCursor(
+        yield new SocketOperation.OpenCursor(
             id(in, request, STREAM_ID),
             id(in, request, CURSOR_ID),
             decode(encoded).getBatch().getBatch());
       }
       case "fetch_cursor" ->
-          new Operation.FetchCursor(
+          new SocketOperation.FetchCursor(
               id(in, request, CURSOR_ID), in.uint32(in.required(request, MAX_COUNT)));
-      case "close_cursor" -> new Operation.CloseCursor(id(in, request, CURSOR_ID));
+      case "close_cursor" -> new SocketOperation.CloseCursor(id(in, request, CURSOR_ID));
       case "store_sql" ->
-          new Operation.StoreText(
+          new SocketOperation.StoreText(
               requests.sqlIdOf(request), in.string(in.required(request, JsonRequests.SQL)));
-      case "close_sql" -> new Operation.CloseText(requests.sqlIdOf(request));
+      case "close_sql" -> new SocketOperation.CloseText(requests.sqlIdOf(request));
       default -> throw in.unknownType(type);
     };
   }
@@ -153,14 +153,14 @@ final class JsonMessages {
     results.errorField(error);
   }
 
-  private static String type(Operation.Plain operation) {
+  private static String type(SocketOperation.Plain operation) {
     return switch (operation) {
-      case Operation.OpenStream _ -> "open_stream";
-      case Operation.CloseStream _ -> "close_stream";
-      case Operation.OpenCursor _ -> "open_cursor";
-      case Operation.CloseCursor _ -> "close_cursor";
-      case Operation.StoreText _ -> "store_sql";
-      case Operation.CloseText _ -> "close_sql";
+      case SocketOperation.OpenStream _ -> "open_stream";
+      case SocketOperation.CloseStream _ -> "close_stream";
+      case SocketOperation.OpenCursor _ -> "open_cursor";
+      case SocketOperation.CloseCursor _ -> "close_cursor";
+      case SocketOperation.StoreText _ -> "store_sql";
+      case SocketOperation.CloseText _ -> "close_sql";
     };
   }
 }

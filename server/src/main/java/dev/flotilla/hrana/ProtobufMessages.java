@@ -43,7 +43,7 @@ final class ProtobufMessages {
       case ServerMessage.Failed(int id, SqlError error) ->
           Buffer.of(
               out.setResponseError(Refusal.newBuilder().setRequestId(id).setError(error)).build());
-      case ServerMessage.Done(int id, Operation.Plain operation) ->
+      case ServerMessage.Done(int id, SocketOperation.Plain operation) ->
           Buffer.of(out.setResponseOk(done(operation).setRequestId(id)).build());
       case ServerMessage.Ran ran -> ran(ran.id(), ran.result());
       case ServerMessage.Fetched(int id, Buffer entries, boolean done) ->
@@ -51,11 +51,11 @@ final class ProtobufMessages {
     };
   }
 
-  private static Operation operation(Ask ask) {
+  private static SocketOperation operation(Ask ask) {
     StreamRequest.Builder request = StreamRequest.newBuilder();
     return switch (ask.getKindCase()) {
-      case OPEN_STREAM -> new Operation.OpenStream(ask.getOpenStream().getId());
-      case CLOSE_STREAM -> new Operation.CloseStream(ask.getCloseStream().getId());
+      case OPEN_STREAM -> new SocketOperation.OpenStream(ask.getOpenStream().getId());
+      case CLOSE_STREAM -> new SocketOperation.CloseStream(ask.getCloseStream().getId());
       case EXECUTE ->
           run(
               ask.getExecute().getStreamId(),
@@ -71,23 +71,23 @@ final class ProtobufMessages {
       case GET_AUTOCOMMIT -> run(ask.getGetAutocommit().getId(), request.setGetAutocommit(NOTHING));
       case OPEN_CURSOR -> {
         NewCursor cursor = ask.getOpenCursor();
-        yield new Operation.OpenCursor(
+        yield new SocketOperation.OpenCursor(
             cursor.getStreamId(), cursor.getCursorId(), cursor.getBatch());
       }
       case FETCH_CURSOR ->
-          new Operation.FetchCursor(
+          new SocketOperation.FetchCursor(
               ask.getFetchCursor().getCursorId(),
               Integer.toUnsignedLong(ask.getFetchCursor().getMaxCount()));
-      case CLOSE_CURSOR -> new Operation.CloseCursor(ask.getCloseCursor().getId());
+      case CLOSE_CURSOR -> new SocketOperation.CloseCursor(ask.getCloseCursor().getId());
       case STORE_SQL ->
-          new Operation.StoreText(ask.getStoreSql().getSqlId(), ask.getStoreSql().getSql());
-      case CLOSE_SQL -> new Operation.CloseText(ask.getCloseSql().getId());
+          new SocketOperation.StoreText(ask.getStoreSql().getSqlId(), ask.getStoreSql().getSql());
+      case CLOSE_SQL -> new SocketOperation.CloseText(ask.getCloseSql().getId());
       case KIND_NOT_SET -> throw new IllegalStateException("the shape was not checked");
     };
   }
 
-  private static Operation run(int stream, StreamRequest.Builder request) {
-    return new Operation.Run(stream, request.build());
+  private static SocketOperation run(int stream, StreamRequest.Builder request) {
+    return new SocketOperation.Run(stream, request.build());
   }
 
   private static SqlText.Builder text(StreamText from) {
@@ -101,15 +101,15 @@ final class ProtobufMessages {
     return text;
   }
 
-  private static Success.Builder done(Operation.Plain operation) {
+  private static Success.Builder done(SocketOperation.Plain operation) {
     Success.Builder success = Success.newBuilder();
     return switch (operation) {
-      case Operation.OpenStream _ -> success.setOpenStream(NOTHING);
-      case Operation.CloseStream _ -> success.setCloseStream(NOTHING);
-      case Operation.OpenCursor _ -> success.setOpenCursor(NOTHING);
-      case Operation.CloseCursor _ -> success.setCloseCursor(NOTHING);
-      case Operation.StoreText _ -> success.setStoreSql(NOTHING);
-      case Operation.CloseText _ -> success.setCloseSql(NOTHING);
+      case SocketOperation.OpenStream _ -> success.setOpenStream(NOTHING);
+      case SocketOperation.CloseStream _ -> success.setCloseStream(NOTHING);
+      case SocketOperation.OpenCursor _ -> success.setOpenCursor(NOTHING);
+      case SocketOperation.CloseCursor _ -> success.setCloseCursor(NOTHING);
+      case SocketOperation.StoreText _ -> success.setStoreSql(NOTHING);
+      case SocketOperation.CloseText _ -> success.setCloseSql(NOTHING);
     };
   }
 

@@ -10,7 +10,7 @@ public sealed interface ServerMessage {
 
   record HelloError(SqlError error) implements ServerMessage {}
 
-  record Done(int id, Operation.Plain operation) implements ServerMessage {}
+  record Done(int id, SocketOperation.Plain operation) implements ServerMessage {}
 
   record Ran(int id, StreamRequest request, EncodedResult result) implements ServerMessage {}
 

@@ -6,7 +6,7 @@ import com.google.common.collect.Maps;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.Api;
-import dev.flotilla.edge.api.TransferApi;
+import dev.flotilla.edge.api.hrana.TransferApi;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;

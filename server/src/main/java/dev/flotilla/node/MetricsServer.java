@@ -31,7 +31,7 @@ final class MetricsServer {
 
   private MetricsServer() {}
 
-  static void start(PrometheusMeterRegistry metrics, Monitor monitor, InetSocketAddress address)
+  static void start(PrometheusMeterRegistry metrics, NodeMonitor monitor, InetSocketAddress address)
       throws IOException {
     new JvmMemoryMetrics().bindTo(metrics);
     new JvmGcMetrics().bindTo(metrics);
@@ -49,13 +49,13 @@ final class MetricsServer {
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/metrics", exchange -> answer(exchange, 200, metrics.scrape()));
     server.createContext("/health", exchange -> judge(exchange, monitor, _ -> List.of()));
-    server.createContext("/ready", exchange -> judge(exchange, monitor, Monitor::unreadiness));
+    server.createContext("/ready", exchange -> judge(exchange, monitor, NodeMonitor::unreadiness));
     server.start();
   }
 
   /** Answers "ok", or 503 with a line for each fault. */
   private static void judge(
-      HttpExchange exchange, Monitor monitor, Function<NodeStatus, List<String>> findFaults)
+      HttpExchange exchange, NodeMonitor monitor, Function<NodeStatus, List<String>> findFaults)
       throws IOException {
     List<String> faults =
         monitor

@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.flotilla.backup.Backup;
-import dev.flotilla.backup.ShardLoads;
-import dev.flotilla.backup.Uploaders;
-import dev.flotilla.consensus.Tuning;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.restore.ShardLoads;
+import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
@@ -20,11 +19,12 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.ObjectMemory;
+import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.runtime.SqlThread;
-import dev.flotilla.session.Scratch;
-import dev.flotilla.session.Sessions;
+import dev.flotilla.sql.pipeline.Sessions;
+import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
@@ -161,7 +161,7 @@ public final class Node {
     }
     MemoryCeilings.publish(fleet, metrics);
     probeLag(metrics.timer("flotilla.loop.lag"));
-    Monitor monitor = new Monitor(context, roles::status, tempDir, tlsContexts);
+    NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
     loop.execute(() -> roles.describeWith(monitor::describe));
     if (self.has(Role.EDGE)) {

@@ -1,7 +1,5 @@
 package dev.flotilla.node;
 
-import dev.flotilla.consensus.Replicas;
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.Control;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.CatalogStore;
@@ -11,16 +9,18 @@ import dev.flotilla.edge.audit.AuditLog;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
-import dev.flotilla.object.Workers;
+import dev.flotilla.object.TurnRunners;
 import dev.flotilla.protocol.NodeCalls;
+import dev.flotilla.raft.Replicas;
+import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.session.Session;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.usage.QuotaWatcher;
 import dev.flotilla.usage.Relay;
 import dev.flotilla.usage.Reporter;
@@ -39,7 +39,7 @@ public final class Roles {
   /** What some roles need beyond the context. A supplier is called only by a node with its role. */
   public record Services(
       Supplier<Session.Factory> sessions,
-      Workers sqlWorkers,
+      TurnRunners sqlWorkers,
       long objectMemoryBytes,
       Tuning replication,
       Supplier<CatalogStore> catalog,

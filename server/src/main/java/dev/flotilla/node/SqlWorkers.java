@@ -6,7 +6,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.LargeMessageLimiter;
-import dev.flotilla.object.Workers;
+import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.NettyLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */
-final class SqlWorkers implements Workers {
+final class SqlWorkers implements TurnRunners {
   /** When no worker has come for a task in this long, those at work have heavy ones. */
   private static final long STALL_NANOS = 500_000;
 

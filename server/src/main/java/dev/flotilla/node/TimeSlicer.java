@@ -3,7 +3,7 @@ package dev.flotilla.node;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.limits.LargeMessageLimiter;
-import dev.flotilla.object.Workers;
+import dev.flotilla.object.TurnRunners;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * back of the {@link CpuQueue}, and within a slice it yields to whatever has woken meanwhile. A
  * short request only has the clock read. It belongs to its worker.
  */
-final class TimeSlicer implements Workers.Pace {
+final class TimeSlicer implements TurnRunners.Pace {
   static final Duration SLICE = Duration.ofMillis(1);
 
   /** The kernel may leave a thread that has just woken waiting for some milliseconds. */

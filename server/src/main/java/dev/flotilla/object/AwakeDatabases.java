@@ -3,7 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
-import dev.flotilla.session.Session;
+import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
@@ -42,7 +42,7 @@ public final class AwakeDatabases {
   public final WriterMark writerMark;
 
   public AwakeDatabases(
-      NodeContext context, Session.Factory sessions, Workers workers, long memoryBytes) {
+      NodeContext context, Session.Factory sessions, TurnRunners workers, long memoryBytes) {
     this.writerMark = sessions.writerMark();
     RequestShares requests = new RequestShares(context.loop());
     StreamShares streams =

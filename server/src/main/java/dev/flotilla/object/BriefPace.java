@@ -1,10 +1,10 @@
 package dev.flotilla.object;
 
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.session.NeedsWorker;
+import dev.flotilla.sql.resource.NeedsWorker;
 
 /** Ends a turn on the loop that is taking too long. */
-final class BriefPace implements Workers.Pace {
+final class BriefPace implements TurnRunners.Pace {
   private static final long BUDGET_NANOS = 500_000;
 
   /** Most turns make fewer reports of progress than this, and so never read the clock. */
@@ -17,13 +17,13 @@ final class BriefPace implements Workers.Pace {
   private static final int STEPS_PER_LOOK_IF_AWAITED = 16;
 
   private final Loop clock;
-  private final Workers workers;
+  private final TurnRunners workers;
   private int steps;
   private int maxSteps;
   private int firstLookStep;
   private long firstLookNanos;
 
-  BriefPace(Loop clock, Workers workers) {
+  BriefPace(Loop clock, TurnRunners workers) {
     this.clock = clock;
     this.workers = workers;
   }

@@ -15,7 +15,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.runtime.WireWriter;
-import dev.flotilla.session.OlderSqliteException;
+import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.Revision;
@@ -365,7 +365,7 @@ public final class DatabaseObject {
 
   /** The oldest version that any stream is reading, or a number above every version. */
   public long oldestSnapshot() {
-    long oldest = idleStreams == null ? Connection.NO_SNAPSHOT : idleStreams.oldestSnapshot();
+    long oldest = idleStreams == null ? SessionView.NO_SNAPSHOT : idleStreams.oldestSnapshot();
     for (Request request : requests) {
       oldest = Math.min(oldest, request.oldestSnapshot());
     }

@@ -8,8 +8,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SqlThread;
-import dev.flotilla.session.OlderSqliteException;
-import dev.flotilla.session.Session.Progress;
+import dev.flotilla.sql.pipeline.Session.Progress;
+import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.move.StreamState;
 import java.time.Duration;
 import java.util.List;
@@ -138,7 +138,7 @@ final class Engine {
   }
 
   /** Rolls back what a connection has open, and closes it. No turn may be running. */
-  void close(Connection connection) {
+  void close(SessionView connection) {
     connection.endTurn();
     unlock(connection);
     node.connections.close(connection);
@@ -220,7 +220,7 @@ final class Engine {
   private void work(Request request) {
     request.worker = Thread.currentThread();
     Runnable report;
-    try (Workers.Pace pace =
+    try (TurnRunners.Pace pace =
         new WorkerTurn(node.workers.pace(), node.loop, request, () -> offerLock(request))) {
       request.connection.runUnder(pace, /* mayWait= */ true);
       Progress progress = advance(request, SqlThread.current(), /* brief= */ false);
@@ -228,7 +228,7 @@ final class Engine {
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError bug) {
       report = () -> onWorkerDone(request, Progress.FINISHED, bug);
     }
-    request.connection.runUnder(Workers.Pace.FREE, /* mayWait= */ true);
+    request.connection.runUnder(TurnRunners.Pace.FREE, /* mayWait= */ true);
     request.worker = null;
     node.loop.execute(report);
   }
@@ -301,13 +301,13 @@ final class Engine {
     return Math.min(version.number, pages.stored().number);
   }
 
-  private boolean readsPastStored(Connection connection) {
+  private boolean readsPastStored(SessionView connection) {
     long held = connection.heldVersion();
-    return held != Connection.NO_SNAPSHOT && held > pages.stored().number;
+    return held != SessionView.NO_SNAPSHOT && held > pages.stored().number;
   }
 
   private void onTurnEnded(Request request, Progress progress, @Nullable Throwable bug) {
-    Connection connection = request.connection;
+    SessionView connection = request.connection;
     request.state = request.state == State.ENDED ? State.ENDED : State.READY;
     DamagedPageException damage = connection.damage();
     Throwable broken = damage != null ? damage : bug instanceof OlderSqliteException ? bug : null;
@@ -368,7 +368,7 @@ final class Engine {
   }
 
   private void finish(Request request) {
-    Connection connection = request.connection;
+    SessionView connection = request.connection;
     request.state = State.HELD;
     request.rowsRead = connection.session.rowsRead();
     request.committedInLastTurn = !connection.commits.isEmpty();
@@ -396,7 +396,7 @@ final class Engine {
         && node.peek.isLoneBegin(request.requests);
   }
 
-  private void endTurn(Connection connection) {
+  private void endTurn(SessionView connection) {
     boolean committed = !connection.commits.isEmpty();
     connection.endTurn();
     if (committed) {

@@ -28,12 +28,15 @@ final class IdleStreams {
   private final long account;
   private final StreamShares shares;
   private final Batons batons;
-  private final Consumer<Connection> close;
+  private final Consumer<SessionView> close;
   private final Map<String, Stream> streams = new HashMap<>(0);
 
   /** {@code close} takes the connection of a stream that has expired. */
   IdleStreams(
-      NodeContext context, OpenDatabase database, StreamShares shares, Consumer<Connection> close) {
+      NodeContext context,
+      OpenDatabase database,
+      StreamShares shares,
+      Consumer<SessionView> close) {
     this.context = context;
     this.account = database.account;
     this.shares = shares;
@@ -149,7 +152,7 @@ final class IdleStreams {
   /** Ends the transactions that read this version or a later one. */
   void endThoseReading(long version) {
     streams.values().stream()
-        .filter(it -> it.heldVersion() >= version && it.heldVersion() != Connection.NO_SNAPSHOT)
+        .filter(it -> it.heldVersion() >= version && it.heldVersion() != SessionView.NO_SNAPSHOT)
         .toList()
         .forEach(this::expire);
   }
@@ -207,7 +210,7 @@ final class IdleStreams {
     return streams.values().stream()
         .mapToLong(Stream::heldVersion)
         .min()
-        .orElse(Connection.NO_SNAPSHOT);
+        .orElse(SessionView.NO_SNAPSHOT);
   }
 
   boolean isEmpty() {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.SqlThread;
-import dev.flotilla.session.Session;
+import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Grant;
 import java.util.function.BiPredicate;
@@ -23,7 +23,7 @@ final class LoneReader implements QueryCall.Reader {
   private final BiPredicate<Grant, Database> admits;
   private final PipelinePeek peek = new PipelinePeek();
   private final BriefPace pace;
-  private @Nullable Connection idle;
+  private @Nullable SessionView idle;
 
   LoneReader(
       Resources node,
@@ -48,7 +48,7 @@ final class LoneReader implements QueryCall.Reader {
         || !admits.test(call.grant, database.record)) {
       return false;
     }
-    Connection connection = idle != null ? idle : node.connections.open(database);
+    SessionView connection = idle != null ? idle : node.connections.open(database);
     idle = null;
     connection.moveTo(database);
     Session session = connection.session;
@@ -67,7 +67,7 @@ final class LoneReader implements QueryCall.Reader {
     return answers;
   }
 
-  private boolean run(Connection connection, OpenDatabase database, QueryCall call) {
+  private boolean run(SessionView connection, OpenDatabase database, QueryCall call) {
     long limitNanos = MILLISECONDS.toNanos(node.context.limits().requestMillis());
     connection.beginTurn(database.pages.stored(), /* mayWrite= */ false);
     node.workers.onBriefQuery(database.account);

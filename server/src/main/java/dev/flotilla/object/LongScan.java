@@ -42,7 +42,7 @@ final class LongScan {
     return number >= first && number < first + runs.size() * RUN_PAGES;
   }
 
-  Page read(int number, Workers.Pace pace) {
+  Page read(int number, TurnRunners.Pace pace) {
     if (number >= first + RUN_PAGES) {
       advanceTo(number);
       while (taken < runs.size() && pace.tryOnSpareCore(runs.get(taken))) {

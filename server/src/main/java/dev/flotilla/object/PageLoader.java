@@ -27,7 +27,8 @@ final class PageLoader {
   private @Nullable LongScan scan;
 
   /** The page must not be among the version's unstored changes. */
-  Page load(WorkingCopy pages, Version version, int number, Workers.Pace pace, boolean isAwaited) {
+  Page load(
+      WorkingCopy pages, Version version, int number, TurnRunners.Pace pace, boolean isAwaited) {
     if (contentId != version.contentId) {
       clear();
       contentId = version.contentId;

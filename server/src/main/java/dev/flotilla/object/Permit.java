@@ -4,7 +4,7 @@ import dev.flotilla.pages.Page;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.session.Restriction;
+import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.wire.catalog.Configuration;
 import java.time.Duration;
 import java.util.List;

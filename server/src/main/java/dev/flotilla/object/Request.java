@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.session.Session;
+import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.WriteKey;
 import java.time.Duration;
@@ -40,7 +40,7 @@ final class Request {
   /** The caller's, and so not to be looked at once the request has ended. */
   final QueryCall call;
 
-  final Connection connection;
+  final SessionView connection;
   final Permit permit;
   final long admittedNanos;
   final long deadlineNanos;
@@ -101,7 +101,7 @@ final class Request {
   long turnVersion;
 
   /** The oldest version that its worker may be reading. */
-  long pinnedVersion = Connection.NO_SNAPSHOT;
+  long pinnedVersion = SessionView.NO_SNAPSHOT;
 
   /** Its answer may leave once this version is stored. */
   long awaitedVersion;
@@ -123,7 +123,7 @@ final class Request {
 
   Request(
       QueryCall call,
-      Connection connection,
+      SessionView connection,
       Permit permit,
       long admittedNanos,
       long deadlineNanos) {
@@ -169,7 +169,7 @@ final class Request {
     boolean reads =
         state == State.ON_WORKER
             ? turnVersion >= version
-            : heldVersion() >= version && heldVersion() != Connection.NO_SNAPSHOT;
+            : heldVersion() >= version && heldVersion() != SessionView.NO_SNAPSHOT;
     return reads || lastCommit >= version || awaitedVersion >= version;
   }
 
@@ -191,7 +191,7 @@ final class Request {
    * frees its SQLite connection, and spares a transaction that has read from failing as stale.
    */
   boolean shouldWaitAfresh(long nowNanos) {
-    boolean hasSnapshot = connection.heldVersion() != Connection.NO_SNAPSHOT;
+    boolean hasSnapshot = connection.heldVersion() != SessionView.NO_SNAPSHOT;
     return restartable
         && connection.commits.isEmpty()
         && (workedNanos < MAX_RERUN_NANOS
@@ -228,7 +228,7 @@ final class Request {
   }
 
   private long heldVersion() {
-    return dropped == null ? connection.heldVersion() : Connection.NO_SNAPSHOT;
+    return dropped == null ? connection.heldVersion() : SessionView.NO_SNAPSHOT;
   }
 
   /** If so, it cannot keep the write lock past its turn. */

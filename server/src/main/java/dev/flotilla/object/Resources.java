@@ -3,7 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
-import dev.flotilla.session.Session;
+import dev.flotilla.sql.pipeline.Session;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Resources {
   final NodeContext context;
   final Loop loop;
-  final Workers workers;
-  final Connections connections;
+  final TurnRunners workers;
+  final SessionViews connections;
   final BriefPace briefPace;
   final PipelinePeek peek = new PipelinePeek();
   final PageCache cache;
@@ -24,11 +24,11 @@ final class Resources {
 
   private @Nullable SqlThread loopThread;
 
-  Resources(NodeContext context, Session.Factory sessions, Workers workers, long cacheBytes) {
+  Resources(NodeContext context, Session.Factory sessions, TurnRunners workers, long cacheBytes) {
     this.context = context;
     this.loop = context.loop();
     this.workers = workers;
-    this.connections = new Connections(sessions, workers, context);
+    this.connections = new SessionViews(sessions, workers, context);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");

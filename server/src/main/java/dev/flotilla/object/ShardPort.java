@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.session.DeleteCeilings;
-import dev.flotilla.session.OlderSqliteException;
-import dev.flotilla.session.Restriction;
+import dev.flotilla.sql.resource.OlderSqliteException;
+import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +66,7 @@ public interface ShardPort {
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);
 
-  /** See {@link dev.flotilla.session.Backing#onSlow}. For any thread. */
+  /** See {@link dev.flotilla.sql.connection.Backing#onSlow}. For any thread. */
   void onSlow(Database database, String sql, long nanos, long rowsRead);
 
   /** Gives the failure for the requests that the damage keeps from being answered here. */

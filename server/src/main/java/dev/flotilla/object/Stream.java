@@ -17,7 +17,7 @@ final class Stream {
   final StreamState state;
 
   /** For a transaction, temporary tables or settings. The state then means nothing. */
-  final @Nullable Connection connection;
+  final @Nullable SessionView connection;
 
   final boolean inTransaction;
   final boolean holdsLock;
@@ -67,7 +67,7 @@ final class Stream {
     this.memoryBytes = OWN_BYTES + state.getSerializedSize();
   }
 
-  Stream(Connection connection) {
+  Stream(SessionView connection) {
     this.account = connection.account();
     this.state = StreamState.getDefaultInstance();
     this.connection = connection;
@@ -113,7 +113,7 @@ final class Stream {
   }
 
   long heldVersion() {
-    return connection == null ? Connection.NO_SNAPSHOT : connection.heldVersion();
+    return connection == null ? SessionView.NO_SNAPSHOT : connection.heldVersion();
   }
 
   /** Whether it can go on under another leader, but only if it is sent there. */

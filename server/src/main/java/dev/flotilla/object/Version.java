@@ -1,7 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.Page;
-import dev.flotilla.session.SchemaMemo;
+import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.pages.Revision;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ final class Version {
   /** Its time may be put later, until its commit is given to the log. */
   volatile Revision revision;
 
-  /** See {@link dev.flotilla.session.Backing#contentId}. */
+  /** See {@link dev.flotilla.sql.connection.Backing#contentId}. */
   final long contentId;
 
   final SchemaMemo schema;

@@ -67,7 +67,7 @@ final class Watchdog {
   }
 
   private final NodeContext context;
-  private final Workers workers;
+  private final TurnRunners workers;
   private final Counter heavy;
   private final Counter abandoned;
   private final List<Watched> watched = new ArrayList<>();
@@ -77,7 +77,7 @@ final class Watchdog {
 
   private long ticks;
 
-  Watchdog(NodeContext context, Workers workers) {
+  Watchdog(NodeContext context, TurnRunners workers) {
     this.workers = workers;
     this.context = context;
     this.heavy = context.metrics().counter("flotilla.objects.heavy.requests");

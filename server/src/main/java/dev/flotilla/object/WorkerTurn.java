@@ -7,14 +7,14 @@ import java.time.Duration;
  * Times one turn on a worker, and sees to it that what the turn does after its writes keeps no
  * other writer waiting. It belongs to that worker.
  */
-final class WorkerTurn implements Workers.Pace {
+final class WorkerTurn implements TurnRunners.Pace {
   /** A turn that ends sooner is left whole, so that its answer is stored with its last commit. */
   private static final long MAX_UNUSED_LOCK_NANOS = Duration.ofMillis(20).toNanos();
 
   /** The work between two reports of progress counts as this much, whatever the clock says. */
   private static final long LEAST_STEP_NANOS = 4_000;
 
-  private final Workers.Pace pace;
+  private final TurnRunners.Pace pace;
   private final Loop clock;
   private final Request request;
   private final Runnable offerLock;
@@ -24,7 +24,7 @@ final class WorkerTurn implements Workers.Pace {
   private boolean lockWasUnused;
 
   /** {@code offerLock} is run at each step, once the turn has had the lock in vain for long. */
-  WorkerTurn(Workers.Pace pace, Loop clock, Request request, Runnable offerLock) {
+  WorkerTurn(TurnRunners.Pace pace, Loop clock, Request request, Runnable offerLock) {
     this.pace = pace;
     this.clock = clock;
     this.request = request;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
-import dev.flotilla.session.SchemaMemo;
+import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

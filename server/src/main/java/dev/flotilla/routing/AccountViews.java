@@ -26,17 +26,17 @@ final class AccountViews {
   private final CatalogLog log;
   private final AccountMap published;
   private final Hints hints;
-  private final Rounds rounds;
-  private final Freshness freshness;
+  private final CatchUpRounds rounds;
+  private final ReplicaFreshness freshness;
   private final ShardRounds shardRounds;
   private final Announcer announcer;
 
   AccountViews(
       CatalogLog log,
       Hints hints,
-      Rounds rounds,
+      CatchUpRounds rounds,
       ShardRounds shardRounds,
-      Freshness freshness,
+      ReplicaFreshness freshness,
       Announcer announcer) {
     this.hints = hints;
     this.shardRounds = shardRounds;
@@ -73,7 +73,7 @@ final class AccountViews {
             return completedFuture(dated().setPredatesAccount(true).build());
           }
           if (!complete && (found == null || query.getAfterRound())) {
-            throw Rounds.tooFewSites();
+            throw CatchUpRounds.tooFewSites();
           }
           if (found == null) {
             throw Code.NOT_FOUND.because("there is no such organization");
@@ -87,7 +87,7 @@ final class AccountViews {
         .announce(published.lastChange(view.getAccount().getId()))
         .thenApply(isAnnounced -> {
           if (!isAnnounced) {
-            throw Rounds.tooFewSites();
+            throw CatchUpRounds.tooFewSites();
           }
           return view;
         });

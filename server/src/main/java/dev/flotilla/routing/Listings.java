@@ -54,17 +54,17 @@ final class Listings {
   private final CatalogLog log;
   private final CatalogMap map;
   private final ShardClient shards;
-  private final Rounds rounds;
-  private final Freshness freshness;
+  private final CatchUpRounds rounds;
+  private final ReplicaFreshness freshness;
   private final ShardRounds shardRounds;
   private final VacatedShards vacated;
 
   Listings(
       Loop loop,
       CatalogLog log,
-      Rounds rounds,
+      CatchUpRounds rounds,
       ShardRounds shardRounds,
-      Freshness freshness,
+      ReplicaFreshness freshness,
       ShardClient shards,
       VacatedShards vacated) {
     this.loop = loop;
@@ -83,7 +83,7 @@ final class Listings {
         .join()
         .thenCompose(complete -> {
           if (!complete) {
-            throw Rounds.tooFewSites();
+            throw CatchUpRounds.tooFewSites();
           }
           return list(query, query.getParentId().isEmpty() ? all(query) : branches(query));
         });
@@ -142,7 +142,7 @@ final class Listings {
         .join()
         .thenApply(complete -> {
           if (!complete) {
-            throw Rounds.tooFewSites();
+            throw CatchUpRounds.tooFewSites();
           }
           List<Integer> placed =
               vacated.of(account).stream()
@@ -234,7 +234,7 @@ final class Listings {
         .join()
         .thenApply(complete -> {
           if (!complete) {
-            throw Rounds.tooFewSites();
+            throw CatchUpRounds.tooFewSites();
           }
           return Optional.ofNullable(map.database(database.getAccount(), database.getName()))
               .filter(Changes::isLiveDatabase)

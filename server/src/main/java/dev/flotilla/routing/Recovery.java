@@ -58,11 +58,12 @@ final class Recovery {
   private final NodeContext context;
   private final long startNanos;
   private final CatalogLog log;
-  private final Rounds rounds;
+  private final CatchUpRounds rounds;
   private final Voter voter;
   private final FeedReader reader;
 
-  Recovery(NodeContext context, CatalogLog log, Rounds rounds, Voter voter, FeedReader reader) {
+  Recovery(
+      NodeContext context, CatalogLog log, CatchUpRounds rounds, Voter voter, FeedReader reader) {
     this.context = context;
     this.startNanos = context.loop().nanoTime();
     this.log = log;

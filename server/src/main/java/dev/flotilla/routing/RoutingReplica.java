@@ -6,7 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.CatalogRepairer;
 import dev.flotilla.catalog.Hints;
-import dev.flotilla.catalog.Search;
+import dev.flotilla.catalog.PrefixSearch;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
@@ -41,8 +41,8 @@ public final class RoutingReplica {
   private final FeedReader reader;
   private final Voter voter;
   private final Recovery recovery;
-  private final Rounds rounds;
-  private final Freshness freshness;
+  private final CatchUpRounds rounds;
+  private final ReplicaFreshness freshness;
   private final Hints hints;
   private final ShardRounds shardRounds;
 
@@ -57,11 +57,11 @@ public final class RoutingReplica {
 
     this.reader = new FeedReader(context, log);
     this.voter = new Voter(context, log, reader);
-    this.rounds = new Rounds(context, log, voter, reader);
+    this.rounds = new CatchUpRounds(context, log, voter, reader);
     this.hints = new Hints(context.store(), Space.ROUTING, log);
     this.shardRounds = new ShardRounds(context, log, voter, hints);
     this.recovery = new Recovery(context, log, rounds, voter, reader);
-    this.freshness = new Freshness(context, log, voter, rounds);
+    this.freshness = new ReplicaFreshness(context, log, voter, rounds);
     this.inspector = new Inspector(context, log);
   }
 
@@ -130,7 +130,7 @@ public final class RoutingReplica {
   }
 
   private void serveEdgesAndHosts() {
-    Lookups lookups = new Lookups(context.loop(), log.map(), hints, rounds, shardRounds);
+    NameLookups lookups = new NameLookups(context.loop(), log.map(), hints, rounds, shardRounds);
     ShardClient shards = new ShardClient(context, new MapDirectory(log.map()));
     VacatedShards vacated = new VacatedShards(context.store());
     Listings listings =
@@ -138,7 +138,7 @@ public final class RoutingReplica {
     AccountViews accounts =
         new AccountViews(log, hints, rounds, shardRounds, freshness, new Announcer(context, log));
 
-    Heartbeats heartbeats = new Heartbeats(context, log, inspector);
+    HeartbeatReceiver heartbeats = new HeartbeatReceiver(context, log, inspector);
     log.onEntry(entry -> {
       vacated.onEntry(entry);
       lookups.onEntry(entry);
@@ -153,7 +153,7 @@ public final class RoutingReplica {
     serve(
         RoutingCalls.PLACEMENTS,
         (_, query) -> listings.placements(query).thenApply(voter::withSequencer));
-    Search search = new Search(context, Space.ROUTING);
+    PrefixSearch search = new PrefixSearch(context, Space.ROUTING);
     serve(RoutingCalls.SEARCH_ACCOUNTS, (_, query) -> search.accounts(query));
     serve(RoutingCalls.SEARCH_DATABASES, (_, query) -> search.databases(query));
     serve(RoutingCalls.ENTRIES, (_, query) -> completedFuture(heartbeats.entries(query)));

@@ -1,6 +1,6 @@
 package dev.flotilla.transfer;
 
-import static dev.flotilla.session.Backing.PAGE_BYTES;
+import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
@@ -16,7 +16,7 @@ final class DatabaseCheck {
   private DatabaseCheck() {}
 
   /** The result holds the pages and nothing else. It may be the upload itself, changed. */
-  static DiskFile pagesOf(Scratch scratch, DiskFile upload) throws IOException {
+  static DiskFile pagesOf(TransferSpace scratch, DiskFile upload) throws IOException {
     boolean isFile = FileHeader.isSqlite(upload);
     DiskFile file = isFile ? upload : DumpLoader.load(scratch, upload);
     if (file.size() == 0) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.SqlTokens;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;
@@ -87,7 +87,7 @@ final class DumpLoader {
     hasFts3 |= action == Action.CREATE_TABLE && subject.endsWith("_segdir");
   }
 
-  static DiskFile load(Scratch scratch, DiskFile dump) throws IOException {
+  static DiskFile load(TransferSpace scratch, DiskFile dump) throws IOException {
     int statementBytes = LocalDatabase.statementBytes(scratch.limits());
     DumpText text = new DumpText(dump, statementBytes);
     text.normalize();

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
-import dev.flotilla.session.GeneratedColumns;
-import dev.flotilla.session.SqlTokens;
-import dev.flotilla.session.TableText;
+import dev.flotilla.sql.schema.GeneratedColumns;
+import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TableText;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.Closeable;
@@ -39,7 +39,7 @@ final class DumpWriter implements Closeable {
   }
 
   /** The writer belongs to {@code scratch}. */
-  static DumpWriter open(Scratch scratch, VfsFile file) throws IOException {
+  static DumpWriter open(TransferSpace scratch, VfsFile file) throws IOException {
     try {
       DumpWriter writer =
           scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));

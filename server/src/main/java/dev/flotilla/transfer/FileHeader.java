@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Ints;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.Backing;
+import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.WriterMark;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.flotilla.transfer;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.ComputedIndexes;
-import dev.flotilla.session.FullTextIndexes;
+import dev.flotilla.sql.schema.ComputedIndexes;
+import dev.flotilla.sql.schema.FullTextIndexes;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
@@ -31,7 +31,7 @@ final class Integrity {
           "row \\d+ (missing|values differ) from index |wrong # of entries in index "
               + "|non-unique entry in index |row not in PRIMARY KEY order |index .* imprecise ");
 
-  private final Scratch scratch;
+  private final TransferSpace scratch;
   private final DiskFile file;
   private final String subject;
   private final boolean isDump;
@@ -39,7 +39,8 @@ final class Integrity {
   private final boolean isUpToDate;
   private boolean needsReindex;
 
-  Integrity(Scratch scratch, DiskFile file, String subject, WriterMark writer, boolean isDump) {
+  Integrity(
+      TransferSpace scratch, DiskFile file, String subject, WriterMark writer, boolean isDump) {
     this.scratch = scratch;
     this.file = file;
     this.subject = subject;

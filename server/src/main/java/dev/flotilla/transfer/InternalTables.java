@@ -2,7 +2,7 @@ package dev.flotilla.transfer;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.SqlTokens;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;

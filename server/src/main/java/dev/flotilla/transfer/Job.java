@@ -21,17 +21,22 @@ final class Job {
 
   /** A step that may block. */
   interface Work<T> {
-    T run(Scratch scratch) throws IOException;
+    T run(TransferSpace scratch) throws IOException;
   }
 
   private final SqlThread.Subject database;
-  private final Scratch scratch;
+  private final TransferSpace scratch;
   private final Executor worker;
   private final Loop loop;
   private final Runnable onEnded;
   private boolean ended;
 
-  Job(SqlThread.Subject database, Scratch scratch, Executor threads, Loop loop, Runnable onEnded) {
+  Job(
+      SqlThread.Subject database,
+      TransferSpace scratch,
+      Executor threads,
+      Loop loop,
+      Runnable onEnded) {
     this.database = database;
     this.scratch = scratch;
     this.worker = MoreExecutors.newSequentialExecutor(threads);

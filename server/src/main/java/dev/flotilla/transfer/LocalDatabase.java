@@ -9,8 +9,8 @@ import com.google.common.collect.ImmutableSet;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.AddedFunctions;
-import dev.flotilla.session.UpkeepSql;
+import dev.flotilla.sql.sandbox.AddedFunctions;
+import dev.flotilla.sql.schema.UpkeepSql;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
@@ -53,7 +53,7 @@ final class LocalDatabase implements Supervisor, Closeable {
     void observe(Action action, String subject, String detail);
   }
 
-  private final Scratch scratch;
+  private final TransferSpace scratch;
   private final VfsFile file;
   private final Duration patience;
   private final TransferMemory memory;
@@ -63,7 +63,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   private volatile long deadlineNanos;
 
   /** The time that it may take grows with {@code inputBytes}. */
-  LocalDatabase(Scratch scratch, VfsFile file, long inputBytes) {
+  LocalDatabase(TransferSpace scratch, VfsFile file, long inputBytes) {
     Limits limits = scratch.limits();
     this.scratch = scratch;
     this.file = file;

@@ -1,7 +1,7 @@
 package dev.flotilla.transfer;
 
-import dev.flotilla.session.GeneratedColumns;
-import dev.flotilla.session.TableText;
+import dev.flotilla.sql.schema.GeneratedColumns;
+import dev.flotilla.sql.text.TableText;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import java.nio.charset.StandardCharsets;

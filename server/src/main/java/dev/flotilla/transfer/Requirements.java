@@ -3,8 +3,8 @@ package dev.flotilla.transfer;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
-import dev.flotilla.session.FullTextIndexes;
-import dev.flotilla.session.SqlTokens;
+import dev.flotilla.sql.schema.FullTextIndexes;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
 import java.util.HashSet;

@@ -14,13 +14,13 @@ import java.util.concurrent.CompletableFuture;
 final class SnapshotLease {
   private static final Duration RENEWAL = CopyCalls.LEASE_TIME.dividedBy(12);
 
-  private final Leaders leaders;
+  private final PatientCalls leaders;
   private final Whereabouts database;
   private final LeaseSnapshot.Builder lease;
   private CompletableFuture<?> renewal = completedFuture(null);
   private boolean started;
 
-  SnapshotLease(Leaders leaders, Whereabouts database, Snapshot snapshot, long export) {
+  SnapshotLease(PatientCalls leaders, Whereabouts database, Snapshot snapshot, long export) {
     this.leaders = leaders;
     this.database = database;
     this.lease = LeaseSnapshot.newBuilder().setSnapshot(snapshot).setExport(export);

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A snapshot's pages in order, which is a SQLite file. */
 final class SnapshotReader implements Pieces {
-  private final Leaders leaders;
+  private final PatientCalls leaders;
   private final Whereabouts database;
   private final Snapshot snapshot;
   private final SnapshotLease lease;
@@ -25,7 +25,8 @@ final class SnapshotReader implements Pieces {
 
   private int pagesRead;
 
-  SnapshotReader(Leaders leaders, Window window, Whereabouts database, Snapshot snapshot, long id) {
+  SnapshotReader(
+      PatientCalls leaders, Window window, Whereabouts database, Snapshot snapshot, long id) {
     this.leaders = leaders;
     this.window = window;
     this.database = database;

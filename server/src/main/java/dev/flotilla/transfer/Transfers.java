@@ -34,7 +34,7 @@ public final class Transfers {
   public static final int MAX_JOBS_PER_ACCOUNT = MAX_JOBS / 2;
 
   private final NodeContext context;
-  private final Leaders leaders;
+  private final PatientCalls leaders;
   private final Window.Budget uploadWindows;
   private final Window.Budget exportWindows;
   private final Sqlite library;
@@ -53,7 +53,7 @@ public final class Transfers {
       FairPool sqlMemory) {
     this.sqlMemory = sqlMemory;
     this.context = context;
-    this.leaders = new Leaders(context.loop(), shards);
+    this.leaders = new PatientCalls(context.loop(), shards);
     this.uploadWindows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     this.exportWindows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     this.library = library;
@@ -151,8 +151,8 @@ public final class Transfers {
               .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
     }
     jobs.overdraw(account, 1);
-    Scratch scratch =
-        new Scratch(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
+    TransferSpace scratch =
+        new TransferSpace(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
     Subject subject =
         new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
     return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(account, 1));

@@ -1,6 +1,6 @@
 package dev.flotilla.transfer;
 
-import static dev.flotilla.session.Backing.PAGE_BYTES;
+import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
@@ -30,7 +30,7 @@ public final class Upload {
   private record Checked(DiskFile file, int pageCount) {}
 
   private final Job job;
-  private final Leaders leaders;
+  private final PatientCalls leaders;
   private final Window.Budget windows;
   private final RandomGenerator random;
   private final String databaseId;
@@ -39,7 +39,7 @@ public final class Upload {
 
   Upload(
       Job job,
-      Leaders leaders,
+      PatientCalls leaders,
       Window.Budget windows,
       RandomGenerator random,
       String databaseId,

@@ -3,8 +3,8 @@ package dev.flotilla.transfer;
 import static dev.flotilla.transfer.VectorImport.GRAPHS;
 
 import com.google.common.collect.ImmutableList;
-import dev.flotilla.session.AddedFunctions;
-import dev.flotilla.session.VectorIndex;
+import dev.flotilla.sql.sandbox.AddedFunctions;
+import dev.flotilla.sql.schema.VectorIndex;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;

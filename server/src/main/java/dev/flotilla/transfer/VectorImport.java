@@ -1,6 +1,6 @@
 package dev.flotilla.transfer;
 
-import dev.flotilla.session.VectorIndex;
+import dev.flotilla.sql.schema.VectorIndex;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Quote;
@@ -19,7 +19,7 @@ final class VectorImport {
 
   private VectorImport() {}
 
-  static void adoptIndexes(Scratch scratch, DiskFile file) throws IOException {
+  static void adoptIndexes(TransferSpace scratch, DiskFile file) throws IOException {
     try (LocalDatabase database = scratch.openWatched(file, file.size())) {
       Connection connection = database.connection();
       Integrity.prepare(database);

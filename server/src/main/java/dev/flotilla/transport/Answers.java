@@ -6,27 +6,27 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 
 /** Ends the calls that have come on one connection. */
-record Answers(Endpoint endpoint, Connection connection) implements Network.Replies {
+record Answers(LocalEnd endpoint, FrameSocket connection) implements Network.Replies {
   /** More than for calls, because a dropped answer leaves the outcome unknown. */
-  static final long MAX_BACKLOG_BYTES = 4 * Endpoint.MAX_BACKLOG_BYTES;
+  static final long MAX_BACKLOG_BYTES = 4 * LocalEnd.MAX_BACKLOG_BYTES;
 
   @Override
   public void answer(long tag, MessageLite answer) {
     if (hasRoom(tag, Network.NOBODY, answer.getSerializedSize())) {
-      connection.write(Connection.ANSWER, tag, 0, answer);
+      connection.write(FrameSocket.ANSWER, tag, 0, answer);
     }
   }
 
   @Override
   public void answer(long tag, long account, Buffer answer) {
     if (hasRoom(tag, account, answer.size())) {
-      connection.write(Connection.ANSWER, tag, 0, account, answer);
+      connection.write(FrameSocket.ANSWER, tag, 0, account, answer);
     }
   }
 
   @Override
   public void fail(long tag, Failure failure) {
-    connection.write(Connection.FAILED, tag, 0, Failures.encode(failure));
+    connection.write(FrameSocket.FAILED, tag, 0, Failures.encode(failure));
   }
 
   /** Fails the call if there is none. */

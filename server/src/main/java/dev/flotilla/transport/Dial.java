@@ -19,20 +19,20 @@ import org.jspecify.annotations.Nullable;
  * One attempt of a link to reach its peer, and then the connection that came of it. Once it has
  * been abandoned, it tells the link nothing more.
  */
-final class Dial implements Connection.Owner {
+final class Dial implements FrameSocket.Owner {
   /** A fresh attempt finds a healed network sooner than the kernel's ever slower retries would. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
-  private final Endpoint endpoint;
+  private final LocalEnd endpoint;
   private final Link link;
   private final Hello hello;
   private final @Nullable Duration addedRoundTrip;
   private @Nullable DelayLine delay;
-  private @Nullable Connection connection;
+  private @Nullable FrameSocket connection;
   private boolean trusted;
   private boolean abandoned;
 
-  Dial(Endpoint endpoint, Link link, Hello hello) {
+  Dial(LocalEnd endpoint, Link link, Hello hello) {
     this.endpoint = endpoint;
     this.link = link;
     this.hello = hello;
@@ -90,7 +90,7 @@ final class Dial implements Connection.Owner {
   private void onConnected(ChannelFuture connecting, long startNanos) {
     boolean abandonedBefore = abandoned;
     if (!connecting.isSuccess()) {
-      String reason = Connection.explain(connecting.cause());
+      String reason = FrameSocket.explain(connecting.cause());
       onClosed(reason);
       if (!abandonedBefore && reason.contains("Connection refused")) {
         link.onRefused();
@@ -102,9 +102,9 @@ final class Dial implements Connection.Owner {
       if (endpoint.tls() != null) {
         channel.pipeline().addLast(endpoint.tls().dialling().newHandler(channel.alloc()));
       }
-      connection = new Connection(endpoint, channel, this);
+      connection = new FrameSocket(endpoint, channel, this);
       channel.pipeline().addLast(connection);
-      connection.write(Connection.HELLO, 0, 0, hello);
+      connection.write(FrameSocket.HELLO, 0, 0, hello);
       link.onConnected(endpoint.loop().nanoTime() - startNanos);
     }
   }
@@ -122,13 +122,13 @@ final class Dial implements Connection.Owner {
       link.onFrame(connection, kind, tag, method, body);
       return;
     }
-    if (kind != Connection.WELCOME || connection == null) {
+    if (kind != FrameSocket.WELCOME || connection == null) {
       throw new IOException("it skipped the handshake");
     }
     connection.checkCertificate(hello.getTo());
     Proof proof = endpoint.handshake().prove(hello, Messages.parse(Welcome.parser(), body));
     connection.trust();
-    connection.write(Connection.PROOF, 0, 0, proof);
+    connection.write(FrameSocket.PROOF, 0, 0, proof);
     trusted = true;
     if (delay != null) {
       delay.halve();

@@ -11,8 +11,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending half of a {@link Connection}. The frames written in one turn of the loop leave in one
- * system call. A large call or answer goes in parts, a part in each turn, and others pass it.
+ * The sending half of a {@link FrameSocket}. The frames written in one turn of the loop leave in
+ * one system call. A large call or answer goes in parts, a part in each turn, and others pass it.
  * Accounts take turns in the {@link SendQueue}.
  */
 final class FrameWriter {
@@ -56,7 +56,7 @@ final class FrameWriter {
 
   /** It may {@link Buffer#take} the body. */
   void write(byte kind, long tag, int method, long account, Buffer body) {
-    boolean mayBePassed = kind == Connection.ANSWER || (kind == Connection.CALL && callsMayPass);
+    boolean mayBePassed = kind == FrameSocket.ANSWER || (kind == FrameSocket.CALL && callsMayPass);
     if (mayBePassed && waitsItsTurn(account, body.size())) {
       queue.add(new Message(kind, tag, method, account, body.take()));
       if (!sendingQueued) {
@@ -92,7 +92,7 @@ final class FrameWriter {
         account == Network.NOBODY
             ? queue.ownedBytes() >= excessBytes
             : bytes <= SMALL_BYTES || queue.bytesOf(account) <= MODEST_BYTES;
-    return isModest && excessBytes <= Endpoint.MAX_BACKLOG_BYTES;
+    return isModest && excessBytes <= LocalEnd.MAX_BACKLOG_BYTES;
   }
 
   /** The bytes that wait for room in the socket. */
@@ -110,7 +110,7 @@ final class FrameWriter {
 
   /** Gives a buffer with room for the body. A full one goes to the socket, and is never copied. */
   private ByteBuf begin(byte kind, long tag, int method, int bodyBytes) {
-    int frameBytes = Connection.HEADER_BYTES + bodyBytes;
+    int frameBytes = FrameSocket.HEADER_BYTES + bodyBytes;
     if (unflushed != null && unflushed.writableBytes() < frameBytes) {
       handOver();
     }
@@ -143,7 +143,7 @@ final class FrameWriter {
       ByteBuf frame =
           length == next.leftBytes()
               ? begin(next.kind, next.tag, next.method, length)
-              : begin(Connection.PART, next.tag, 0, Parts.PREFIX_BYTES + length)
+              : begin(FrameSocket.PART, next.tag, 0, Parts.PREFIX_BYTES + length)
                   .writeInt(next.body.size())
                   .writeLong(next.account);
       frame.writeBytes(next.body.array(), next.sentBytes(), length);

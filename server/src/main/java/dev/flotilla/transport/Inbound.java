@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A connection that a peer has dialled. It takes that peer's messages and answers its calls. */
-final class Inbound implements Connection.Owner {
+final class Inbound implements FrameSocket.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
 
@@ -39,9 +39,9 @@ final class Inbound implements Connection.Owner {
 
   private record Trusted(String peer) implements State {}
 
-  private final Endpoint endpoint;
+  private final LocalEnd endpoint;
   private final Channel channel;
-  private final Connection connection;
+  private final FrameSocket connection;
   private final BiConsumer<Hello, Inbound> onTrusted;
   private final Answers answers;
   private final Loop.Timer handshakeTimer;
@@ -52,17 +52,17 @@ final class Inbound implements Connection.Owner {
   /** The ticks since the peer was last heard in which a call was waiting for it. */
   private int silentTicks;
 
-  Inbound(Endpoint endpoint, Channel channel, BiConsumer<Hello, Inbound> onTrusted) {
+  Inbound(LocalEnd endpoint, Channel channel, BiConsumer<Hello, Inbound> onTrusted) {
     this.endpoint = endpoint;
     this.channel = channel;
     this.onTrusted = onTrusted;
-    this.connection = new Connection(endpoint, channel, this);
+    this.connection = new FrameSocket(endpoint, channel, this);
     this.answers = new Answers(endpoint, connection);
     this.handshakeTimer = endpoint.loop().schedule(HANDSHAKE_TIME, connection::abort);
     this.lastAliveNanos = endpoint.loop().nanoTime();
   }
 
-  Connection connection() {
+  FrameSocket connection() {
     return connection;
   }
 
@@ -80,7 +80,7 @@ final class Inbound implements Connection.Owner {
     long now = endpoint.loop().nanoTime();
     if (state instanceof Trusted && now - lastAliveNanos >= periodNanos) {
       lastAliveNanos = now;
-      connection.signal(Connection.ALIVE);
+      connection.signal(FrameSocket.ALIVE);
     }
   }
 
@@ -88,9 +88,9 @@ final class Inbound implements Connection.Owner {
   public void onFrame(byte kind, long tag, int method, Buffer body) throws IOException {
     switch (state) {
       case Trusted(String peer) -> onTrustedFrame(peer, kind, tag, method, body);
-      case AwaitingHello() when kind == Connection.HELLO ->
+      case AwaitingHello() when kind == FrameSocket.HELLO ->
           onHello(Messages.parse(Hello.parser(), body));
-      case AwaitingProof(Hello hello, Welcome welcome) when kind == Connection.PROOF -> {
+      case AwaitingProof(Hello hello, Welcome welcome) when kind == FrameSocket.PROOF -> {
         endpoint.handshake().verify(hello, welcome, Messages.parse(Proof.parser(), body));
         handshakeTimer.cancel();
         connection.trust();
@@ -108,7 +108,7 @@ final class Inbound implements Connection.Owner {
   private void onHello(Hello hello) throws IOException {
     connection.checkCertificate(hello.getFrom());
     Welcome welcome = endpoint.handshake().welcome(hello);
-    connection.write(Connection.WELCOME, 0, 0, welcome);
+    connection.write(FrameSocket.WELCOME, 0, 0, welcome);
     if (!welcome.getRefusal().isEmpty()) {
       throw new IOException(welcome.getRefusal());
     }
@@ -122,13 +122,13 @@ final class Inbound implements Connection.Owner {
   private void onTrustedFrame(String peer, byte kind, long tag, int method, Buffer body)
       throws IOException {
     switch (kind) {
-      case Connection.PING -> connection.signal(Connection.ALIVE);
-      case Connection.MESSAGE -> {
+      case FrameSocket.PING -> connection.signal(FrameSocket.ALIVE);
+      case FrameSocket.MESSAGE -> {
         showLife(ONE_WAY_ALIVE_NANOS);
         endpoint.handlers().receive(peer, method, body);
       }
-      case Connection.CALL -> endpoint.handlers().handle(peer, method, body, answers, tag);
-      case Connection.ANSWER, Connection.FAILED -> calls.onFrame(kind, -tag, body);
+      case FrameSocket.CALL -> endpoint.handlers().handle(peer, method, body, answers, tag);
+      case FrameSocket.ANSWER, FrameSocket.FAILED -> calls.onFrame(kind, -tag, body);
       default -> throw new IOException("it sent a frame of unknown kind " + kind);
     }
   }
@@ -144,7 +144,7 @@ final class Inbound implements Connection.Owner {
   }
 
   void send(Method<?, ?> method, MessageLite message) {
-    connection.write(Connection.MESSAGE, 0, method.number(), message);
+    connection.write(FrameSocket.MESSAGE, 0, method.number(), message);
   }
 
   boolean isWaiting() {

@@ -48,7 +48,7 @@ final class Link {
 
   private record HeldMessage(Method<?, ?> method, MessageLite message) implements Held {}
 
-  private final Endpoint endpoint;
+  private final LocalEnd endpoint;
   private final Watch watch;
   private final Peer peer;
   private final Method.Lane lane;
@@ -58,7 +58,7 @@ final class Link {
   private @Nullable Dial dial;
 
   /** Set once the dial has passed its handshake. */
-  private @Nullable Connection connection;
+  private @Nullable FrameSocket connection;
 
   /** Something has been written since the peer was last heard. */
   private boolean unacknowledged;
@@ -79,7 +79,7 @@ final class Link {
 
   private int failedHandshakes;
 
-  Link(Endpoint endpoint, Watch watch, Peer peer, Method.Lane lane) {
+  Link(LocalEnd endpoint, Watch watch, Peer peer, Method.Lane lane) {
     this.endpoint = endpoint;
     this.watch = watch;
     this.peer = peer;
@@ -88,7 +88,7 @@ final class Link {
   }
 
   boolean hasRoom(long account, int bytes) {
-    long capacityBytes = Endpoint.MAX_BACKLOG_BYTES - heldBytes;
+    long capacityBytes = LocalEnd.MAX_BACKLOG_BYTES - heldBytes;
     return capacityBytes >= 0
         && held.size() + calls.size() < MAX_MESSAGES
         && (connection == null || connection.hasRoom(account, bytes, capacityBytes));
@@ -136,7 +136,7 @@ final class Link {
       hold(new HeldMessage(method, message), message.getSerializedSize());
     } else {
       checkIfQuietFor(ONE_WAY_TICKS);
-      connection.write(Connection.MESSAGE, 0, method.number(), message);
+      connection.write(FrameSocket.MESSAGE, 0, method.number(), message);
     }
   }
 
@@ -187,7 +187,7 @@ final class Link {
     }
   }
 
-  private void watch(Connection open) {
+  private void watch(FrameSocket open) {
     if (isWaiting()) {
       silentTicks++;
     }
@@ -195,7 +195,7 @@ final class Link {
       onSilence();
     } else if (silentTicks == PING_TICKS) {
       unacknowledged = true;
-      open.signal(Connection.PING);
+      open.signal(FrameSocket.PING);
     }
   }
 
@@ -209,14 +209,14 @@ final class Link {
   }
 
   /** A busy process's kernel still acknowledges the pings, and a broken network does not. */
-  private void probe(Connection open) {
+  private void probe(FrameSocket open) {
     if (open.isCutOff()) {
       peer.setCutOff(true);
       onLost(SILENT);
     } else if (suspendedTicks >= MAX_SUSPENDED_TICKS) {
       onLost(SILENT);
     } else if (suspendedTicks++ % PROBE_TICKS == 0) {
-      open.signal(Connection.PING);
+      open.signal(FrameSocket.PING);
     }
   }
 
@@ -227,7 +227,7 @@ final class Link {
       unacknowledged = true;
       silentTicks = DOUBT_TICKS + roundTripTicks;
       suspendedTicks++;
-      connection.signal(Connection.PING);
+      connection.signal(FrameSocket.PING);
     }
     failWaiting(reason);
   }
@@ -246,7 +246,7 @@ final class Link {
     peer.setCutOff(false);
   }
 
-  void onOpen(Connection opened) {
+  void onOpen(FrameSocket opened) {
     connection = opened;
     shakingHands = false;
     failedHandshakes = 0;
@@ -269,12 +269,12 @@ final class Link {
     }
   }
 
-  void onFrame(Connection from, byte kind, long tag, int method, Buffer body) throws IOException {
+  void onFrame(FrameSocket from, byte kind, long tag, int method, Buffer body) throws IOException {
     switch (kind) {
-      case Connection.CALL ->
+      case FrameSocket.CALL ->
           endpoint.handlers().handle(peer.name(), method, body, new Answers(endpoint, from), tag);
-      case Connection.MESSAGE -> endpoint.handlers().receive(peer.name(), method, body);
-      case Connection.ALIVE -> {
+      case FrameSocket.MESSAGE -> endpoint.handlers().receive(peer.name(), method, body);
+      case FrameSocket.ALIVE -> {
         peer.onReached();
         onHeard();
       }

@@ -36,10 +36,10 @@ public final class NettyNetwork implements Network {
 
   private final String self;
   private final NettyLoop loop;
-  private final Endpoint endpoint;
+  private final LocalEnd endpoint;
 
   /** Accepted connections that have yet to prove that they are a peer's. */
-  private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
+  private final SequencedSet<FrameSocket> strangers = new LinkedHashSet<>();
 
   private final int maxStrangers = Descriptors.percent(10);
   private final Handlers handlers;
@@ -58,7 +58,7 @@ public final class NettyNetwork implements Network {
     this.ownCalls = new OpenCalls(self);
     Handshake handshake = new Handshake(self, peers.keySet(), identity.secret());
     this.endpoint =
-        new Endpoint(
+        new LocalEnd(
             loop,
             identity.tls(),
             handshake,
@@ -120,7 +120,7 @@ public final class NettyNetwork implements Network {
     if (strangers.size() >= maxStrangers) {
       strangers.removeFirst().abort();
     }
-    Connection connection = new Inbound(endpoint, channel, this::onAccepted).connection();
+    FrameSocket connection = new Inbound(endpoint, channel, this::onAccepted).connection();
     channel.pipeline().addLast(connection);
     strangers.add(connection);
     channel.closeFuture().addListener(_ -> strangers.remove(connection));

@@ -31,8 +31,8 @@ final class OpenCalls {
       return; // The answer came too late.
     }
     switch (kind) {
-      case Connection.ANSWER -> call.onAnswer(body);
-      case Connection.FAILED ->
+      case FrameSocket.ANSWER -> call.onAnswer(body);
+      case FrameSocket.FAILED ->
           call.onFailure(Failures.decode(Messages.parse(Failed.parser(), body)));
       default -> throw new IOException("it sent a frame of unknown kind " + kind);
     }

@@ -22,7 +22,7 @@ final class Parts {
   private final int maxMessageBytes;
   private final NumberedTable<Begun> byTag = new NumberedTable<>();
 
-  Parts(Endpoint endpoint) {
+  Parts(LocalEnd endpoint) {
     this.pool = endpoint.arriving();
     this.maxMessageBytes = endpoint.maxMessageBytes();
   }
@@ -39,7 +39,7 @@ final class Parts {
     Buffer body = begun.body();
     if (body != null) {
       checkFits(body.size() + part.readableBytes() <= wholeBytes);
-      Connection.append(body, part, part.readableBytes());
+      FrameSocket.append(body, part, part.readableBytes());
     }
   }
 

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
-  private final Endpoint endpoint;
+  private final LocalEnd endpoint;
   private final Watch watch;
   private final String name;
 
@@ -44,7 +44,7 @@ final class Peer {
   private boolean hasLeft;
   private long downTicks;
 
-  Peer(Endpoint endpoint, Watch watch, String name, InetSocketAddress address) {
+  Peer(LocalEnd endpoint, Watch watch, String name, InetSocketAddress address) {
     this.endpoint = endpoint;
     this.watch = watch;
     this.name = name;

@@ -6,9 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.CommitTime;
+import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;

@@ -99,14 +99,15 @@ class TokensTest {
 
   @Test
   void termsAreReadAsTursoSpellsThem() {
-    assertThat(Terms.parse("read-only", "2w1d30m"))
-        .isEqualTo(new Terms(true, Optional.of(Duration.ofDays(15).plusMinutes(30))));
-    assertThat(Terms.parse("full-access", "never")).isEqualTo(Terms.FULL);
+    assertThat(TokenTerms.parse("read-only", "2w1d30m"))
+        .isEqualTo(new TokenTerms(true, Optional.of(Duration.ofDays(15).plusMinutes(30))));
+    assertThat(TokenTerms.parse("full-access", "never")).isEqualTo(TokenTerms.FULL);
     for (String expiration : List.of("", "0s", "5", "-1d", "1y", "99999999999999999999w")) {
-      assertThatThrownBy(() -> Terms.parse("full-access", expiration))
+      assertThatThrownBy(() -> TokenTerms.parse("full-access", expiration))
           .hasMessageContaining("expiration must be");
     }
-    assertThatThrownBy(() -> Terms.parse("readonly", "never")).hasMessageContaining("read-only");
+    assertThatThrownBy(() -> TokenTerms.parse("readonly", "never"))
+        .hasMessageContaining("read-only");
   }
 
   private Tokens signedWith(String... secrets) {

@@ -1,6 +1,9 @@
 package dev.flotilla.backup;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Entry;
@@ -8,36 +11,36 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Lays an archive out by hand. */
-final class ArchivedLog {
-  final Archive archive;
-  long term = 1;
-  long termId;
-  long index;
+public final class ArchivedLog {
+  public final Archive archive;
+  public long term = 1;
+  public long termId;
+  public long index;
   Point end = new Point(Point.position(1, 0), 0);
 
-  ArchivedLog(Archive archive) {
+  public ArchivedLog(Archive archive) {
     this.archive = archive;
   }
 
-  void snapshot(long timeMillis, Entry... entries) {
+  public void snapshot(long timeMillis, Entry... entries) {
     List<ByteString> values = Stream.of(entries).map(Entry::toByteString).toList();
     snapshot(timeMillis, Part.newBuilder().addAllValues(values).build(), Manifest.newBuilder());
   }
 
-  void snapshot(long timeMillis, Part part, Manifest.Builder manifest) {
+  public void snapshot(long timeMillis, Part part, Manifest.Builder manifest) {
     end = new Point(Point.position(term, index), timeMillis);
     archive.put(end, 0, part);
     archive.put(end, manifest.setParts(1).setTermId(termId).build());
   }
 
-  void add(long timeMillis, ByteString... entries) {
+  public void add(long timeMillis, ByteString... entries) {
     index += entries.length;
     Point next = new Point(Point.position(term, index), timeMillis);
     archive.put(new Segment(end.position(), next, 0), termId, List.of(entries));
     end = next;
   }
 
-  void mark(long timeMillis) {
+  public void mark(long timeMillis) {
     archive.mark(new Point(end.position(), timeMillis));
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.backup;
 
+import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.HashMap;
 import java.util.List;
@@ -10,15 +11,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** A store that can be down, and has a clock of its own. */
-final class MemoryBlobs implements BlobStore {
-  final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+public final class MemoryBlobs implements BlobStore {
+  public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private final Map<String, Long> written = new HashMap<>();
-  long nowMillis;
-  boolean isDown;
-  Runnable beforeCall = () -> {};
+  public long nowMillis;
+  public boolean isDown;
+  public Runnable beforeCall = () -> {};
 
   /** The next put stores its object, and fails all the same. */
-  boolean losesNextAnswer;
+  public boolean losesNextAnswer;
 
   @Override
   public void put(String folder, String name, byte[] content) {
@@ -61,7 +62,7 @@ final class MemoryBlobs implements BlobStore {
     names.forEach(name -> objects.remove(folder + "/" + name));
   }
 
-  List<String> names(String part) {
+  public List<String> names(String part) {
     return objects.keySet().stream().filter(name -> name.contains(part)).toList();
   }
 

@@ -15,7 +15,7 @@ class FormatTest {
   void aCatalogOfANewerFormatIsRefused() {
     NodeContext context = new World(1, Topologies.fleet(1, 1, 1)).context("site-1-a");
     byte[] header = LogHeader.newBuilder().setFormat(99).build().toByteArray();
-    context.store().write(new Batch().put(Space.ROUTING, Keys.HEADER, header));
+    context.store().write(new Batch().put(Space.ROUTING, CatalogKeys.HEADER, header));
 
     assertThatIllegalStateException()
         .isThrownBy(() -> new CatalogLog(context, Space.ROUTING))

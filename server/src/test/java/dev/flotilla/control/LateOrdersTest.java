@@ -2,7 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.Refusals;
+import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
@@ -94,7 +94,7 @@ class LateOrdersTest {
     var taken = rig.creating("app").setIdempotencyKey("taken");
     var blocked = rig.creating("other").setIdempotencyKey("blocked");
     var orphan = rig.creating("other").setIdempotencyKey("orphan");
-    var noSource = Refusals.of(Code.NOT_FOUND.because("no source"));
+    var noSource = StoredRefusals.of(Code.NOT_FOUND.because("no source"));
     assertThat(codeOf(rig.send(taken))).isEqualTo(Code.CONFLICT);
     assertThat(codeOf(rig.send(blocked.clone().setOverLimit(true)))).isEqualTo(Code.BLOCKED);
     assertThat(codeOf(rig.send(orphan.clone().setRefusal(noSource)))).isEqualTo(Code.NOT_FOUND);

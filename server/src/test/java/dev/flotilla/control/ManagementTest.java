@@ -2,7 +2,7 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.Refusals;
+import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
@@ -165,14 +165,15 @@ class ManagementTest {
     branch.setSeed(seed.setLayer(FakeShards.LOST_SOURCE));
     assertThat(codeOf(rig.send(branch))).isEqualTo(Code.UNAVAILABLE);
     assertThat(rig.shards.objects()).hasSize(1);
-    Refusal outOfReach = Refusals.of(Code.OVERLOADED.because("the source is busy"));
+    Refusal outOfReach = StoredRefusals.of(Code.OVERLOADED.because("the source is busy"));
     assertThat(codeOf(rig.send(branch.clone().setRefusal(outOfReach)))).isEqualTo(Code.OVERLOADED);
 
     Database born = world.await(rig.send(branch.setSeed(seed.setLayer(source.getSequence()))));
     assertThat(born.getRoute().getShard()).isEqualTo(source.getShard());
     assertThat(
             world.await(
-                rig.send(branch.setRefusal(Refusals.of(Code.NOT_FOUND.because("no source"))))))
+                rig.send(
+                    branch.setRefusal(StoredRefusals.of(Code.NOT_FOUND.because("no source"))))))
         .isEqualTo(born);
   }
 

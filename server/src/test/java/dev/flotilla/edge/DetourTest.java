@@ -3,7 +3,7 @@ package dev.flotilla.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.ConnectionLimit;
@@ -68,7 +68,7 @@ class DetourTest {
             world.await(
                 management.apiTokens().forOperator(account, new Deadline(near.context().loop()))));
     Database app = world.await(NewDatabases.create(near, claims, NewDatabases.empty("app")));
-    token = management.databases().token(claims, app, Terms.FULL);
+    token = management.databases().token(claims, app, TokenTerms.FULL);
     Edge edge = roles.get(EDGE).edge().orElseThrow();
     NodeContext context = edge.context();
     server =

@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.query.Address;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -153,11 +155,11 @@ public final class EdgeRig {
   }
 
   public String token(Database database) {
-    return edge.management().databases().token(ORG, database, Terms.FULL);
+    return edge.management().databases().token(ORG, database, TokenTerms.FULL);
   }
 
   public String groupToken() {
-    return world.await(edge.management().groups().token(ORG, "default", Terms.FULL));
+    return world.await(edge.management().groups().token(ORG, "default", TokenTerms.FULL));
   }
 
   /** Gives the id of the database that answered. */

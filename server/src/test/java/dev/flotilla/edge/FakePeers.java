@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
-import dev.flotilla.catalog.Refusals;
+import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.OrderReceiver;
@@ -191,7 +191,7 @@ public final class FakePeers {
       return first;
     }
     if (request.hasRefusal()) {
-      throw Refusals.failure(request.getRefusal());
+      throw StoredRefusals.failure(request.getRefusal());
     }
     if (pinnedTo != 0 && request.getSeed().getShard() != pinnedTo) {
       throw Code.MOVED.because("not copied yet", new Redirect.ToShard(pinnedTo));

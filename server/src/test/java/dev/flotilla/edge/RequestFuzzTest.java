@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.http.ConnectionLimit;
@@ -77,7 +77,7 @@ class RequestFuzzTest {
             management.apiTokens().forOperator(account, new Deadline(edge.context().loop())));
     Claims.Api claims = management.authorize(apiToken);
     Database app = world.await(NewDatabases.create(edge, claims, NewDatabases.empty("app")));
-    token = management.databases().token(claims, app, Terms.FULL);
+    token = management.databases().token(claims, app, TokenTerms.FULL);
     api = new Api(edge).at(ClientLoop.open(edge, List.of(world.context(NODE))).getFirst());
     server =
         new HttpServer(

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.http.HttpServer;
-import dev.flotilla.edge.http.Json;
 import dev.flotilla.sim.World;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -37,7 +37,7 @@ public final class Wire {
   /** A response that has a length. */
   public record Received(int status, String head, String body) {
     public JsonNode json() {
-      return Json.parse(ByteString.copyFromUtf8(body));
+      return ApiJson.parse(ByteString.copyFromUtf8(body));
     }
 
     public String message() {

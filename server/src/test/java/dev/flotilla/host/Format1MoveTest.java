@@ -8,7 +8,7 @@ import dev.flotilla.host.state.StayScan;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.usage.Ranking;
+import dev.flotilla.usage.UsageRanking;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -186,8 +186,8 @@ class Format1MoveTest {
 
   private Usage sum(int fromHour, int toHour) {
     var query = query(fromHour, toHour);
-    query.addAllApart(Ranking.inDoubt(ask(query)));
-    Breakdown all = Ranking.join(query.build(), ask(query), Set.of());
+    query.addAllApart(UsageRanking.inDoubt(ask(query)));
+    Breakdown all = UsageRanking.join(query.build(), ask(query), Set.of());
     assertThat(all.getFirstCount()).isOne();
     return all.getSum();
   }

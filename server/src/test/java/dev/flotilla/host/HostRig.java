@@ -5,23 +5,24 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.query.Leadership;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.session.Scratch;
-import dev.flotilla.session.Sessions;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
+import dev.flotilla.sql.pipeline.Sessions;
+import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
@@ -66,17 +67,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Three real hosts with two data shards. The test plays the sequencer and the edge. */
-final class HostRig {
-  static final int SHARD = 1000;
-  static final int OTHER_SHARD = 1001;
-  static final List<String> HOSTS = List.of("a", "b", "c");
+public final class HostRig {
+  public static final int SHARD = 1000;
+  public static final int OTHER_SHARD = 1001;
+  public static final List<String> HOSTS = List.of("a", "b", "c");
   static final Grant GRANT = Grant.newBuilder().setAccount(1).build();
-  static final Duration HISTORY = Duration.ofSeconds(100);
+  public static final Duration HISTORY = Duration.ofSeconds(100);
 
   final World world;
 
   /** Whether the clients of queued requests are still there. */
-  boolean clientsWait = true;
+  public boolean clientsWait = true;
 
   /** Whether all clients could hang up unnoticed. */
   boolean isEdgeUnsure;
@@ -87,7 +88,7 @@ final class HostRig {
   /** One whose client has gone, or whose token is dead. */
   boolean edgeHasRestarted;
 
-  Attempt unawaited = Attempt.getDefaultInstance();
+  public Attempt unawaited = Attempt.getDefaultInstance();
 
   /** Whether the tokens of all requests have been rotated. */
   boolean areTokensDead;
@@ -152,7 +153,7 @@ final class HostRig {
     found(OTHER_SHARD);
   }
 
-  Database create() {
+  public Database create() {
     return create(Database.newBuilder(), SHARD);
   }
 
@@ -160,7 +161,7 @@ final class HostRig {
     return create(Database.newBuilder().setAccount(account), SHARD);
   }
 
-  Database branch(Snapshot snapshot) {
+  public Database branch(Snapshot snapshot) {
     Route source = snapshot.getRoute();
     return branch(
         Seed.newBuilder()
@@ -174,7 +175,7 @@ final class HostRig {
     return create(Database.newBuilder().setSeed(seed), seed.getShard());
   }
 
-  Cursor delete(Database database) {
+  public Cursor delete(Database database) {
     return feed(database.getRoute().getShard(), Entry.newBuilder().setDatabaseDeleted(database));
   }
 
@@ -182,7 +183,7 @@ final class HostRig {
     return sequence + 1;
   }
 
-  Cursor feed(int shard, Entry.Builder entry) {
+  public Cursor feed(int shard, Entry.Builder entry) {
     entry
         .setSequence(++sequence)
         .setShard(shard)
@@ -207,7 +208,7 @@ final class HostRig {
     world.runUntil(() -> leader.putToSleep(moving.getRoute().getSequence()));
   }
 
-  Snapshot snapshot(Database database) {
+  public Snapshot snapshot(Database database) {
     return world.await(snapshot(database, TakeSnapshot.newBuilder()));
   }
 
@@ -218,13 +219,13 @@ final class HostRig {
         take.setRoute(database.getRoute()).setGrant(GRANT).build());
   }
 
-  ObjectInfo describe(Database database) {
+  public ObjectInfo describe(Database database) {
     return world.await(
         call(database.getRoute().getShard(), ShardCalls.DESCRIBE, database.getRoute()));
   }
 
   /** A pipeline that leaves its stream open. */
-  Query.Builder open(Database database, String... statements) {
+  public Query.Builder open(Database database, String... statements) {
     Query.Builder query = Query.newBuilder().setRoute(database.getRoute()).setGrant(GRANT);
     for (String sql : statements) {
       query.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSql(sql);
@@ -234,17 +235,17 @@ final class HostRig {
         .setAttempt(Attempt.newBuilder().setEdge(1).setNumber(++attempts));
   }
 
-  Query.Builder query(Database database, String... statements) {
+  public Query.Builder query(Database database, String... statements) {
     return open(database, statements)
         .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()));
   }
 
-  CompletableFuture<Answer> send(Query.Builder query) {
+  public CompletableFuture<Answer> send(Query.Builder query) {
     return call(query.getRoute().getShard(), ShardCalls.QUERY, query.build());
   }
 
   /** Sends a query that ends in a long statement, and does {@code meanwhile} during that one. */
-  CompletableFuture<Answer> sendAndMeanwhile(Query.Builder query, Runnable meanwhile) {
+  public CompletableFuture<Answer> sendAndMeanwhile(Query.Builder query, Runnable meanwhile) {
     CompletableFuture<Answer> answer = send(query);
     duringNextTurn(meanwhile);
     return answer;
@@ -275,7 +276,7 @@ final class HostRig {
   }
 
   /** To one host, whether or not it leads. */
-  CompletableFuture<Answer> sendTo(String host, Query.Builder query) {
+  public CompletableFuture<Answer> sendTo(String host, Query.Builder query) {
     return world
         .context("test")
         .network()
@@ -283,7 +284,7 @@ final class HostRig {
   }
 
   /** What a host does before a clean stop. */
-  CompletableFuture<Void> handOver(String host) {
+  public CompletableFuture<Void> handOver(String host) {
     return requireNonNull(hosts.get(host)).replicas().handOver();
   }
 
@@ -293,7 +294,7 @@ final class HostRig {
   }
 
   /** Whether a host takes itself for the leader of {@link #SHARD}. */
-  boolean leads(String host) {
+  public boolean leads(String host) {
     try {
       return !requireNonNull(hosts.get(host)).leader(SHARD).hasEnded();
     } catch (Failure notLeader) {
@@ -302,7 +303,7 @@ final class HostRig {
   }
 
   /** What the leader of {@link #SHARD} has counted for all accounts. */
-  long rowsReadOfAccounts() {
+  public long rowsReadOfAccounts() {
     String leader =
         HOSTS.stream()
             .filter(it -> world.machine(it).isUp() && leads(it))
@@ -318,21 +319,21 @@ final class HostRig {
   }
 
   /** Runs statements that must all succeed. */
-  Answer run(Query.Builder query) {
+  public Answer run(Query.Builder query) {
     Answer answer = world.await(send(query));
     assertThat(answer.getResultsList()).filteredOn(StreamResult::hasError).isEmpty();
     return answer;
   }
 
-  void run(Database database, String... statements) {
+  public void run(Database database, String... statements) {
     run(query(database, statements));
   }
 
-  long number(Database database, String select) {
+  public long number(Database database, String select) {
     return number(run(query(database, select)));
   }
 
-  static long number(Answer answer) {
+  public static long number(Answer answer) {
     return answer
         .getResults(0)
         .getOk()
@@ -343,7 +344,7 @@ final class HostRig {
         .getInteger();
   }
 
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       int shard, Method<Q, A> method, Q request) {
     return client.call(shard, method, request, Duration.ofSeconds(40));
   }
@@ -353,7 +354,7 @@ final class HostRig {
     return keys(host, shard, 'p');
   }
 
-  int keys(String host, int shard, char tag) {
+  public int keys(String host, int shard, char tag) {
     int count = 0;
     try (View.Scan scan =
         world

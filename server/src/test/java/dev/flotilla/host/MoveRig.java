@@ -19,13 +19,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The sequencer's steps in a move, for a test to take one at a time. */
-final class MoveRig {
+public final class MoveRig {
   private final HostRig rig;
 
   /** The target's latest report, by destination. */
   private final Map<Route, EndMove> reports = new HashMap<>();
 
-  MoveRig(HostRig rig) {
+  public MoveRig(HostRig rig) {
     this.rig = rig;
     rig.world
         .context("test")
@@ -38,7 +38,7 @@ final class MoveRig {
             });
   }
 
-  Database move(Database database, int shard) {
+  public Database move(Database database, int shard) {
     Database moving = start(database, shard);
     awaitArrival(moving);
     return conclude(moving);
@@ -71,7 +71,7 @@ final class MoveRig {
     return rig.call(moving.getRoute().getShard(), MoveCalls.BAR, bar);
   }
 
-  Database conclude(Database moving) {
+  public Database conclude(Database moving) {
     return end(moving, moving.getMovingTo(), moving.getRoute());
   }
 

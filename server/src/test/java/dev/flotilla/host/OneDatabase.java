@@ -12,13 +12,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Starts each test with a database that has the table {@code t(v)}, led by host {@code a}. */
-abstract class OneDatabase {
-  static final String COUNT = "SELECT count(*) FROM t";
-  static final String INSERT = "INSERT INTO t VALUES (1)";
+public abstract class OneDatabase {
+  public static final String COUNT = "SELECT count(*) FROM t";
+  public static final String INSERT = "INSERT INTO t VALUES (1)";
 
-  HostRig rig;
-  World world;
-  Database database;
+  public HostRig rig;
+  public World world;
+  public Database database;
 
   @BeforeEach
   void start(@TempDir Path temporary) {
@@ -41,12 +41,12 @@ abstract class OneDatabase {
   }
 
   /** One statement that inserts rows of about a page each. */
-  static String fill(int rows) {
+  public static String fill(int rows) {
     return "INSERT INTO t WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) SELECT printf('%%.*c', 4000, 'x') FROM n"
         .formatted(rows);
   }
 
-  Members preferLeader(String leader, long version) {
+  public Members preferLeader(String leader, long version) {
     ChangeMembers change =
         ChangeMembers.newBuilder()
             .setShard(HostRig.SHARD)
@@ -58,7 +58,7 @@ abstract class OneDatabase {
   }
 
   /** The leader keeps hearing the test, but reaches no follower. */
-  void cutLeaderFromFollowers() {
+  public void cutLeaderFromFollowers() {
     for (String follower : new String[] {"b", "c"}) {
       world.network().cut("a", follower);
       world.network().cut(follower, "a");

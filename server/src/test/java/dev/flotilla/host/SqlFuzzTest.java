@@ -3,7 +3,7 @@ package dev.flotilla.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fuzz.Fuzz;
-import dev.flotilla.session.UnusualSql;
+import dev.flotilla.sql.UnusualSql;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;

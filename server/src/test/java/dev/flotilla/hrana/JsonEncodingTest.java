@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -189,7 +189,7 @@ class JsonEncodingTest {
 
     assertThat(pieces).allMatch(piece -> piece.size() < Buffer.KEPT_BYTES);
     JsonNode values =
-        Json.parse(ByteString.copyFrom(pieces).concat(last.toByteString()))
+        ApiJson.parse(ByteString.copyFrom(pieces).concat(last.toByteString()))
             .at("/results/0/response/result/rows/0");
     assertThat(values.at("/0/value").asText()).isEqualTo(row.getFirst().getText().toStringUtf8());
     assertThat(values.at("/1/base64").asText()).isEqualTo("A".repeat(266_667));
@@ -198,7 +198,7 @@ class JsonEncodingTest {
   @Test
   void aBatchListsEveryStep() {
     JsonNode result =
-        Json.parse(ByteString.copyFromUtf8(write(THREE_STEPS, RAN_SKIPPED_FAILED)))
+        ApiJson.parse(ByteString.copyFromUtf8(write(THREE_STEPS, RAN_SKIPPED_FAILED)))
             .at("/results/0/response/result");
     assertThat(result.get("step_results"))
         .extracting(JsonNode::isNull)

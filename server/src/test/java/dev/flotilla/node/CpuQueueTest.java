@@ -3,7 +3,7 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.limits.LargeMessageLimiter;
-import dev.flotilla.object.Workers;
+import dev.flotilla.object.TurnRunners;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +52,7 @@ class CpuQueueTest {
     Thread request =
         Thread.ofPlatform()
             .start(() -> {
-              try (Workers.Pace pace = slicer.start(2)) {
+              try (TurnRunners.Pace pace = slicer.start(2)) {
                 while (!isLong.get()) {
                   pace.onProgress();
                 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.flotilla.backup.BackupSettings;
+import dev.flotilla.backup.archive.BackupSettings;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import dev.flotilla.object.Workers;
+import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.NettyLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +49,7 @@ class SqlWorkersTest {
     CompletableFuture<Boolean> mayGoOn =
         CompletableFuture.supplyAsync(
             () -> {
-              try (Workers.Pace pace = pool.pace()) {
+              try (TurnRunners.Pace pace = pool.pace()) {
                 pool.onBriefQuery(2);
                 pace.takeRation(1L << 40);
                 return pace.takeRation(1);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.session.NeedsWorker;
 import dev.flotilla.sim.World;
+import dev.flotilla.sql.resource.NeedsWorker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package dev.flotilla.sim;
 
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.node.Roles;
-import dev.flotilla.session.Sessions;
+import dev.flotilla.raft.core.Tuning;
+import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sqlite.Sqlite;
 import java.nio.file.Path;
 import java.util.List;

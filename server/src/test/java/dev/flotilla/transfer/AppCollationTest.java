@@ -19,8 +19,8 @@ class AppCollationTest {
   @TempDir Path dir;
 
   private final Conversions convert =
-      new Conversions(
-          () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+      new Conversions(() ->
+          new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
   @Test
   void theDumpOfAFileThatWasImportedComesBack() throws IOException {

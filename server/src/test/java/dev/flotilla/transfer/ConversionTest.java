@@ -11,7 +11,7 @@ import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.session.NeedsLongReals;
+import dev.flotilla.sql.NeedsLongReals;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -865,8 +865,8 @@ class ConversionTest {
         .containsExactly("String row 2");
   }
 
-  private Scratch scratch() {
-    return new Scratch(
+  private TransferSpace scratch() {
+    return new TransferSpace(
         Sqlite.load(), limits, () -> nowNanos += nanosPerClockReading, dir, new FairPool(1L << 30));
   }
 

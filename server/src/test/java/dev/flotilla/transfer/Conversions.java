@@ -10,10 +10,10 @@ import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** Whole imports and exports, from bytes to bytes, each in a scratch space of its own. */
-record Conversions(Supplier<Scratch> scratches) {
+record Conversions(Supplier<TransferSpace> scratches) {
   /** The pages that an uploaded file or dump becomes. */
   byte[] load(byte[] upload) throws IOException {
-    try (Scratch scratch = scratches.get()) {
+    try (TransferSpace scratch = scratches.get()) {
       return DatabaseCheck.pagesOf(scratch, scratch.appendToInput(upload))
           .read(0, Integer.MAX_VALUE);
     }
@@ -22,13 +22,13 @@ record Conversions(Supplier<Scratch> scratches) {
   /** It must be the same from a copy on disk as from pages that are fetched. */
   byte[] dump(byte[] file) throws IOException {
     byte[] dump;
-    try (Scratch scratch = scratches.get()) {
+    try (TransferSpace scratch = scratches.get()) {
       dump = dump(scratch, scratch.appendToInput(file));
     }
     RemoteFile.Source source =
         (first, count) ->
             Arrays.copyOfRange(file, (first - 1) * Page.BYTES, (first - 1 + count) * Page.BYTES);
-    try (Scratch scratch = scratches.get()) {
+    try (TransferSpace scratch = scratches.get()) {
       assertThat(dump(scratch, new RemoteFile(file.length / Page.BYTES, source)))
           .as("the dump with no copy")
           .isEqualTo(dump);
@@ -36,7 +36,7 @@ record Conversions(Supplier<Scratch> scratches) {
     return dump;
   }
 
-  private static byte[] dump(Scratch scratch, VfsFile file) throws IOException {
+  private static byte[] dump(TransferSpace scratch, VfsFile file) throws IOException {
     DumpWriter writer = DumpWriter.open(scratch, file);
     ByteArrayOutputStream dump = new ByteArrayOutputStream();
     while (writer.hasNext()) {

@@ -17,8 +17,8 @@ class KnownBugsTest {
   @ExpectedToFail("the value in hex")
   void aDumpWhoseLinesEndInCrlfKeepsOneInAValue(@TempDir Path dir) throws IOException {
     Conversions convert =
-        new Conversions(
-            () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+        new Conversions(() ->
+            new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
     byte[] file = convert.load("CREATE TABLE t AS SELECT hex('a\r\nb') AS x;\r\n".getBytes(UTF_8));
 
@@ -29,8 +29,8 @@ class KnownBugsTest {
   @ExpectedToFail("no such collation sequence")
   void aDumpWithACollationOfTheAppsIsImported(@TempDir Path dir) throws IOException {
     Conversions convert =
-        new Conversions(
-            () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+        new Conversions(() ->
+            new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
     byte[] file = convert.load("CREATE TABLE t (a COLLATE LOCALIZED UNIQUE);".getBytes(UTF_8));
 

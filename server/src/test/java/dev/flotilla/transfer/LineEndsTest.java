@@ -21,8 +21,8 @@ class LineEndsTest {
   @TempDir Path dir;
 
   private final Conversions convert =
-      new Conversions(
-          () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+      new Conversions(() ->
+          new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
   @ParameterizedTest
   @ValueSource(

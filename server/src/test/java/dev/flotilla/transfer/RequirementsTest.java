@@ -22,8 +22,8 @@ class RequirementsTest {
   @TempDir Path dir;
 
   private final Conversions convert =
-      new Conversions(
-          () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+      new Conversions(() ->
+          new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
   /** Each schema is imported as it is, and refused once the name is one that we lack. */
   @ParameterizedTest

@@ -17,8 +17,8 @@ class ScriptTest {
   @TempDir Path dir;
 
   private final Conversions convert =
-      new Conversions(
-          () -> new Scratch(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
+      new Conversions(() ->
+          new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
 
   @ParameterizedTest
   @ValueSource(strings = {"fts3", "fts4", "fts5"})

@@ -67,8 +67,8 @@ class UploadFuzzTest {
     }
   }
 
-  private Scratch scratch() {
-    return new Scratch(
+  private TransferSpace scratch() {
+    return new TransferSpace(
         Sqlite.load(), Limits.DEFAULT, System::nanoTime, directory, new FairPool(1L << 30));
   }
 }

@@ -28,13 +28,13 @@ class FrameFuzzTest {
   private static final BytesValue BODY = BytesValue.of(ByteString.copyFromUtf8("body"));
   private static final byte[] TRAFFIC =
       Bytes.concat(
-          frame(Connection.PING, 0, BytesValue.getDefaultInstance()),
+          frame(FrameSocket.PING, 0, BytesValue.getDefaultInstance()),
           frame(
-              Connection.PART,
+              FrameSocket.PART,
               0,
               ByteBuffer.allocate(Parts.PREFIX_BYTES).putInt(BODY.getSerializedSize()).array()),
-          frame(Connection.CALL, TestNode.ECHO.number(), BODY),
-          frame(Connection.MESSAGE, TestNode.NOTE.number(), BODY));
+          frame(FrameSocket.CALL, TestNode.ECHO.number(), BODY),
+          frame(FrameSocket.MESSAGE, TestNode.NOTE.number(), BODY));
 
   @AutoClose
   private final TestNode node =
@@ -59,8 +59,8 @@ class FrameFuzzTest {
     try (Socket socket = connect()) {
       overheard =
           Bytes.concat(
-              frame(Connection.HELLO, 0, hello),
-              frame(Connection.PROOF, 0, handshake.prove(hello, greet(socket, hello))),
+              frame(FrameSocket.HELLO, 0, hello),
+              frame(FrameSocket.PROOF, 0, handshake.prove(hello, greet(socket, hello))),
               TRAFFIC);
     }
     Fuzz.run(
@@ -109,12 +109,12 @@ class FrameFuzzTest {
     Hello hello = handshake.hello("b", Method.Lane.REQUEST);
     socket
         .getOutputStream()
-        .write(frame(Connection.PROOF, 0, handshake.prove(hello, greet(socket, hello))));
+        .write(frame(FrameSocket.PROOF, 0, handshake.prove(hello, greet(socket, hello))));
     return socket;
   }
 
   private static Welcome greet(Socket socket, Hello hello) throws IOException {
-    socket.getOutputStream().write(frame(Connection.HELLO, 0, hello));
+    socket.getOutputStream().write(frame(FrameSocket.HELLO, 0, hello));
     DataInputStream in = new DataInputStream(socket.getInputStream());
     int length = in.readInt();
     in.skipNBytes(1 + Long.BYTES + Short.BYTES);

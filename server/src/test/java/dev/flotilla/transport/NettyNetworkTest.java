@@ -410,7 +410,7 @@ class NettyNetworkTest {
     try (Socket socket = new Socket(b.address.getAddress(), b.address.getPort())) {
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.writeInt(bodyBytes);
-      out.writeByte(Connection.CALL);
+      out.writeByte(FrameSocket.CALL);
       out.writeLong(1);
       out.writeShort(HOLD.number());
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Answers that arrive from many hosts at once. */
-class PartsTest implements Connection.Owner {
+class PartsTest implements FrameSocket.Owner {
   private static final int ANSWER_BYTES = 1_000;
 
   private final List<Throwable> halts = new ArrayList<>();
@@ -31,15 +31,16 @@ class PartsTest implements Connection.Owner {
     assertThat(pool.totalDrawn()).isEqualTo(2 * ANSWER_BYTES + ANSWER_BYTES);
 
     hosts.forEach(host ->
-        host.writeInbound(header(Connection.ANSWER, ANSWER_BYTES - 1).writeZero(ANSWER_BYTES - 1)));
+        host.writeInbound(
+            header(FrameSocket.ANSWER, ANSWER_BYTES - 1).writeZero(ANSWER_BYTES - 1)));
 
     assertThat(kinds)
         .containsExactly(
-            Connection.ANSWER,
-            Connection.ANSWER,
-            Connection.FAILED,
-            Connection.FAILED,
-            Connection.ANSWER);
+            FrameSocket.ANSWER,
+            FrameSocket.ANSWER,
+            FrameSocket.FAILED,
+            FrameSocket.FAILED,
+            FrameSocket.ANSWER);
     assertThat(pool.totalDrawn()).isZero();
     assertThat(halts).isEmpty();
   }
@@ -53,8 +54,8 @@ class PartsTest implements Connection.Owner {
   }
 
   private EmbeddedChannel begin(long account) {
-    Endpoint endpoint =
-        new Endpoint(
+    LocalEnd endpoint =
+        new LocalEnd(
             loop,
             null,
             new Handshake("edge", Set.of(), "secret"),
@@ -65,11 +66,11 @@ class PartsTest implements Connection.Owner {
             new Buffer(),
             new Buffer());
     EmbeddedChannel channel = new EmbeddedChannel();
-    Connection connection = new Connection(endpoint, channel, this);
+    FrameSocket connection = new FrameSocket(endpoint, channel, this);
     connection.trust();
     channel.pipeline().addLast(connection);
     channel.writeInbound(
-        header(Connection.PART, Parts.PREFIX_BYTES + 1)
+        header(FrameSocket.PART, Parts.PREFIX_BYTES + 1)
             .writeInt(ANSWER_BYTES)
             .writeLong(account)
             .writeZero(1));

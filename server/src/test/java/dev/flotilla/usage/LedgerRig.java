@@ -3,12 +3,12 @@ package dev.flotilla.usage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.consensus.Replica;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.pages.CommitTime;
+import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;

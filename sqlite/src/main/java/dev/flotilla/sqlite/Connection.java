@@ -95,7 +95,7 @@ public final class Connection implements AutoCloseable {
                   LongStream.of(NULL))
               .toArray());
 
-  private final Api api;
+  private final SqliteApi api;
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
   private final RowCounts rowCounts = new RowCounts();
@@ -118,7 +118,7 @@ public final class Connection implements AutoCloseable {
   private boolean brief;
   private volatile boolean refusesPatterns;
 
-  private Connection(Api api, Supervisor supervisor) {
+  private Connection(SqliteApi api, Supervisor supervisor) {
     this.api = api;
     this.supervisor = supervisor;
     this.costlyFunctions = new CostlyFunctions(this, api);
@@ -127,7 +127,7 @@ public final class Connection implements AutoCloseable {
     this.functionWork = new FunctionWork(supervisor);
   }
 
-  static Connection open(Api api, long patternMatcher, Supervisor supervisor) {
+  static Connection open(SqliteApi api, long patternMatcher, Supervisor supervisor) {
     Connection connection = new Connection(api, supervisor);
     try {
       connection.connect(patternMatcher);
@@ -669,7 +669,7 @@ public final class Connection implements AutoCloseable {
     supervisor.checkAllocation(bytes);
   }
 
-  Api api() {
+  SqliteApi api() {
     return api;
   }
 

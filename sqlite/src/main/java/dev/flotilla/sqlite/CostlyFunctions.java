@@ -48,10 +48,10 @@ final class CostlyFunctions {
   private static final long SMALL_PRODUCT = 1 << 14;
 
   private final Connection owner;
-  private final Api api;
+  private final SqliteApi api;
   private final @Nullable Helper[] helpers = new Helper[ENCODINGS.size()];
 
-  CostlyFunctions(Connection owner, Api api) {
+  CostlyFunctions(Connection owner, SqliteApi api) {
     this.owner = owner;
     this.api = api;
   }

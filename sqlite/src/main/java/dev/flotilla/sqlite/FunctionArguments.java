@@ -13,7 +13,7 @@ public final class FunctionArguments {
   private static final Statement.Type[] TYPES = Statement.Type.values();
 
   private final Connection connection;
-  private final Api api;
+  private final SqliteApi api;
   private final int count;
   private final long values;
 

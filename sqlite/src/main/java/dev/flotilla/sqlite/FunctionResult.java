@@ -7,10 +7,10 @@ import java.lang.foreign.Arena;
 
 /** Where one call of a {@link SqlFunction} puts its value. */
 public final class FunctionResult {
-  private final Api api;
+  private final SqliteApi api;
   private final long context;
 
-  FunctionResult(Api api, long context) {
+  FunctionResult(SqliteApi api, long context) {
     this.api = api;
     this.context = context;
   }

@@ -45,7 +45,7 @@ final class PatternFunctions {
   private boolean mayBeReplaced;
 
   /** Completes what {@link #define} began. {@code matcher} is from {@link #linkMatcher}. */
-  PatternFunctions(Api api, long connection, long matcher) {
+  PatternFunctions(SqliteApi api, long connection, long matcher) {
     this.matcher = matcher;
     check(api.exec.call(connection, CALL_EACH));
     long located = CallingThread.current().scratch.address();
@@ -57,13 +57,14 @@ final class PatternFunctions {
     install();
   }
 
-  static void define(Api api, long connection) {
+  static void define(SqliteApi api, long connection) {
     define(api, connection, LIKE, 2, LIKE_SYNTAX);
     define(api, connection, LIKE, 3, LIKE_SYNTAX);
     define(api, connection, GLOB, 2, GLOB_SYNTAX);
   }
 
-  private static void define(Api api, long connection, long name, int arguments, long syntax) {
+  private static void define(
+      SqliteApi api, long connection, long name, int arguments, long syntax) {
     check(
         api.createFunction.call(
             connection, name, arguments, UTF8_DETERMINISTIC_INNOCUOUS, syntax, LOCATE, NULL, NULL));
@@ -113,7 +114,7 @@ final class PatternFunctions {
    * Gives the functions' body for a library. It has SQLite fill in a definition itself, which shows
    * where its own function is, and that each field and flag is where this class expects it.
    */
-  static long linkMatcher(Api api) {
+  static long linkMatcher(SqliteApi api) {
     long result = CallingThread.current().scratch.address();
     check(api.open.call(Memory.constant(":memory:"), result, Connection.OPEN_FLAGS, NULL));
     long connection = Memory.getLong(result);

@@ -13,7 +13,7 @@ public final class RowUpdate {
   private static final Statement.Type[] TYPES = Statement.Type.values();
 
   private final Connection connection;
-  private final Api api;
+  private final SqliteApi api;
   private boolean inMain;
   private long tableAddress;
 
@@ -23,7 +23,7 @@ public final class RowUpdate {
   private String table = "";
   private @Nullable Throwable refusal;
 
-  RowUpdate(Connection connection, Api api) {
+  RowUpdate(Connection connection, SqliteApi api) {
     this.connection = connection;
     this.api = api;
   }

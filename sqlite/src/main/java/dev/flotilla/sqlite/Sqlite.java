@@ -42,11 +42,11 @@ public final class Sqlite {
   /** A library can be set up only once, whatever name it is loaded by. */
   private static final Map<NativeFunction, Sqlite> LOADED = new HashMap<>();
 
-  private final Api api;
+  private final SqliteApi api;
   private final int versionNumber;
   private final long patternMatcher;
 
-  private Sqlite(Api api) {
+  private Sqlite(SqliteApi api) {
     this.api = api;
     this.versionNumber = (int) api.libversionNumber.call(0);
     if ((int) api.threadsafe.call(0) == 0) {
@@ -93,7 +93,7 @@ public final class Sqlite {
         String version = Memory.getString(find(symbols, "sqlite3_libversion").call(0));
         throw new IllegalArgumentException("version " + version + " is too old");
       }
-      Api api = new Api(symbols);
+      SqliteApi api = new SqliteApi(symbols);
       return LOADED.computeIfAbsent(api.initialize, _ -> new Sqlite(api));
     } catch (IllegalArgumentException | NoSuchElementException e) {
       throw new IllegalArgumentException(

@@ -41,7 +41,7 @@ public final class Statement implements AutoCloseable {
   private static final int STATUS_MEMUSED = 99;
 
   private final Connection connection;
-  private final Api api;
+  private final SqliteApi api;
   private long handle;
   private long selected;
   private boolean holdsBytes;

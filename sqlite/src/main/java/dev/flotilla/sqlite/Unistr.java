@@ -22,7 +22,7 @@ final class Unistr {
   private Unistr() {}
 
   static void call(long result, int count, long arguments) {
-    Api api = CallingThread.caller().api();
+    SqliteApi api = CallingThread.caller().api();
     try (Arena arena = Arena.ofConfined()) {
       long argument = Memory.getLong(arguments);
       long address = api.valueText.call(argument);

@@ -8,8 +8,8 @@ import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.judge.Judge;
-import dev.flotilla.check.judge.Report;
-import dev.flotilla.check.workload.Workload;
+import dev.flotilla.check.judge.Verdicts;
+import dev.flotilla.check.workload.CheckRun;
 import dev.flotilla.node.NodeEntry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FortySitesIT {
   private static final int PORT = Integer.getInteger("fleet.port", 7501);
-  private static final Workload.Load LOAD = new Workload.Load(12, 16, 1, 0);
+  private static final CheckRun.Load LOAD = new CheckRun.Load(12, 16, 1, 0);
   private static final Duration READY_TIME = Duration.ofSeconds(90);
   private static final Duration CALM = Duration.ofSeconds(20);
   private static final Duration OUTAGE = Duration.ofSeconds(20);
@@ -44,7 +44,7 @@ class FortySitesIT {
     Fault loss;
     try (LargeFleet fleet = new LargeFleet(/* nodesPerSite= */ 1, PORT, folder)) {
       start = start(fleet, READY_TIME);
-      try (Workload workload = Workload.light(fleet.cluster(), LOAD, history)) {
+      try (CheckRun workload = CheckRun.light(fleet.cluster(), LOAD, history)) {
         FutureTask<Fault> nemesis = new FutureTask<>(() -> loseRegion(fleet));
         Thread.startVirtualThread(nemesis);
         workload.run(nemesis::isDone);
@@ -55,7 +55,7 @@ class FortySitesIT {
     }
 
     List<Operation> operations = JsonLines.read(history, Operation.class);
-    Report report = Report.of(operations, List.of(start, loss));
+    Verdicts report = Verdicts.of(operations, List.of(start, loss));
     System.out.println(report);
     assertThat(report.passed()).as("the logs are in %s%n%s", folder, report).isTrue();
     assertThat(report.verdicts().get(Judge.AVAILABLE).checks()).isPositive();

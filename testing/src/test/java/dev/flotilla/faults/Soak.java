@@ -6,8 +6,8 @@ import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
-import dev.flotilla.check.judge.Report;
-import dev.flotilla.check.workload.Workload;
+import dev.flotilla.check.judge.Verdicts;
+import dev.flotilla.check.workload.CheckRun;
 import dev.flotilla.node.Delays;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +36,7 @@ final class Soak implements Callable<Integer> {
           List.of(Kind.POWER_LOSS_EVERYWHERE),
           List.of(Kind.KILL_CENTRE));
 
-  private static final Workload.Load SHORT_LOAD = new Workload.Load(40, 6, 2, 0);
+  private static final CheckRun.Load SHORT_LOAD = new CheckRun.Load(40, 6, 2, 0);
 
   @Parameters(hidden = true, description = "The folder that bin/soak has prepared.")
   private Path run;
@@ -116,8 +116,8 @@ final class Soak implements Callable<Integer> {
       fleet.found();
       windows.add(
           new Fault("first start", Fault.Scope.SITES, start, Micros.now(), List.of(), List.of()));
-      Workload.Load load = shortForm ? SHORT_LOAD : new Workload.Load(rate, 24, 6, megabytes);
-      try (Workload workload = new Workload(fleet.cluster(), load, history)) {
+      CheckRun.Load load = shortForm ? SHORT_LOAD : new CheckRun.Load(rate, 24, 6, megabytes);
+      try (CheckRun workload = new CheckRun(fleet.cluster(), load, history)) {
         CompletableFuture<Boolean> nemesis =
             CompletableFuture.supplyAsync(
                 () -> survives(fleet, new Nemesis(fleet, seed, windows)),
@@ -139,7 +139,7 @@ final class Soak implements Callable<Integer> {
     }
     List<Operation> operations = JsonLines.read(history, Operation.class);
     boolean backupHolds = backup == null || backup.passes();
-    Report report = Report.of(operations, JsonLines.read(faults, Fault.class));
+    Verdicts report = Verdicts.of(operations, JsonLines.read(faults, Fault.class));
     System.out.println(report);
     if (!survived) {
       System.out.println("FAILED: the fleet did not come through a fault; see above");

@@ -3,8 +3,8 @@ package dev.flotilla.check;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Operation;
-import dev.flotilla.check.judge.Report;
-import dev.flotilla.check.workload.Workload;
+import dev.flotilla.check.judge.Verdicts;
+import dev.flotilla.check.workload.CheckRun;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,15 +60,15 @@ public final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (!judgeOnly) {
-      Workload.Load load = new Workload.Load(rate, databases, names, megabytes);
-      try (Workload workload = new Workload(ClusterFile.read(dir), load, history)) {
+      CheckRun.Load load = new CheckRun.Load(rate, databases, names, megabytes);
+      try (CheckRun workload = new CheckRun(ClusterFile.read(dir), load, history)) {
         System.out.printf("Running for %s s, and recording to %s%n", seconds, history);
         workload.run(Duration.ofSeconds(seconds));
         workload.audit();
       }
     }
     List<Fault> windows = faults == null ? List.of() : JsonLines.read(faults, Fault.class);
-    Report report = Report.of(JsonLines.read(history, Operation.class), windows);
+    Verdicts report = Verdicts.of(JsonLines.read(history, Operation.class), windows);
     System.out.println(report);
     return report.passed() ? 0 : 1;
   }

@@ -2,12 +2,12 @@ package dev.flotilla.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.RecordedCall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,8 @@ class CheckCommandTest {
 
   @Test
   void aRecordReadsBackAsItWasWritten() throws IOException {
-    Exchange exchange = new Exchange("edge:1", 1, 2, 503, "UNAVAILABLE", "two\nlines", "id", true);
+    RecordedCall exchange =
+        new RecordedCall("edge:1", 1, 2, 503, "UNAVAILABLE", "two\nlines", "id", true);
     List<Operation> history =
         List.of(
             new Listing(exchange, "acme", Map.of("db", "id")),

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
@@ -98,7 +98,7 @@ public final class FeedReader {
   /** An offer may speak only of its log's end, or only of what is published. */
   private static FeedStatus better(FeedStatus one, FeedStatus other) {
     return one.toBuilder()
-        .setLast(Positions.later(one.getLast(), other.getLast()))
+        .setLast(CatalogPositions.later(one.getLast(), other.getLast()))
         .setPublished(Math.max(one.getPublished(), other.getPublished()))
         .build();
   }
@@ -119,7 +119,7 @@ public final class FeedReader {
 
   private boolean isAhead(FeedStatus status) {
     return status.getWhole()
-        && (Positions.isAfter(status.getLast(), log.last())
+        && (CatalogPositions.isAfter(status.getLast(), log.last())
             || status.getPublished() > log.published().getSequence());
   }
 
@@ -207,7 +207,7 @@ public final class FeedReader {
       LOG.info("Copying the whole catalog from {}", source.node().name());
       log.restart(segment.getRestart());
     }
-    Position previous = segment.hasRestart() ? Positions.START : cursor;
+    Position previous = segment.hasRestart() ? CatalogPositions.START : cursor;
     if (segment.getMore()) {
       target = segment.getPublished();
       takeSlices(source, previous, segment.getEntriesList(), done);
@@ -249,7 +249,8 @@ public final class FeedReader {
       context
           .loop()
           .schedule(
-              Duration.ZERO, () -> takeSlices(source, Positions.of(slice.getLast()), rest, done));
+              Duration.ZERO,
+              () -> takeSlices(source, CatalogPositions.of(slice.getLast()), rest, done));
     }
   }
 
@@ -270,7 +271,8 @@ public final class FeedReader {
 
   private void takeLastPage(Position previous, Segment segment) {
     List<Entry> entries = segment.getEntriesList();
-    if (!entries.isEmpty() && !Positions.isAfter(Positions.of(entries.getLast()), log.last())) {
+    if (!entries.isEmpty()
+        && !CatalogPositions.isAfter(CatalogPositions.of(entries.getLast()), log.last())) {
       entries = entries.stream().filter(e -> e.getSequence() <= segment.getPublished()).toList();
     }
     log.accept(previous, entries, segment.getPublished());

@@ -3,7 +3,7 @@ package dev.flotilla.catalog.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
@@ -53,7 +53,7 @@ public final class FeedSource {
     }
     Read next =
         Read.newBuilder()
-            .setCursor(Positions.of(pages.getEntriesList().getLast()))
+            .setCursor(CatalogPositions.of(pages.getEntriesList().getLast()))
             .setHorizon(pages.hasRestart() ? pages.getRestart() : first.getHorizon())
             .build();
     return CompletableFuture.supplyAsync(
@@ -83,16 +83,17 @@ public final class FeedSource {
     return log.isWhole()
         && read.getCursor().getSequence() > 0
         && !canContinue(read)
-        && (read.getPatient() || Positions.covers(log.horizon(), read.getHorizon()));
+        && (read.getPatient() || CatalogPositions.covers(log.horizon(), read.getHorizon()));
   }
 
   private boolean canContinue(Read read) {
     return !read.hasPruned()
-        && Positions.canContinue(read.getCursor().getSequence(), read.getHorizon(), log.horizon());
+        && CatalogPositions.canContinue(
+            read.getCursor().getSequence(), read.getHorizon(), log.horizon());
   }
 
   private CompletableFuture<Segment> guidePruning(Read read) {
-    if (!Positions.covers(log.horizon(), read.getHorizon())) {
+    if (!CatalogPositions.covers(log.horizon(), read.getHorizon())) {
       throw Code.UNAVAILABLE.because("the source has not trimmed as far as the reader yet");
     }
     trimmer.hold();
@@ -112,8 +113,8 @@ public final class FeedSource {
     Position cursor = read.getCursor();
     if (!canContinue(read)) {
       segment.setRestart(log.horizon());
-      cursor = Positions.START;
-    } else if (Positions.isPast(log.horizon(), cursor.getSequence()) && !log.holds(cursor)) {
+      cursor = CatalogPositions.START;
+    } else if (CatalogPositions.isPast(log.horizon(), cursor.getSequence()) && !log.holds(cursor)) {
       return segment.build();
     }
     long published = log.published().getSequence();

@@ -1,6 +1,6 @@
 package dev.flotilla.catalog.feed;
 
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Futures;
@@ -79,7 +79,7 @@ public record QuorumPoll(Map<String, FeedStatus> statuses) {
     return statuses.values().stream()
         .filter(FeedStatus::getWhole)
         .map(FeedStatus::getLast)
-        .reduce(Positions.START, Positions::later);
+        .reduce(CatalogPositions.START, CatalogPositions::later);
   }
 
   /** The last entry that any of those logs knows to be published. */

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.control.sequencer.Admission;
-import dev.flotilla.control.sequencer.Checkpoints;
+import dev.flotilla.control.sequencer.DeliveryMarks;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Futures;
@@ -32,16 +32,16 @@ public final class Expiries {
   private static final Duration PASS_PAUSE = Duration.ofSeconds(2);
 
   private final Epoch epoch;
-  private final Checkpoints checkpoints;
+  private final DeliveryMarks checkpoints;
   private final Admission admission;
-  private final Databases databases;
+  private final DatabaseCommands databases;
   private final BiConsumer<String, Database> onExpired;
 
   public Expiries(
       Epoch epoch,
-      Checkpoints checkpoints,
+      DeliveryMarks checkpoints,
       Admission admission,
-      Databases databases,
+      DatabaseCommands databases,
       BiConsumer<String, Database> onExpired) {
     this.epoch = epoch;
     this.checkpoints = checkpoints;

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.CatalogMap;
-import dev.flotilla.catalog.Refusals;
-import dev.flotilla.control.sequencer.Request;
+import dev.flotilla.catalog.StoredRefusals;
+import dev.flotilla.control.sequencer.AdmittedCall;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Entry;
@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 record KeptRefusals(CatalogMap map, Sequencer sequencer) {
   /**
-   * As {@link Request#refuse}. The entry follows its basis's settling, so a repeat need wait for
-   * the entry alone. {@code again} decides anew if another try has used the key by then.
+   * As {@link AdmittedCall#refuse}. The entry follows its basis's settling, so a repeat need wait
+   * for the entry alone. {@code again} decides anew if another try has used the key by then.
    */
   void refuse(
-      Request<?> request, ByteString key, @Nullable Entry basis, Failure verdict, Runnable again) {
-    if (key.isEmpty() || !Refusals.isFinal(verdict)) {
+      AdmittedCall<?> request,
+      ByteString key,
+      @Nullable Entry basis,
+      Failure verdict,
+      Runnable again) {
+    if (key.isEmpty() || !StoredRefusals.isFinal(verdict)) {
       request.refuse(basis, verdict);
       return;
     }
@@ -36,7 +40,7 @@ record KeptRefusals(CatalogMap map, Sequencer sequencer) {
                 request,
                 request.append(
                     Entry.newBuilder()
-                        .setRefusal(Refusals.of(verdict))
+                        .setRefusal(StoredRefusals.of(verdict))
                         .setRequestKey(key)
                         .setRetained(true)));
           } else {
@@ -45,8 +49,9 @@ record KeptRefusals(CatalogMap map, Sequencer sequencer) {
         });
   }
 
-  void repeat(Request<?> request, Entry kept) {
+  void repeat(AdmittedCall<?> request, Entry kept) {
     request.onceSettled(
-        kept, () -> request.answer().completeExceptionally(Refusals.failure(kept.getRefusal())));
+        kept,
+        () -> request.answer().completeExceptionally(StoredRefusals.failure(kept.getRefusal())));
   }
 }

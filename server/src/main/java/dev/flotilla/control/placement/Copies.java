@@ -4,8 +4,8 @@ import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import dev.flotilla.consensus.Positions;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.PendingOverride;

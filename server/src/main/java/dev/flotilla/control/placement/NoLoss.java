@@ -1,7 +1,7 @@
 package dev.flotilla.control.placement;
 
-import dev.flotilla.consensus.Positions;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.raft.log.Positions;
 import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.Membership;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.catalog.FleetMap;
+import dev.flotilla.control.sequencer.AdmittedCall;
 import dev.flotilla.control.sequencer.Epoch;
-import dev.flotilla.control.sequencer.Request;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
@@ -57,7 +57,7 @@ public final class Nodes {
   }
 
   /** A request that has a revision cannot undo a later one, however late it arrives. */
-  public void put(Request<NodeRecord> request, NodeRecord asked) {
+  public void put(AdmittedCall<NodeRecord> request, NodeRecord asked) {
     if (!settled.isDone()) {
       request.decideAfter(settled, () -> put(request, asked));
       return;
@@ -82,7 +82,7 @@ public final class Nodes {
     }
   }
 
-  public void remove(Request<Empty> request, NodeRecord asked) {
+  public void remove(AdmittedCall<Empty> request, NodeRecord asked) {
     String name = asked.getName();
     NodeRecord known = record(name);
     Entry latest = map.node(name);

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
-import dev.flotilla.consensus.Positions;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.wire.catalog.Entry;

@@ -3,11 +3,11 @@ package dev.flotilla.control.placement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
-import dev.flotilla.consensus.Positions;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.OrderReceiver.Validity;
+import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.backup.FeedQuery;

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves replicas off the hosts that are lost, draining or too full to catch up, then out of the
- * sites that hold two of a shard, and then evens out the hosts. The {@link Balancer} says where to.
- * This class says when, and how many at a time.
+ * sites that hold two of a shard, and then evens out the hosts. The {@link ShardBalancer} says
+ * where to. This class says when, and how many at a time.
  */
 final class ReplicaRebalancer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRebalancer.class);
@@ -227,7 +227,7 @@ final class ReplicaRebalancer {
 
     void repair() {
       Spread spread = spread(hostReports::isPresent);
-      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      ShardBalancer balancer = new ShardBalancer(spread, policy.replicaBytes());
       Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
       List<Node> expected =
           topology.active(Role.HOST).stream()
@@ -264,7 +264,7 @@ final class ReplicaRebalancer {
         return;
       }
       Spread spread = spread(hostReports::isSteady);
-      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      ShardBalancer balancer = new ShardBalancer(spread, policy.replicaBytes());
       for (Placement placement : crowded) {
         if (isCalm(placement)) {
           String home = placement.getHomeSite();
@@ -278,7 +278,7 @@ final class ReplicaRebalancer {
 
     void improve() {
       Spread spread = spread(hostReports::isSteady);
-      Balancer balancer = new Balancer(spread, policy.replicaBytes());
+      ShardBalancer balancer = new ShardBalancer(spread, policy.replicaBytes());
       Set<String> homes = Set.copyOf(topology.sitesWith(Role.HOST));
       int most = Math.max(2, topology.with(Role.HOST).size() / HOSTS_PER_IMPROVEMENT);
       for (Placement placement : placements) {

@@ -32,7 +32,7 @@ public final class Admission {
 
   private static final Duration CLOSING_POLL = Duration.ofMillis(5);
 
-  private record Open(Request<?> request, long deadlineNanos) {}
+  private record Open(AdmittedCall<?> request, long deadlineNanos) {}
 
   private final Epoch epoch;
   private final Sequencer sequencer;
@@ -53,7 +53,7 @@ public final class Admission {
   }
 
   public <A> CompletableFuture<A> admit(
-      long account, Validity validity, Consumer<Request<A>> decision) {
+      long account, Validity validity, Consumer<AdmittedCall<A>> decision) {
     if (closed) {
       throw Code.NOT_LEADER.because("this sequencer is ending its term");
     }
@@ -62,7 +62,7 @@ public final class Admission {
       shed.increment();
       throw Code.OVERLOADED.because("the organization has too many changes under way");
     }
-    Request<A> request = new Request<>(epoch, sequencer, validity);
+    AdmittedCall<A> request = new AdmittedCall<>(epoch, sequencer, validity);
     places.overdraw(account, 1);
     request.answer().whenComplete((_, _) -> places.giveBack(account, 1));
     if (byDeadline.isEmpty()) {
@@ -90,7 +90,7 @@ public final class Admission {
     while (!byDeadline.isEmpty()
         && (byDeadline.getFirst().request().answer().isDone()
             || now - byDeadline.getFirst().deadlineNanos() >= 0)) {
-      Request<?> request = byDeadline.removeFirst().request();
+      AdmittedCall<?> request = byDeadline.removeFirst().request();
       Code code = request.sequence() != 0 ? Code.OUTCOME_UNKNOWN : Code.UNAVAILABLE;
       fail(request, code, "the change was not confirmed in time");
     }
@@ -112,7 +112,7 @@ public final class Admission {
     byDeadline.clear();
   }
 
-  private static void fail(Request<?> request, Code code, String reason) {
+  private static void fail(AdmittedCall<?> request, Code code, String reason) {
     if (!request.answer().isDone()) {
       request.answer().completeExceptionally(code.because(reason));
     }

@@ -1,7 +1,7 @@
 package dev.flotilla.control.sequencer;
 
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.runtime.Failure.Code;
@@ -215,7 +215,7 @@ final class FeedStream {
 
   /** A long way is for the replica's peers to send, or the sequencer would have no time left. */
   private boolean canContinue() {
-    return Positions.isPast(log.horizon(), sent)
+    return CatalogPositions.isPast(log.horizon(), sent)
         && log.published().getSequence() - sent <= FeedReader.FAR_BEHIND;
   }
 

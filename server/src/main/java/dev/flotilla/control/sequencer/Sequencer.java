@@ -27,7 +27,7 @@ public final class Sequencer {
   private final Publisher publisher;
   private final StoreWriter writer;
   private final ShardFeeder shardFeeder;
-  private final Checkpoints checkpoints;
+  private final DeliveryMarks checkpoints;
   private final Watermark published;
 
   /** The last entry of each shard that has had one in this epoch. */
@@ -44,7 +44,7 @@ public final class Sequencer {
     this.publisher = new Publisher(epoch, this::onPublished);
     this.writer = new StoreWriter(epoch, publisher::onStored);
     this.shardFeeder = new ShardFeeder(epoch);
-    this.checkpoints = new Checkpoints(epoch, this);
+    this.checkpoints = new DeliveryMarks(epoch, this);
     this.published = new Watermark(log.published().getSequence());
     this.clockOriginMillis =
         log.last().equals(log.published())
@@ -121,7 +121,7 @@ public final class Sequencer {
     return clockOriginMillis + TimeUnit.NANOSECONDS.toMillis(epoch.nanoTime() - clockOriginNanos);
   }
 
-  public Checkpoints checkpoints() {
+  public DeliveryMarks checkpoints() {
     return checkpoints;
   }
 

@@ -1,7 +1,7 @@
 package dev.flotilla.control.sequencer;
 
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
@@ -125,8 +125,8 @@ public final class Takeover {
   private void readHead(Position bestAtSites) {
     reader.close();
     // If the sites have nothing, a copy that was cut short goes on from the store.
-    boolean cutShort = !log.isWhole() && !bestAtSites.equals(Positions.START);
-    if (cutShort || Positions.isAfter(bestAtSites, log.last())) {
+    boolean cutShort = !log.isWhole() && !bestAtSites.equals(CatalogPositions.START);
+    if (cutShort || CatalogPositions.isAfter(bestAtSites, log.last())) {
       epoch.end(Code.UNAVAILABLE.because("the best log at the sites could not be read"));
     } else if (isFenced(basis.statuses())) {
       epoch.after(epoch.store.call(1, CatalogStore::head), this::reconcile);
@@ -139,11 +139,12 @@ public final class Takeover {
     Position stored = head.last();
     if (head.epoch() != epoch.number || log.last().getEpoch() >= epoch.number) {
       epoch.end(Code.NOT_LEADER.because("a later sequencer has begun"));
-    } else if (Positions.isAfter(stored, log.last())
-        && Positions.isPast(head.horizon(), stored.getSequence())) {
+    } else if (CatalogPositions.isAfter(stored, log.last())
+        && CatalogPositions.isPast(head.horizon(), stored.getSequence())) {
       log.dropTail();
       if (log.pruned().isPresent()
-          || !Positions.canContinue(log.published().getSequence(), log.horizon(), head.horizon())) {
+          || !CatalogPositions.canContinue(
+              log.published().getSequence(), log.horizon(), head.horizon())) {
         LOG.warn("Copying the whole catalog from the central store");
         log.restart(head.horizon());
       }
@@ -153,7 +154,7 @@ public final class Takeover {
     } else if (stored.equals(log.last())) {
       finish(head.horizon());
     } else if (log.holds(stored)
-        && Positions.canContinue(stored.getSequence(), head.horizon(), log.horizon())) {
+        && CatalogPositions.canContinue(stored.getSequence(), head.horizon(), log.horizon())) {
       LOG.warn("The central store ends at entry {}, behind the sites", stored.getSequence());
       refill(stored.getSequence(), head.horizon());
     } else {

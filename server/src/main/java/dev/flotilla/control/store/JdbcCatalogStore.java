@@ -31,11 +31,11 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   }
 
   private interface Query<T> {
-    T run(Tables tables) throws SQLException;
+    T run(CatalogTables tables) throws SQLException;
   }
 
   private interface Update {
-    void run(Tables tables) throws SQLException;
+    void run(CatalogTables tables) throws SQLException;
   }
 
   private final String url;
@@ -45,7 +45,7 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("catalog").daemon().factory());
 
   /** Belongs to {@link #thread}. */
-  private @Nullable Tables tables;
+  private @Nullable CatalogTables tables;
 
   /** {@code fleet} is the id in the fleet file. */
   public JdbcCatalogStore(String url, String fleet) {
@@ -68,7 +68,7 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
 
   @Override
   public CompletableFuture<Head> head() {
-    return query(Tables::head);
+    return query(CatalogTables::head);
   }
 
   @Override
@@ -118,7 +118,8 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   private <T> T run(Query<T> query) {
     try {
       if (tables == null) {
-        tables = new Tables(DriverManager.getConnection(url, dialect.settings()), dialect, fleet);
+        tables =
+            new CatalogTables(DriverManager.getConnection(url, dialect.settings()), dialect, fleet);
         tables.create();
       }
       return query.run(tables);

@@ -2,9 +2,26 @@ package dev.flotilla.edge.api;
 
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.api.hrana.HranaEndpoints;
+import dev.flotilla.edge.api.hrana.QueryEndpoint;
+import dev.flotilla.edge.api.rest.AccountApi;
+import dev.flotilla.edge.api.rest.ApiTokenApi;
+import dev.flotilla.edge.api.rest.DatabaseApi;
+import dev.flotilla.edge.api.rest.MintApi;
+import dev.flotilla.edge.api.rest.MoveApi;
+import dev.flotilla.edge.api.rest.NodeApi;
+import dev.flotilla.edge.api.rest.OperatorApi;
+import dev.flotilla.edge.api.rest.SearchApi;
+import dev.flotilla.edge.api.rest.UsageApi;
+import dev.flotilla.edge.api.rest.WatchApi;
+import dev.flotilla.edge.api.route.Auditor;
+import dev.flotilla.edge.api.route.Callers;
+import dev.flotilla.edge.api.route.Headers;
+import dev.flotilla.edge.api.route.Routes;
+import dev.flotilla.edge.api.route.Urls;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Head;
-import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.fleet.NodeContext;
@@ -44,7 +61,7 @@ public final class Api {
     HranaEndpoints hrana = new HranaEndpoints(clientLoop, urls, known);
     return new Service() {
       @Override
-      public Handler accept(Request request) {
+      public Handler accept(RequestHead request) {
         Headers.refuseEncryption(request);
         return hrana.accept(request).orElseGet(() -> routes.accept(request, clientLoop));
       }
@@ -55,7 +72,7 @@ public final class Api {
       }
 
       @Override
-      public @Nullable Refuser refuser(Request request) {
+      public @Nullable Refuser refuser(RequestHead request) {
         return hrana.refuser(request);
       }
 

@@ -2,6 +2,7 @@ package dev.flotilla.edge.api;
 
 import com.google.common.io.Files;
 import com.google.common.io.Resources;
+import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;

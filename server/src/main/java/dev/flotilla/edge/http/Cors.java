@@ -12,7 +12,7 @@ final class Cors {
 
   private Cors() {}
 
-  static boolean isPreflight(Request request) {
+  static boolean isPreflight(RequestHead request) {
     return request.method().equals("OPTIONS");
   }
 

@@ -35,9 +35,9 @@ final class Exchange {
   private static final Duration START_PATIENCE = Duration.ofSeconds(1);
 
   private final HttpServer server;
-  private final Connection connection;
+  private final HttpConnection connection;
   private final Head head;
-  private final Request request;
+  private final RequestHead request;
   private final BodyDecoder decoder;
 
   /** Set while the body is wanted. */
@@ -55,11 +55,11 @@ final class Exchange {
   private boolean responding;
   private boolean sent;
 
-  Exchange(HttpServer server, Connection connection, Head head) {
+  Exchange(HttpServer server, HttpConnection connection, Head head) {
     this.server = server;
     this.connection = connection;
     this.head = head;
-    this.request = new Request(head, connection);
+    this.request = new RequestHead(head, connection);
     this.decoder = new BodyDecoder(head);
     this.keepAlive = head.keepsAlive() && connection.isAdmitted();
   }
@@ -77,7 +77,7 @@ final class Exchange {
     return !receiving && !responding;
   }
 
-  boolean owesAnswerTo(Request asked) {
+  boolean owesAnswerTo(RequestHead asked) {
     return request.equals(asked) && awaitsAnswer();
   }
 
@@ -294,7 +294,7 @@ final class Exchange {
     }
     keepAlive &= !server.isStopping();
     HttpUtil.setKeepAlive(response.head().headers(), request.version(), keepAlive);
-    Reply.send(server.service().budget(), connection, response, request.wantsBody())
+    ResponseWriter.send(server.service().budget(), connection, response, request.wantsBody())
         .whenComplete((_, thrown) -> {
           sent = true;
           if (thrown != null) {

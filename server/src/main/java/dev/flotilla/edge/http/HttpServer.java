@@ -37,11 +37,11 @@ public final class HttpServer {
   private final RequestLog log;
 
   private final Pulse pulse;
-  private final Connections connections;
+  private final HttpConnections connections;
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
 
   // What the connections take turns to use, so that it stays in the processor's cache.
-  private final Outbox outbox;
+  private final ResponseOutbox outbox;
   private final PlainSockets plainSockets = new PlainSockets(READS_PER_TURN);
   private final Head parser = new Head();
   private final Buffer input = new Buffer();
@@ -52,12 +52,12 @@ public final class HttpServer {
 
   public HttpServer(NodeContext context, Service service, ConnectionLimit connectionLimit) {
     this.context = context;
-    this.outbox = new Outbox(context.loop());
+    this.outbox = new ResponseOutbox(context.loop());
     this.service = service;
     this.pulse = new Pulse(context.loop());
     this.log = new RequestLog(context);
 
-    this.connections = new Connections(context, service.budget(), connectionLimit);
+    this.connections = new HttpConnections(context, service.budget(), connectionLimit);
   }
 
   /** Speaks HTTP on a channel that runs on the loop. */
@@ -70,7 +70,7 @@ public final class HttpServer {
     if (channel instanceof EpollSocketChannel) {
       pulse.start();
     }
-    Connection connection = new Connection(this, channel, admitted);
+    HttpConnection connection = new HttpConnection(this, channel, admitted);
     connections.add(connection);
     channel
         .config()
@@ -98,7 +98,8 @@ public final class HttpServer {
         STOP_POLL,
         patience,
         () -> {
-          List<Occupant> occupants = connections.all().stream().map(Connection::occupant).toList();
+          List<Occupant> occupants =
+              connections.all().stream().map(HttpConnection::occupant).toList();
           occupants.forEach(it -> it.onStopping(isLastCall));
           return occupants.stream().noneMatch(kind);
         });
@@ -124,7 +125,7 @@ public final class HttpServer {
     return log;
   }
 
-  Outbox outbox() {
+  ResponseOutbox outbox() {
     return outbox;
   }
 

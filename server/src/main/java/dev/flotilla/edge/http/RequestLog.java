@@ -38,7 +38,7 @@ public final class RequestLog {
   }
 
   /** The answer's id, which is chosen now if it has none. */
-  public static String identify(NodeContext context, Request request, Response response) {
+  public static String identify(NodeContext context, RequestHead request, Response response) {
     String id = response.head().headers().get(REQUEST_ID);
     if (id == null) {
       String given = request.header(REQUEST_ID);
@@ -52,7 +52,7 @@ public final class RequestLog {
   }
 
   /** A caller's own mistakes are logged only at the level DEBUG. */
-  void onError(Request request, Response response) {
+  void onError(RequestHead request, Response response) {
     String id = identify(context, request, response);
     int status = response.head().status().code();
     Level level = status >= 500 || status == 429 ? Level.WARN : Level.DEBUG;

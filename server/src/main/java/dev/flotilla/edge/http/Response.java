@@ -71,17 +71,17 @@ public final class Response {
   }
 
   public static Response json(Object value) {
-    return ok(Json.CONTENT_TYPE, Json.bytes(value));
+    return ok(ApiJson.CONTENT_TYPE, ApiJson.bytes(value));
   }
 
   public static Response gzippedJson(Object value) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
-      gzip.write(Json.bytes(value));
+      gzip.write(ApiJson.bytes(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return ok(Json.CONTENT_TYPE, packed.toByteArray())
+    return ok(ApiJson.CONTENT_TYPE, packed.toByteArray())
         .with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
   }
 
@@ -111,10 +111,11 @@ public final class Response {
 
   /** Turso's platform clients read {@code error}, and Hrana's read {@code message}. */
   public static Response error(int status, String code, String message) {
-    ObjectNode body = Json.object().put("error", message).put("message", message).put("code", code);
-    Response response = new Response(status, Json.bytes(body), null);
+    ObjectNode body =
+        ApiJson.object().put("error", message).put("message", message).put("code", code);
+    Response response = new Response(status, ApiJson.bytes(body), null);
     response.errorMessage = message;
-    return response.with(HttpHeaderNames.CONTENT_TYPE, Json.CONTENT_TYPE);
+    return response.with(HttpHeaderNames.CONTENT_TYPE, ApiJson.CONTENT_TYPE);
   }
 
   public Response with(CharSequence header, String value) {

@@ -27,11 +27,11 @@ public final class Sender {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Loop loop;
-  private final Connection connection;
+  private final HttpConnection connection;
   private final Channel channel;
-  private final Request request;
+  private final RequestHead request;
 
-  Sender(Loop loop, Connection connection, Request request) {
+  Sender(Loop loop, HttpConnection connection, RequestHead request) {
     this.loop = loop;
     this.connection = connection;
     this.channel = connection.channel();

@@ -15,7 +15,7 @@ public interface Service {
    * Decides from a request's head how it will be answered. Throwing a failure refuses the request
    * before any of its body is kept.
    */
-  Handler accept(Request request);
+  Handler accept(RequestHead request);
 
   /**
    * The quick way to answer a small request, if there is one. With null the request goes to {@link
@@ -29,7 +29,7 @@ public interface Service {
    * For a request whose refusal depends on how its body starts. With null, a failure is an HTTP
    * error and is sent at once. It throws no failure.
    */
-  default @Nullable Refuser refuser(Request request) {
+  default @Nullable Refuser refuser(RequestHead request) {
     return null;
   }
 

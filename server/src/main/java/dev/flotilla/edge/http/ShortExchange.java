@@ -17,18 +17,19 @@ import org.jspecify.annotations.Nullable;
  * Takes one connection's requests to their {@link Shortcut}s, and writes the answers. Whatever is
  * unusual about an answer makes it an ordinary {@link Exchange}'s.
  */
-final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
+final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipient {
   private static final byte[] OK = "HTTP/1.1 200 OK\r\n".getBytes(US_ASCII);
   private static final byte[] CONTENT_LENGTH = "content-length: ".getBytes(US_ASCII);
   private static final byte[] END_OF_LINE = {'\r', '\n'};
 
   // An overloaded node refuses as many queries as it answers, so that must cost it less.
   private static final Response REFUSAL = Response.of(QueryScheduler.OVERLOADED);
-  private static final byte[] REFUSAL_HEAD = Reply.encodeLines(REFUSAL.head()).getBytes(US_ASCII);
+  private static final byte[] REFUSAL_HEAD =
+      ResponseWriter.encodeLines(REFUSAL.head()).getBytes(US_ASCII);
   private static final Buffer REFUSAL_BODY = Buffer.wrap(REFUSAL.body());
 
   private final HttpServer server;
-  private final Connection connection;
+  private final HttpConnection connection;
 
   /** The server's one parser, for as long as it stands at this connection's request. */
   private @Nullable Head parsed;
@@ -41,7 +42,7 @@ final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
   private boolean isLast;
   private boolean untaken;
 
-  ShortExchange(HttpServer server, Connection connection) {
+  ShortExchange(HttpServer server, HttpConnection connection) {
     this.server = server;
     this.connection = connection;
   }
@@ -80,8 +81,8 @@ final class ShortExchange implements Shortcut.Responder, Outbox.Recipient {
   }
 
   @Override
-  public Request request() {
-    return new Request(ownHead(), connection);
+  public RequestHead request() {
+    return new RequestHead(ownHead(), connection);
   }
 
   @Override

@@ -4,14 +4,14 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 
 /**
- * Answers a small request that has arrived whole, with no {@link Request}, handler or future made
- * for it.
+ * Answers a small request that has arrived whole, with no {@link RequestHead}, handler or future
+ * made for it.
  */
 public interface Shortcut {
   /** The connection's end of such a request. Call one {@code send}, once, now or later. */
   interface Responder {
     /** Makes the request's head into an object, for what is rare enough to afford that. */
-    Request request();
+    RequestHead request();
 
     /** False once the client has hung up. */
     boolean isAwaited();

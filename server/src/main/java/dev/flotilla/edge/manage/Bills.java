@@ -12,7 +12,7 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.usage.LedgerCalls;
-import dev.flotilla.usage.Ranking;
+import dev.flotilla.usage.UsageRanking;
 import dev.flotilla.wire.routing.Candidates;
 import dev.flotilla.wire.routing.Lookup;
 import dev.flotilla.wire.shard.Usage;
@@ -68,14 +68,14 @@ public final class Bills {
   private CompletableFuture<Breakdown> gather(BreakdownQuery query, Set<Integer> alsoAsked) {
     return partsOf(query, alsoAsked)
         .thenCompose(parts -> {
-          List<String> inDoubt = Ranking.inDoubt(parts);
+          List<String> inDoubt = UsageRanking.inDoubt(parts);
           return inDoubt.isEmpty()
               ? completedFuture(parts)
               : partsOf(query.toBuilder().addAllApart(inDoubt).build(), alsoAsked);
         })
         .thenCompose(parts ->
-            deletedAmong(query.getPeriod().getAccount(), Ranking.unaccountedFor(parts))
-                .thenApply(deleted -> Ranking.join(query, parts, deleted)));
+            deletedAmong(query.getPeriod().getAccount(), UsageRanking.unaccountedFor(parts))
+                .thenApply(deleted -> UsageRanking.join(query, parts, deleted)));
   }
 
   /** The ids of those that the catalog no longer has. */

@@ -60,7 +60,7 @@ final class Branches {
   private final Loop loop;
   private final Reads reads;
   private final Locator locator;
-  private final Templates templates;
+  private final TemplateSpreader templates;
 
   Branches(NodeContext context, Reads reads, Locator locator, AccountCache accounts) {
     this.loop = context.loop();
@@ -68,7 +68,7 @@ final class Branches {
         Caches.bounded(TRACKED_SOURCES).ticker(loop::nanoTime).expireAfterWrite(RESUMABLE).build();
     this.reads = reads;
     this.locator = locator;
-    this.templates = new Templates(context, reads, locator, accounts);
+    this.templates = new TemplateSpreader(context, reads, locator, accounts);
   }
 
   /**

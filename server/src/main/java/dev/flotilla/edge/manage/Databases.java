@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.auth.Tokens;
-import dev.flotilla.catalog.Refusals;
+import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
@@ -173,7 +173,9 @@ public final class Databases {
     // A code that sends one node on to another would be misread when it comes back.
     Failure plain = refusal.code().forClients().because(refusal.getMessage());
     return sequencer.call(
-        ControlCalls.CREATE_DATABASE, request.setRefusal(Refusals.of(plain)).build(), deadline);
+        ControlCalls.CREATE_DATABASE,
+        request.setRefusal(StoredRefusals.of(plain)).build(),
+        deadline);
   }
 
   /** Applies the fields that {@code change} sets. The object has them by the time of the answer. */
@@ -281,7 +283,7 @@ public final class Databases {
   }
 
   /** Mints a token for a database that {@link #create} or {@link #describe} has given. */
-  public String token(Claims.Api account, Database database, Terms terms) {
+  public String token(Claims.Api account, Database database, TokenTerms terms) {
     return tokens.mint(
         new Claims.ForDatabase(
             account.account(),

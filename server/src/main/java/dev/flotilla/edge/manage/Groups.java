@@ -1,7 +1,7 @@
 package dev.flotilla.edge.manage;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Names;
@@ -74,7 +74,7 @@ public final class Groups {
                 .orElseThrow(() -> Code.NOT_FOUND.because("there is no group named " + name)));
   }
 
-  public CompletableFuture<String> token(Claims.Api account, String name, Terms terms) {
+  public CompletableFuture<String> token(Claims.Api account, String name, TokenTerms terms) {
     return get(account, name)
         .thenApply(group ->
             tokens.mint(

@@ -21,7 +21,7 @@ public final class Management {
   private final ApiTokenRegistry apiTokens;
   private final Groups groups;
   private final Databases databases;
-  private final Restores restores;
+  private final RestoreCalls restores;
   private final Fleet fleet;
   private final Finder finder;
   private final Bills bills;
@@ -43,7 +43,7 @@ public final class Management {
     this.accounts = new Accounts(sequencer, reads);
     this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
-    this.restores = new Restores(context, reads, locator);
+    this.restores = new RestoreCalls(context, reads, locator);
     this.databases =
         new Databases(
             context,
@@ -71,7 +71,7 @@ public final class Management {
         "this call needs the organization's API token, not a database or group token");
   }
 
-  public Restores restores() {
+  public RestoreCalls restores() {
     return restores;
   }
 

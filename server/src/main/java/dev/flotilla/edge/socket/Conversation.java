@@ -4,18 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.flotilla.edge.Access;
-import dev.flotilla.edge.Address;
 import dev.flotilla.edge.ClientLoop;
-import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Address;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.EncodedResult;
-import dev.flotilla.hrana.Footprint;
-import dev.flotilla.hrana.Operation;
+import dev.flotilla.hrana.HeapEstimate;
 import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.hrana.SocketOperation;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
@@ -57,7 +57,7 @@ final class Conversation implements SocketStream.Gate {
   private final Budget budget;
   private final Address address;
   private final int maxPipelineBytes;
-  private final StoredSql storedSql;
+  private final SocketSql storedSql;
   private final Map<Integer, SocketStream> streams = new LinkedHashMap<>();
 
   /** Those too that the client has asked to close, until that is done. */
@@ -94,7 +94,7 @@ final class Conversation implements SocketStream.Gate {
     this.maxPipelineBytes = limits.requestBytes();
     this.charge = new Charge(budget);
     this.unread = new Unread(clientLoop.context().loop());
-    this.storedSql = new StoredSql(charge, limits.requestBytes());
+    this.storedSql = new SocketSql(charge, limits.requestBytes());
   }
 
   boolean isGreeted() {
@@ -115,7 +115,7 @@ final class Conversation implements SocketStream.Gate {
         cursor.ifPresent(unopened -> noteRefused(refusedCursors, unopened, reason));
         yield completedFuture(new ServerMessage.Failed(id, error(reason)));
       }
-      case ClientMessage.Request(int id, Operation operation) -> {
+      case ClientMessage.Request(int id, SocketOperation operation) -> {
         if (!isGreeted()) {
           throw Code.BAD_REQUEST.because("the first message must be a hello");
         }
@@ -240,17 +240,17 @@ final class Conversation implements SocketStream.Gate {
     return new ServerMessage.HelloOk();
   }
 
-  private CompletableFuture<ServerMessage> perform(int id, Operation operation) {
+  private CompletableFuture<ServerMessage> perform(int id, SocketOperation operation) {
     Failure refusal = refusalOf(operation);
     if (refusal != null) {
       return failedFuture(refusal);
     }
     return switch (operation) {
-      case Operation.Run(int stream, StreamRequest request) ->
+      case SocketOperation.Run(int stream, StreamRequest request) ->
           submit(stream, request).thenApply(result -> new ServerMessage.Ran(id, request, result));
-      case Operation.FetchCursor(int cursor, long maxCount) ->
+      case SocketOperation.FetchCursor(int cursor, long maxCount) ->
           find(cursors, "cursor", cursor).fetch(id, maxCount);
-      case Operation.Plain plain ->
+      case SocketOperation.Plain plain ->
           perform(plain).thenApply(_ -> new ServerMessage.Done(id, plain));
     };
   }
@@ -259,17 +259,17 @@ final class Conversation implements SocketStream.Gate {
    * Null unless the operation opens one too many, or uses one that could not be opened. Hrana has
    * these fail alone, since a client sends on without waiting, and may have other streams.
    */
-  private @Nullable Failure refusalOf(Operation operation) {
+  private @Nullable Failure refusalOf(SocketOperation operation) {
     return switch (operation) {
-      case Operation.OpenStream(int stream) ->
+      case SocketOperation.OpenStream(int stream) ->
           streams.size() >= MAX_STREAMS ? noteRefused(refusedStreams, stream, tooMany()) : null;
-      case Operation.OpenCursor(int stream, int cursor, _) ->
+      case SocketOperation.OpenCursor(int stream, int cursor, _) ->
           cursors.size() >= MAX_STREAMS || refusedStreams.containsKey(stream)
               ? noteRefused(refusedCursors, cursor, tooMany())
               : null;
-      case Operation.Run(int stream, _) -> refusedStreams.get(stream);
-      case Operation.FetchCursor(int cursor, _) -> refusedCursors.get(cursor);
-      case Operation.Plain _ -> null;
+      case SocketOperation.Run(int stream, _) -> refusedStreams.get(stream);
+      case SocketOperation.FetchCursor(int cursor, _) -> refusedCursors.get(cursor);
+      case SocketOperation.Plain _ -> null;
     };
   }
 
@@ -286,10 +286,10 @@ final class Conversation implements SocketStream.Gate {
     return reason;
   }
 
-  private CompletableFuture<?> perform(Operation.Plain operation) {
+  private CompletableFuture<?> perform(SocketOperation.Plain operation) {
     CompletableFuture<?> done = completedFuture(null);
     switch (operation) {
-      case Operation.OpenStream(int stream) -> {
+      case SocketOperation.OpenStream(int stream) -> {
         checkFree(streams, "stream", stream);
         // The token is checked for each pipeline, since it can expire or be replaced.
         SocketStream opened =
@@ -298,8 +298,8 @@ final class Conversation implements SocketStream.Gate {
         streams.put(stream, opened);
         unclosed.add(opened);
       }
-      case Operation.CloseStream(int stream) -> done = closeStream(stream);
-      case Operation.OpenCursor(int stream, int cursor, StepList batch) -> {
+      case SocketOperation.CloseStream(int stream) -> done = closeStream(stream);
+      case SocketOperation.OpenCursor(int stream, int cursor, StepList batch) -> {
         checkFree(cursors, "cursor", cursor);
         CompletableFuture<EncodedResult> result =
             submit(
@@ -311,13 +311,13 @@ final class Conversation implements SocketStream.Gate {
                 budget, account(), stream, result, this::keptBytes, checkerFor(stream, result)));
         done = result;
       }
-      case Operation.CloseCursor(int cursor) -> {
+      case SocketOperation.CloseCursor(int cursor) -> {
         refusedCursors.remove(cursor);
         // It may have been closed with its stream.
         Optional.ofNullable(cursors.remove(cursor)).ifPresent(Cursor::close);
       }
-      case Operation.StoreText(int id, String sql) -> storedSql.store(id, sql);
-      case Operation.CloseText(int id) -> storedSql.remove(id);
+      case SocketOperation.StoreText(int id, String sql) -> storedSql.store(id, sql);
+      case SocketOperation.CloseText(int id) -> storedSql.remove(id);
     }
     return done;
   }
@@ -333,7 +333,7 @@ final class Conversation implements SocketStream.Gate {
   private CompletableFuture<EncodedResult> submit(int id, StreamRequest request) {
     SocketStream stream = find(streams, "stream", id);
     touched.add(stream);
-    long footprint = Footprint.of(request);
+    long footprint = HeapEstimate.of(request);
     StreamRequest expanded;
     try {
       expanded = storedSql.expand(request);

@@ -2,12 +2,12 @@ package dev.flotilla.edge.socket;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import dev.flotilla.edge.Address;
 import dev.flotilla.edge.ClientLoop;
-import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.http.Budget;
-import dev.flotilla.edge.http.Request;
+import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.query.Address;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.JsonEncoding;
@@ -38,12 +38,12 @@ public final class SocketEndpoint {
     this.budget = clientLoop.budget();
   }
 
-  public static boolean isHandshake(Request request) {
+  public static boolean isHandshake(RequestHead request) {
     return request.method().equals("GET")
         && Ascii.equalsIgnoreCase(request.header(HttpHeaderNames.UPGRADE), "websocket");
   }
 
-  public Response accept(Request request, Address address) {
+  public Response accept(RequestHead request, Address address) {
     if (request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY).isEmpty()
         || !LIST.splitToList(Ascii.toLowerCase(request.header(HttpHeaderNames.CONNECTION)))
             .contains("upgrade")

@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.flotilla.edge.Access;
 import dev.flotilla.edge.ClientLoop;
-import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.EncodedResult;

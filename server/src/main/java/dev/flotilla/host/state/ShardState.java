@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   /** Hears of changes as they are applied, before they reach the store. Only a leader needs to. */
   public interface Listener {
-    default void onTotal(Totals.Running total) {}
+    default void onTotal(AccountTotals.Running total) {}
 
     default void onCommit(long account, CommitEntry commit) {}
 
@@ -81,7 +81,7 @@ public final class ShardState {
 
   public final ObjectRecords records;
   public final Volumes volumes;
-  public final Totals totals;
+  public final AccountTotals totals;
   final ShardSums sums;
   final Stays stays;
   public final Receipts receipts;
@@ -93,7 +93,7 @@ public final class ShardState {
     this.sums = new ShardSums(store, shard);
     this.records = new ObjectRecords(store, shard, capacity, sums.get());
     this.volumes = new Volumes(store, shard);
-    this.totals = new Totals(store, shard, sums.get(), capacity);
+    this.totals = new AccountTotals(store, shard, sums.get(), capacity);
     this.stays = new Stays(store, shard, records, sums.get());
     this.receipts = new Receipts(store, shard);
     this.moves = new MoveState(store, shard, this);
@@ -250,7 +250,7 @@ public final class ShardState {
       int writes = commit.isTenants() ? 1 : 0;
       object.writes += writes;
       object.rowsWritten += commit.rowsWritten();
-      Totals.Running total = totals.change(index, object.account, object.ledgerShard);
+      AccountTotals.Running total = totals.change(index, object.account, object.ledgerShard);
       total.writes += writes;
       total.rowsWritten += commit.rowsWritten();
       grow(total, volume.storageBytes() - storageBefore, volume.historyBytes() - historyBefore);
@@ -315,7 +315,8 @@ public final class ShardState {
   /** Each account gets a total, if only of zeros, to replace the one that the ledger has. */
   private void recount(long index, Recount recount, Batch batch) {
     for (Total counted : recount.getTotalsList()) {
-      Totals.Running total = totals.change(index, counted.getAccount(), recount.getLedgerShard());
+      AccountTotals.Running total =
+          totals.change(index, counted.getAccount(), recount.getLedgerShard());
       stays.addLost(counted.getAccount(), total.takeOver(counted.getUsage()), batch);
     }
     if (recount.getEra() != 0) {
@@ -392,7 +393,8 @@ public final class ShardState {
 
   private void addRowsRead(long index, RowsRead read, Batch batch) {
     for (RowsRead.OfAccount account : read.getAccountsList()) {
-      Totals.Running total = totals.change(index, account.getAccount(), account.getLedgerShard());
+      AccountTotals.Running total =
+          totals.change(index, account.getAccount(), account.getLedgerShard());
       total.rowsRead += account.getRows();
       listener.onTotal(total);
     }
@@ -430,12 +432,13 @@ public final class ShardState {
 
   /** Counts a database, or some of its bytes, in or out of its account's usage. */
   void charge(long index, Database database, int databases, long storageBytes, long historyBytes) {
-    Totals.Running total = totals.change(index, database.getAccount(), database.getLedgerShard());
+    AccountTotals.Running total =
+        totals.change(index, database.getAccount(), database.getLedgerShard());
     total.databases += databases;
     grow(total, storageBytes, historyBytes);
   }
 
-  private void grow(Totals.Running total, long storageBytes, long historyBytes) {
+  private void grow(AccountTotals.Running total, long storageBytes, long historyBytes) {
     total.storageBytes += storageBytes;
     total.historyBytes += historyBytes;
     sums.addBytes(storageBytes, historyBytes);

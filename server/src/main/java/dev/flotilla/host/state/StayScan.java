@@ -8,7 +8,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
 import dev.flotilla.usage.Hours;
-import dev.flotilla.usage.Ranking;
+import dev.flotilla.usage.UsageRanking;
 import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.Stay;
@@ -37,7 +37,7 @@ public final class StayScan {
 
   private final Map<Long, Long> unloggedReads;
   private final Set<String> apart;
-  private final Ranking ranking;
+  private final UsageRanking ranking;
   private final List<DatabaseUsage> moved = new ArrayList<>();
 
   /** {@code unloggedReads} are rows that belong to the period, by sequence number. */
@@ -49,7 +49,7 @@ public final class StayScan {
     this.unstored = state.records.changed(period.getAccount(), query.getName());
     this.unloggedReads = unloggedReads;
     this.apart = Set.copyOf(query.getApartList());
-    this.ranking = new Ranking(query);
+    this.ranking = new UsageRanking(query);
     this.snapshot = store.snapshot();
     this.stored = new StoredRecords(snapshot, query.getShard());
   }

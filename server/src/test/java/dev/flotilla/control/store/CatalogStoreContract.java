@@ -2,7 +2,7 @@ package dev.flotilla.control.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.control.store.CatalogStore.Head;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -28,7 +28,7 @@ abstract class CatalogStoreContract {
     CatalogStore store = connect();
 
     assertThat(await(store.head()))
-        .isEqualTo(new Head(0, Positions.START, Horizon.getDefaultInstance(), false));
+        .isEqualTo(new Head(0, CatalogPositions.START, Horizon.getDefaultInstance(), false));
     assertThat(await(store.read(0))).isEmpty();
     assertRefused(store.append(1, 0, entries(1, 1, 1)));
   }
@@ -40,7 +40,8 @@ abstract class CatalogStoreContract {
     await(store.append(1, 100, entries(1, 101, 130)));
 
     CatalogStore other = connect();
-    assertThat(await(other.head()).last()).isEqualTo(Positions.of(entries(1, 130, 130).getFirst()));
+    assertThat(await(other.head()).last())
+        .isEqualTo(CatalogPositions.of(entries(1, 130, 130).getFirst()));
     assertThat(await(other.read(0))).isEqualTo(entries(1, 1, 100));
     assertThat(await(other.read(100))).isEqualTo(entries(1, 101, 130));
   }
@@ -101,7 +102,7 @@ abstract class CatalogStoreContract {
 
     await(store.clear(1, HORIZON));
 
-    assertThat(await(store.head())).isEqualTo(new Head(1, Positions.START, HORIZON, true));
+    assertThat(await(store.head())).isEqualTo(new Head(1, CatalogPositions.START, HORIZON, true));
     await(store.append(1, 0, entries(1, 40, 41)));
     assertThat(await(connect().read(0))).isEqualTo(entries(1, 40, 41));
   }

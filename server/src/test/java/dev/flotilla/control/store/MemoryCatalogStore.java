@@ -2,7 +2,7 @@ package dev.flotilla.control.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.Positions;
+import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.control.store.CatalogStore.Head;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -86,7 +86,9 @@ public final class MemoryCatalogStore implements CatalogStore {
         () ->
             new Head(
                 epoch,
-                rows.isEmpty() ? Positions.START : Positions.of(rows.lastEntry().getValue()),
+                rows.isEmpty()
+                    ? CatalogPositions.START
+                    : CatalogPositions.of(rows.lastEntry().getValue()),
                 horizon,
                 epoch > 0));
   }

@@ -150,7 +150,7 @@ class HttpServerTest {
 
   private record Late(Budget budget, CompletableFuture<Response> answer) implements Service {
     @Override
-    public Handler accept(Request request) {
+    public Handler accept(RequestHead request) {
       return new Handler(LIMIT, () -> answer);
     }
   }
@@ -176,7 +176,7 @@ class HttpServerTest {
   private record Slow(Budget budget, CompletableFuture<Void> taken)
       implements Service, Service.Sink {
     @Override
-    public Handler accept(Request request) {
+    public Handler accept(RequestHead request) {
       return new Handler(LIMIT, this);
     }
 
@@ -277,7 +277,7 @@ class HttpServerTest {
     wire.setReading(true);
     assertThat(wire.receive().head()).contains("chunked");
     String body = wire.takeThrough("\r\n0\r\n\r\n").replaceAll("(^|\r\n)[0-9a-f]+\r\n", "");
-    assertThat(Json.parse(ByteString.copyFromUtf8(body)).findValuesAsText("Name"))
+    assertThat(ApiJson.parse(ByteString.copyFromUtf8(body)).findValuesAsText("Name"))
         .hasSize(2_501)
         .isSorted()
         .doesNotHaveDuplicates();

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import dev.flotilla.auth.Terms;
+import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
-import dev.flotilla.edge.http.Json;
+import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
@@ -757,7 +757,7 @@ class SocketTest {
         rig.edge
             .management()
             .databases()
-            .token(EdgeRig.ORG, app, Terms.parse("full-access", "1s")));
+            .token(EdgeRig.ORG, app, TokenTerms.parse("full-access", "1s")));
     wire.runFor(Duration.ofSeconds(3));
     send(OPEN, execute("a"));
     assertThat(receive(2).getLast().at("/error/code").asText()).isEqualTo("UNAUTHORIZED");
@@ -857,7 +857,7 @@ class SocketTest {
   }
 
   private JsonNode receive() {
-    return Json.parse(takeFrame(TEXT));
+    return ApiJson.parse(takeFrame(TEXT));
   }
 
   /** It answers the pings that come first, as any client does. */

@@ -14,7 +14,7 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
 import dev.flotilla.client.Sql;
 import dev.flotilla.faults.Shell;
-import dev.flotilla.session.RandomSql;
+import dev.flotilla.sql.RandomSql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;

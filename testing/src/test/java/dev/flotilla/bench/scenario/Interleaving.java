@@ -1,7 +1,7 @@
 package dev.flotilla.bench.scenario;
 
 import dev.flotilla.client.DatabaseClient;
-import dev.flotilla.session.RandomSql;
+import dev.flotilla.sql.RandomSql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -8,11 +8,11 @@ import static dev.flotilla.sim.fleet.Check.TIMELY_USAGE;
 import static dev.flotilla.sim.fleet.Check.WORKS_WITHOUT_CENTRE;
 
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.session.Backing;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.sim.fleet.Tenant.Counts;
+import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Usage;
 import java.time.Duration;

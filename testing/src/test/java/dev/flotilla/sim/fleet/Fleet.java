@@ -12,13 +12,13 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.node.Roles;
-import dev.flotilla.object.Workers;
-import dev.flotilla.session.Backing;
-import dev.flotilla.session.Scratch;
-import dev.flotilla.session.Session;
-import dev.flotilla.session.Sessions;
+import dev.flotilla.object.TurnRunners;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.sql.pipeline.Sessions;
+import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
@@ -181,7 +181,7 @@ final class Fleet implements AutoCloseable {
   }
 
   /** The simulated clock stands still within a turn, so chance ends some of the loop's turns. */
-  private record FickleWorkers(NodeContext context) implements Workers {
+  private record FickleWorkers(NodeContext context) implements TurnRunners {
     @Override
     public Executor of(long account) {
       return context.background();

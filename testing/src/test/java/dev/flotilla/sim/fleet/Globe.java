@@ -5,10 +5,10 @@ import static dev.flotilla.fleet.Role.EDGE;
 import static dev.flotilla.fleet.Role.HOST;
 import static dev.flotilla.fleet.Role.ROUTING;
 
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.sim.World;
 import java.time.Duration;
 import java.util.ArrayList;

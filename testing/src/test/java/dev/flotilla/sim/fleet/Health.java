@@ -1,8 +1,8 @@
 package dev.flotilla.sim.fleet;
 
-import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.raft.StoredReplica;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.status.NodeStatus;

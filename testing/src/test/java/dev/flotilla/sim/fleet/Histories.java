@@ -3,7 +3,7 @@ package dev.flotilla.sim.fleet;
 import static dev.flotilla.sim.fleet.Check.SOUND_SHARDS_GO_ON;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.consensus.StoredReplica;
+import dev.flotilla.raft.StoredReplica;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;

@@ -4,11 +4,11 @@ import static dev.flotilla.sim.fleet.Check.MOVE_KEEPS_HISTORY;
 import static dev.flotilla.sim.fleet.Check.ONE_HOME;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
-import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
+import dev.flotilla.raft.StoredReplica;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;

@@ -8,7 +8,7 @@ import static dev.flotilla.sim.fleet.Check.NOTHING_AFTER_DELETE;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
 import static dev.flotilla.sim.fleet.Check.REFUSED_MEANS_NOTHING;
 
-import dev.flotilla.catalog.Refusals;
+import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class Name {
 
     /** A refusal may be the kept answer to an earlier attempt. */
     Reply<Database> asKept(Reply<Database> reply) {
-      if (reply.ok() || !Refusals.isFinal(reply.failure())) {
+      if (reply.ok() || !StoredRefusals.isFinal(reply.failure())) {
         return reply;
       }
       return refusal != null && refusal.is(reply.failure().code())
@@ -249,7 +249,7 @@ final class Name {
           change.result);
     } else if (reply.ok()) {
       change.result = life(reply.value());
-    } else if (Refusals.isFinal(reply.failure())) {
+    } else if (StoredRefusals.isFinal(reply.failure())) {
       change.refusal = reply;
     }
     return reply.ok();

@@ -1,11 +1,11 @@
 package dev.flotilla.sim.fleet;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.edge.Access;
-import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Account;

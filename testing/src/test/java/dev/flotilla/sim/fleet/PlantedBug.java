@@ -15,43 +15,43 @@ import java.util.regex.Pattern;
  */
 enum PlantedBug {
   FOLLOWER_SKIPS_FSYNC(
-      "consensus/Follower",
+      "raft/core/Follower",
       "raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched",
       "raft.send(leader, raft.message().setAppendReply(reply.setMatched"),
   LEADER_SKIPS_FSYNC(
-      "consensus/Leader", "reachedByQuorum(syncedIndex,", "reachedByQuorum(log.lastIndex(),"),
+      "raft/core/Leader", "reachedByQuorum(syncedIndex,", "reachedByQuorum(log.lastIndex(),"),
   VOTE_SKIPS_FSYNC(
-      "consensus/Raft",
+      "raft/core/Raft",
       "sendAfterSync(from, message().setVoteReply(reply));",
       "send(from, message().setVoteReply(reply));"),
   VOTE_IGNORES_LOG(
-      "consensus/Raft",
+      "raft/core/Raft",
       "term >= term() && !Positions.isBefore(request.getLast(), reach())",
       "term >= term()"),
-  VOTE_FROM_OLD_DISK("consensus/Raft", "hardState.incarnation() == node.incarnation()", "true"),
-  RECOVERY_FORGETS_FLOOR("consensus/Recovering", "floor = bestReach();", "floor = Positions.NONE;"),
+  VOTE_FROM_OLD_DISK("raft/core/Raft", "hardState.incarnation() == node.incarnation()", "true"),
+  RECOVERY_FORGETS_FLOOR("raft/core/Recovering", "floor = bestReach();", "floor = Positions.NONE;"),
   OVERRIDE_TAKES_THE_WORST_COPY(
       "control/placement/Copies", ".max( comparing( this::of", ".min(comparing(this::of"),
   OPEN_OVERRIDE_IS_FORGOTTEN("control/placement/Overrides", "resumeIfDue(placement);", ""),
   WITNESS_SEES_UNCOMMITTED_ENTRIES(
-      "consensus/Sightings", "member.appliedStamp()", "member.stampOf(member.raft.log.last())"),
+      "raft/driver/Sightings", "member.appliedStamp()", "member.stampOf(member.raft.log.last())"),
   DEPOSED_LEADER_JUDGES_A_SIGHTING(
-      "consensus/Sightings",
+      "raft/driver/Sightings",
       "leader.append(LogEntry.newBuilder().setSighting(sighted));",
       "Halted.halt(member.raft, Halt.getDefaultInstance());"),
   WITNESS_GOES_BY_THE_INDEX("control/Witness", "stamp.getTermId() == last.getTermId()", "true"),
   WITNESS_FORGETS_AT_A_RESTART("control/Witness", "sightings.put(stored.getShard(), stored);", ""),
   SIGHTING_OF_AN_EARLIER_ERA_COUNTS(
-      "consensus/Sightings", "Terms.eraOf(sighted) < member.wholeSinceEra()", "false"),
-  FOLLOWER_IGNORES_THE_TERMS_ID("consensus/Follower", "ownId == leadersId ||", "true ||"),
-  READ_IS_NOT_CONFIRMED("consensus/Leader", "return round <= confirmedRound;", "return true;"),
+      "raft/driver/Sightings", "Terms.eraOf(sighted) < member.wholeSinceEra()", "false"),
+  FOLLOWER_IGNORES_THE_TERMS_ID("raft/core/Follower", "ownId == leadersId ||", "true ||"),
+  READ_IS_NOT_CONFIRMED("raft/core/Leader", "return round <= confirmedRound;", "return true;"),
   READ_TAKES_AN_EARLIER_ROUND(
-      "consensus/Leader", "return lastRound + 1;", "return confirmedRound;"),
+      "raft/core/Leader", "return lastRound + 1;", "return confirmedRound;"),
   RESTART_FORGETS_VOTE_HOLD(
-      "consensus/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
+      "raft/core/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),
   LOG_IS_CUT_ABOVE_NEEDED_ENTRIES(
-      "consensus/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
+      "raft/driver/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
   TABLES_RUN_AHEAD_OF_THE_LOG(
       "storage/Checkpointer",
       "Futures.on(parts.loop(), log.sync(), _ -> write(layer, checkpoint, flush));",
@@ -61,12 +61,12 @@ enum PlantedBug {
       "if (!belongsAt(position, header)",
       "if (header.logId() != checkpoint.logId()"),
   CHECKPOINT_MISSES_STATE_IN_MEMORY(
-      "consensus/Checkpoints",
+      "raft/driver/Checkpoints",
       "member.stageState(); oldest",
       "oldest",
       "while (member.stageSomeState())",
       "while (member == null)"),
-  LEADER_SERVES_BEFORE_APPLYING("consensus/Leader", "log.applied() >= firstIndex", "true"),
+  LEADER_SERVES_BEFORE_APPLYING("raft/core/Leader", "log.applied() >= firstIndex", "true"),
   OUTPUT_GATE_IS_OPEN(
       "object/OutputGate", "request.awaitedVersion <= database.pages.stored().number", "true"),
   READS_PASS_THE_GATE(
@@ -86,8 +86,8 @@ enum PlantedBug {
       "object/DatabaseObject",
       "request.firstCommit <= lastVersion ? unknown(cause) : cause",
       "cause"),
-  STALE_SNAPSHOT_WRITES("object/Connection", "snapshot != latest", "false"),
-  EDGE_RESENDS_BLINDLY("edge/Delivery", "settle(failure);", "attempt(now);"),
+  STALE_SNAPSHOT_WRITES("object/SessionView", "snapshot != latest", "false"),
+  EDGE_RESENDS_BLINDLY("edge/query/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/sequencer/Sequencer",
       "entry.getShard() == 0",
@@ -99,7 +99,7 @@ enum PlantedBug {
   EDGE_IS_ANSWERED_BEFORE_THE_COMMIT(
       "shard/Shard", "applied.reaching(sequence)", "applied.reaching(0)"),
   REPEATED_DELETE_HITS_NEW_DATABASE(
-      "control/commands/Databases", "if (first != null) {", "if (false) {"),
+      "control/commands/DatabaseCommands", "if (first != null) {", "if (false) {"),
   PUBLISHED_AT_ONE_SITE("catalog/Quorums", "sorted.length - each.getWrite()", "sorted.length - 1"),
   ROUTING_SKIPS_FSYNC(
       "routing/Voter",
@@ -110,10 +110,11 @@ enum PlantedBug {
   OLD_ROUTING_DISK_COUNTS(
       "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
   NOT_FOUND_FROM_ONE_SITE(
-      "routing/Rounds",
+      "routing/CatchUpRounds",
       "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
       "true"),
-  FROZEN_MOVE_IS_CALLED_OFF("control/commands/Moves", "stands.getStage() != Stage.FROZEN &&", ""),
+  FROZEN_MOVE_IS_CALLED_OFF(
+      "control/commands/MoveCommands", "stands.getStage() != Stage.FROZEN &&", ""),
   FREEZE_OVERRIDES_BAR(
       "host/state/MoveState", "last.getStage() == Stage.COPYING", "!isFrozen(record)"),
   COPY_MISSES_A_CHANGED_PAGE(
@@ -129,7 +130,7 @@ enum PlantedBug {
       "host/state/MoveState", "state.records.noteVacated(sequence, batch);", ""),
   RESTORE_TAKES_THE_PRESENT("host/copy/Snapshots", "request.hasAtMillis()", "false"),
   ROUND_USES_FILE(
-      "routing/Rounds",
+      "routing/CatchUpRounds",
       "return log.map().fleet().quorums();",
       "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
   VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
@@ -140,7 +141,7 @@ enum PlantedBug {
           + " placement.getWantedMembersList().stream())",
       "Spread.target(placement).stream()"),
   LEADERS_SEESAW(
-      "control/placement/Balancer",
+      "control/placement/ShardBalancer",
       "spread.leaders(it) + 1 < spread.leaders(leader)",
       "spread.leaders(it) < spread.leaders(leader)"),
   DOUBLED_REPORT(
@@ -158,7 +159,7 @@ enum PlantedBug {
       "Source.isLater(total, counted)",
       "true"),
   NEW_LEADER_REPORTS_NOTHING(
-      "host/TotalReports", "leader.state().totals.forEach(this::report);", ""),
+      "host/usage/TotalReports", "leader.state().totals.forEach(this::report);", ""),
   LIMIT_IS_HEARD_LATE(
       "usage/QuotaWatcher",
       "context.loop().untilTick(PERIOD), this::askRelay",

@@ -5,12 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.auth.Claims;
-import dev.flotilla.edge.Access;
 import dev.flotilla.edge.Edge;
-import dev.flotilla.edge.Queries;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;

@@ -9,9 +9,9 @@ import static dev.flotilla.sim.fleet.Check.SOUND_SHARDS_GO_ON;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.consensus.StoredReplica;
-import dev.flotilla.consensus.StoredReplica.Applied;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.raft.StoredReplica;
+import dev.flotilla.raft.StoredReplica.Applied;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;

@@ -2,7 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 
-import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.SqlError;

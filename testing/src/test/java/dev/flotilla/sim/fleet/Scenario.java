@@ -5,11 +5,11 @@ import static dev.flotilla.fleet.Role.EDGE;
 import static dev.flotilla.fleet.Role.HOST;
 import static dev.flotilla.fleet.Role.ROUTING;
 
-import dev.flotilla.consensus.Tuning;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.raft.core.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;

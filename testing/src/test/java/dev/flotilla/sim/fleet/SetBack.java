@@ -5,10 +5,10 @@ import static dev.flotilla.sim.fleet.Check.PROGRESS;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
-import dev.flotilla.consensus.StoredReplica;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.raft.StoredReplica;
 import dev.flotilla.sim.Disk;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;

@@ -1,7 +1,7 @@
 package dev.flotilla.sim.fleet;
 
-import dev.flotilla.edge.Access;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.query.Access;
 import dev.flotilla.wire.shard.Grant;
 
 /**

@@ -1,9 +1,9 @@
 package dev.flotilla.sim.fleet;
 
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.session.Backing;
-import dev.flotilla.session.Session;
-import dev.flotilla.session.Sessions;
+import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.LinkedHashSet;

@@ -7,8 +7,8 @@ import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
 import static dev.flotilla.sim.fleet.Check.WORKS_WITHOUT_CENTRE;
 
-import dev.flotilla.edge.Access;
-import dev.flotilla.edge.Queries;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;

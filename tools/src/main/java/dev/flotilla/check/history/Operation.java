@@ -11,14 +11,14 @@ import java.util.Set;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Operation {
   /** In the order in which they were sent. */
-  List<Exchange> exchanges();
+  List<RecordedCall> exchanges();
 
   /** An operation of one request. */
   sealed interface Call extends Operation {
-    Exchange exchange();
+    RecordedCall exchange();
 
     @Override
-    default List<Exchange> exchanges() {
+    default List<RecordedCall> exchanges() {
       return List.of(exchange());
     }
   }
@@ -38,18 +38,18 @@ public sealed interface Operation {
    *     after a create has succeeded, and starts the next only after a delete has.
    * @param id empty unless it succeeded
    */
-  record Create(Exchange exchange, Name name, int generation, String key, String id)
+  record Create(RecordedCall exchange, Name name, int generation, String key, String id)
       implements Call {}
 
   /** An attempt to delete one generation of a name. */
-  record Delete(Exchange exchange, Name name, int generation, String key) implements Call {}
+  record Delete(RecordedCall exchange, Name name, int generation, String key) implements Call {}
 
   /**
    * A call that finds a database by its name alone.
    *
    * @param id empty if the answer has none
    */
-  record Lookup(Exchange exchange, Name name, Way way, String id) implements Call {
+  record Lookup(RecordedCall exchange, Name name, Way way, String id) implements Call {
     /** The call that was used. */
     public enum Way {
       QUERY,
@@ -65,9 +65,9 @@ public sealed interface Operation {
    * @param more whether another page follows
    */
   record Listing(
-      Exchange exchange, String account, Map<String, String> ids, String after, boolean more)
+      RecordedCall exchange, String account, Map<String, String> ids, String after, boolean more)
       implements Call {
-    public Listing(Exchange exchange, String account, Map<String, String> ids) {
+    public Listing(RecordedCall exchange, String account, Map<String, String> ids) {
       this(exchange, account, ids, "", false);
     }
 
@@ -88,10 +88,10 @@ public sealed interface Operation {
   }
 
   /** An attempt to add an item, whose name is used only once, or to remove it. */
-  record Edit(Exchange exchange, Roster roster, String item, boolean adds) implements Call {}
+  record Edit(RecordedCall exchange, Roster roster, String item, boolean adds) implements Call {}
 
   /** The items that a roster was shown with. */
-  record View(Exchange exchange, Roster roster, Set<String> items) implements Call {}
+  record View(RecordedCall exchange, Roster roster, Set<String> items) implements Call {}
 
   /**
    * A transaction on a database's log, a table that only grows.
@@ -102,7 +102,7 @@ public sealed interface Operation {
    * @param steps what its statements returned, as far as they ran
    */
   record Transaction(
-      List<Exchange> exchanges,
+      List<RecordedCall> exchanges,
       Name name,
       String id,
       List<Long> appends,
@@ -144,7 +144,7 @@ public sealed interface Operation {
    * @param damage what SQLite's integrity check and the workload's own found
    */
   record Audit(
-      Exchange exchange, Name name, String id, List<Long> log, List<String> damage, long bytes)
+      RecordedCall exchange, Name name, String id, List<Long> log, List<String> damage, long bytes)
       implements Call {}
 
   /**
@@ -152,7 +152,7 @@ public sealed interface Operation {
    *
    * @param logHash the {@link List#hashCode} of its log
    */
-  record Export(Exchange exchange, String id, int logLength, int logHash, List<String> damage)
+  record Export(RecordedCall exchange, String id, int logLength, int logHash, List<String> damage)
       implements Call {}
 
   /**
@@ -161,7 +161,7 @@ public sealed interface Operation {
    * @param id empty for the account's
    */
   record UsageReading(
-      Exchange exchange,
+      RecordedCall exchange,
       String account,
       String id,
       long writes,
@@ -179,7 +179,7 @@ public sealed interface Operation {
    * @param leaders by shard, and empty for one that has none
    */
   record StatusReading(
-      Exchange exchange, boolean clean, List<Integer> shortShards, Map<Integer, String> leaders)
+      RecordedCall exchange, boolean clean, List<Integer> shortShards, Map<Integer, String> leaders)
       implements Call {
     public StatusReading {
       leaders = Objects.requireNonNullElse(leaders, Map.of()); // Records of 0.2.0 have none.
@@ -192,10 +192,10 @@ public sealed interface Operation {
   }
 
   /** The shard that an operator was told a database is on. */
-  record Location(Exchange exchange, Name name, int shard) implements Call {}
+  record Location(RecordedCall exchange, Name name, int shard) implements Call {}
 
   /** A query in an account that has a storage limit. */
-  record LimitProbe(Exchange exchange, Name name, Action action) implements Call {
+  record LimitProbe(RecordedCall exchange, Name name, Action action) implements Call {
     /** What the query does. */
     public enum Action {
       /** Takes the account over its limit. */
@@ -224,10 +224,10 @@ public sealed interface Operation {
   }
 
   /** An attempt to turn a setting on or off. */
-  record Change(Exchange exchange, Name name, Setting setting, boolean on) implements Call {}
+  record Change(RecordedCall exchange, Name name, Setting setting, boolean on) implements Call {}
 
   /** A call that the setting forbids. */
-  record SettingProbe(Exchange exchange, Name name, Setting setting) implements Call {
+  record SettingProbe(RecordedCall exchange, Name name, Setting setting) implements Call {
     public boolean deletes() {
       return setting == Setting.DELETE_PROTECTION;
     }
@@ -242,7 +242,7 @@ public sealed interface Operation {
    * @param last the end of the log that it was born with
    */
   record Branch(
-      Exchange exchange,
+      RecordedCall exchange,
       Name name,
       String id,
       String sourceId,
@@ -253,10 +253,10 @@ public sealed interface Operation {
       implements Call {}
 
   /** The last answer to a restore that made no database. A {@link Create} has it too. */
-  record RefusedRestore(Exchange exchange, String sourceId) implements Call {}
+  record RefusedRestore(RecordedCall exchange, String sourceId) implements Call {}
 
   /** An attempt to give the object {@code id} the whole content that {@code stamp} stands for. */
-  record Overwrite(Exchange exchange, Name name, String id, Means means, long stamp)
+  record Overwrite(RecordedCall exchange, Name name, String id, Means means, long stamp)
       implements Call {
     /** A transaction, or a restore in place. */
     public enum Means {
@@ -271,7 +271,7 @@ public sealed interface Operation {
    *
    * @param whole all that it holds belongs to that stamp, and passes the integrity check
    */
-  record Sight(Exchange exchange, String id, long stamp, boolean whole) implements Call {}
+  record Sight(RecordedCall exchange, String id, long stamp, boolean whole) implements Call {}
 
   /**
    * A read on a stream that was left open with no transaction.
@@ -279,13 +279,13 @@ public sealed interface Operation {
    * @param temporary the stream has a temporary table
    * @param same it has its row, its {@code last_insert_rowid()} and its {@code foreign_keys}
    */
-  record Resumption(Exchange exchange, boolean temporary, boolean same) implements Call {}
+  record Resumption(RecordedCall exchange, boolean temporary, boolean same) implements Call {}
 
   /** A call with a current token, or with one whose revocation must already hold on that edge. */
-  record TokenUse(Exchange exchange, Name name, boolean revoked) implements Call {}
+  record TokenUse(RecordedCall exchange, Name name, boolean revoked) implements Call {}
 
   /** A call with a group or API token, whose revocation was acknowledged at {@code rotated}. */
-  record OldToken(Exchange exchange, Name name, long rotated) implements Call {}
+  record OldToken(RecordedCall exchange, Name name, long rotated) implements Call {}
 
   /**
    * An operator's order to move a database, or a later question about it.
@@ -293,18 +293,18 @@ public sealed interface Operation {
    * @param arrived a move that was under way has brought it to {@code shard}
    * @param calledOff the reason, if its last move was given up
    */
-  record Move(Exchange exchange, Name name, int shard, boolean arrived, String calledOff)
+  record Move(RecordedCall exchange, Name name, int shard, boolean arrived, String calledOff)
       implements Call {}
 
   /** The closing of a stream of the object {@code id}, after a cursor or a failed statement. */
-  record Close(Exchange exchange, String id) implements Call {}
+  record Close(RecordedCall exchange, String id) implements Call {}
 
   /** A COMMIT that succeeded, sent again with the same baton as if its answer had been lost. */
-  record RepeatedCommit(Exchange exchange, String id) implements Call {}
+  record RepeatedCommit(RecordedCall exchange, String id) implements Call {}
 
   /** A call with a field, a parameter or a header that the fleet cannot honour. */
-  record Unsupported(Exchange exchange, String call) implements Call {}
+  record Unsupported(RecordedCall exchange, String call) implements Call {}
 
   /** A call that only prepares. */
-  record Chore(Exchange exchange, String purpose) implements Call {}
+  record Chore(RecordedCall exchange, String purpose) implements Call {}
 }

@@ -1,12 +1,12 @@
 package dev.flotilla.check.judge;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,12 +18,12 @@ import java.util.Map;
 /** Which objects exist, and under which names. */
 final class CatalogRules {
   /** A reply which says that a database exists. The id is empty if it does not say which. */
-  private record Sighting(Exchange exchange, Name name, String id) {}
+  private record Sighting(RecordedCall exchange, Name name, String id) {}
 
   private CatalogRules() {}
 
-  static void oneObject(Evidence evidence, Verdict verdict) {
-    Lives lives = evidence.lives();
+  static void oneObject(Evidence evidence, JudgeVerdict verdict) {
+    NameGenerations lives = evidence.lives();
     for (Life life : lives.all()) {
       long winners =
           life.creates().stream()
@@ -37,7 +37,7 @@ final class CatalogRules {
       }
     }
     for (Transaction transaction : evidence.all(Transaction.class)) {
-      for (Exchange exchange : transaction.exchanges()) {
+      for (RecordedCall exchange : transaction.exchanges()) {
         if (exchange.ok()) {
           verdict.expect(
               exchange.answeredBy().equals(transaction.id()),
@@ -54,7 +54,7 @@ final class CatalogRules {
     }
   }
 
-  private static void wasCreated(Lives lives, Sighting sighting, Verdict verdict) {
+  private static void wasCreated(NameGenerations lives, Sighting sighting, JudgeVerdict verdict) {
     verdict.expect(
         lives.named(sighting.name()).stream()
             .filter(life -> life.earliestBirth() <= sighting.exchange().end())
@@ -63,10 +63,10 @@ final class CatalogRules {
         sighting);
   }
 
-  static void deletedStaysDeleted(Evidence evidence, Verdict verdict) {
+  static void deletedStaysDeleted(Evidence evidence, JudgeVerdict verdict) {
     List<Sighting> sightings = new ArrayList<>();
     for (Transaction transaction : evidence.all(Transaction.class)) {
-      for (Exchange exchange : transaction.exchanges()) {
+      for (RecordedCall exchange : transaction.exchanges()) {
         sightings.add(new Sighting(exchange, transaction.name(), transaction.id()));
       }
     }
@@ -88,7 +88,7 @@ final class CatalogRules {
     }
   }
 
-  private static boolean isGone(Lives lives, Sighting sighting) {
+  private static boolean isGone(NameGenerations lives, Sighting sighting) {
     Life life = lives.withId(sighting.id());
     return life != null
         ? life.surelyDeadBefore(sighting.exchange())
@@ -96,14 +96,14 @@ final class CatalogRules {
             .noneMatch(each -> each.maybeAliveDuring(sighting.exchange()));
   }
 
-  static void lists(Evidence evidence, Verdict verdict) {
-    Lives lives = evidence.lives();
+  static void lists(Evidence evidence, JudgeVerdict verdict) {
+    NameGenerations lives = evidence.lives();
     Deque<Life> unborn =
         new ArrayDeque<>(
             lives.all().stream().sorted(Comparator.comparingLong(Life::latestBirth)).toList());
     List<Life> living = new ArrayList<>();
     for (Listing listing : evidence.all(Listing.class)) {
-      Exchange exchange = listing.exchange();
+      RecordedCall exchange = listing.exchange();
       if (!exchange.ok()) {
         continue;
       }
@@ -137,7 +137,7 @@ final class CatalogRules {
    * A key that took effect gives its first answer ever after. One that hits a later database of the
    * same name shows as a false 404.
    */
-  static void idempotency(Evidence evidence, Verdict verdict) {
+  static void idempotency(Evidence evidence, JudgeVerdict verdict) {
     for (Life life : evidence.lives().all()) {
       Map<String, Create> created = new HashMap<>();
       for (Create create : life.creates()) {
@@ -147,7 +147,7 @@ final class CatalogRules {
         } else if (create.exchange().ok()) {
           created.put(create.key(), create);
         } else if (create.exchange().conflict()) {
-          List<Exchange> rivals =
+          List<RecordedCall> rivals =
               life.creates().stream()
                   .filter(other -> !other.key().equals(create.key()))
                   .map(Create::exchange)

@@ -2,11 +2,11 @@ package dev.flotilla.check.judge;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Resumption;
 import dev.flotilla.check.history.Operation.Sight;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -14,12 +14,12 @@ import java.util.Set;
 final class ContentRules {
   private ContentRules() {}
 
-  static void restoresInPlace(Evidence evidence, Verdict verdict) {
+  static void restoresInPlace(Evidence evidence, JudgeVerdict verdict) {
     SetMultimap<String, Long> possible = HashMultimap.create();
     Set<String> inDoubt = new HashSet<>();
     for (Operation operation : evidence.all(Operation.class)) {
       if (operation instanceof Overwrite overwrite) {
-        Exchange exchange = overwrite.exchange();
+        RecordedCall exchange = overwrite.exchange();
         if (exchange.ok()) {
           possible.removeAll(overwrite.id());
           inDoubt.remove(overwrite.id());
@@ -45,9 +45,9 @@ final class ContentRules {
         && !evidence.clocksRight(overwrite.id(), overwrite.exchange().end());
   }
 
-  static void streams(Evidence evidence, Verdict verdict) {
+  static void streams(Evidence evidence, JudgeVerdict verdict) {
     for (Resumption resumption : evidence.all(Resumption.class)) {
-      Exchange exchange = resumption.exchange();
+      RecordedCall exchange = resumption.exchange();
       if (exchange.ok()) {
         verdict.expect(resumption.same(), "it went on, but changed: %s", resumption);
       } else if (!exchange.inconclusive() && !resumption.temporary()) {

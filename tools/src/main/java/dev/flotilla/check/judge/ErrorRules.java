@@ -1,6 +1,5 @@
 package dev.flotilla.check.judge;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
@@ -21,6 +20,7 @@ import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Unsupported;
 import dev.flotilla.check.history.Operation.UsageReading;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.client.Reply;
 import java.util.List;
 import java.util.Set;
@@ -37,8 +37,8 @@ final class ErrorRules {
 
   private ErrorRules() {}
 
-  static void notFound(Evidence evidence, Verdict verdict) {
-    Lives lives = evidence.lives();
+  static void notFound(Evidence evidence, JudgeVerdict verdict) {
+    NameGenerations lives = evidence.lives();
     for (Operation operation : evidence.all(Operation.class)) {
       List<Life> meant =
           switch (operation) {
@@ -57,7 +57,7 @@ final class ErrorRules {
             case SettingProbe probe -> lives.named(probe.name());
             default -> List.of();
           };
-      for (Exchange exchange : operation.exchanges()) {
+      for (RecordedCall exchange : operation.exchanges()) {
         for (Life life : meant) {
           if (life.surelyAliveThroughout(exchange)) {
             verdict.expect(!exchange.notFound(), "404, though %s existed: %s", life, operation);
@@ -83,19 +83,19 @@ final class ErrorRules {
     }
   }
 
-  private static List<Life> withId(Lives lives, String id) {
+  private static List<Life> withId(NameGenerations lives, String id) {
     Life life = lives.withId(id);
     return life == null ? List.of() : List.of(life);
   }
 
   /** A refused delete that took effect shows as a false 404. */
-  static void refusals(Evidence evidence, Verdict verdict) {
-    for (Exchange exchange : evidence.exchanges()) {
+  static void refusals(Evidence evidence, JudgeVerdict verdict) {
+    for (RecordedCall exchange : evidence.exchanges()) {
       if (exchange.turnedAway()) {
         verdict.expect(exchange.retryAfter(), "no Retry-After: %s", exchange);
       }
     }
-    for (Log log : evidence.logs()) {
+    for (ObjectLog log : evidence.logs()) {
       for (Transaction transaction : log.transactions()) {
         if (transaction.outcome() == Outcome.TURNED_AWAY) {
           verdict.expect(log.traceOf(transaction) == null, "refused, yet applied: %s", transaction);
@@ -117,9 +117,9 @@ final class ErrorRules {
   }
 
   /** The client cannot tell this answer from that to a first COMMIT, and would act on a denial. */
-  static void repeatedCommits(Evidence evidence, Verdict verdict) {
+  static void repeatedCommits(Evidence evidence, JudgeVerdict verdict) {
     for (RepeatedCommit repeat : evidence.all(RepeatedCommit.class)) {
-      Exchange exchange = repeat.exchange();
+      RecordedCall exchange = repeat.exchange();
       if (!exchange.ok() && (exchange.answered() || exchange.status() == 400)) {
         verdict.expect(
             exchange.message().contains("unknown") && !exchange.message().contains("rolled back"),
@@ -129,7 +129,7 @@ final class ErrorRules {
     }
   }
 
-  static void nothingIgnored(Evidence evidence, Verdict verdict) {
+  static void nothingIgnored(Evidence evidence, JudgeVerdict verdict) {
     for (Unsupported call : evidence.all(Unsupported.class)) {
       if (!call.exchange().inconclusive()) {
         verdict.expect(call.exchange().status() == 400, "not refused: %s", call);
@@ -137,15 +137,15 @@ final class ErrorRules {
     }
   }
 
-  static void rotation(Evidence evidence, Verdict verdict) {
+  static void rotation(Evidence evidence, JudgeVerdict verdict) {
     for (TokenUse use : evidence.all(TokenUse.class)) {
       if (use.revoked()) {
         verdict.expect(!use.exchange().answered(), "a revoked token still works: %s", use);
       }
     }
-    Timeline timeline = evidence.timeline();
+    FaultTimeline timeline = evidence.timeline();
     for (OldToken use : evidence.all(OldToken.class)) {
-      Exchange exchange = use.exchange();
+      RecordedCall exchange = use.exchange();
       if (use.rotated() + GROUP_ROTATION < exchange.start()
           && timeline.sitesWell(exchange, GROUP_ROTATION)
           && timeline.centreWell(exchange, GROUP_ROTATION)) {
@@ -155,15 +155,15 @@ final class ErrorRules {
   }
 
   /** Valid requests get no 500, no 401 and no error of SQLite's but for contention. */
-  static void knownErrors(Evidence evidence, Verdict verdict) {
+  static void knownErrors(Evidence evidence, JudgeVerdict verdict) {
     Set<String> limited = evidence.limitedAccounts();
-    Set<Exchange> inDoubt = restoresInDoubt(evidence);
+    Set<RecordedCall> inDoubt = restoresInDoubt(evidence);
     for (Operation operation : evidence.all(Operation.class)) {
       boolean mayBlock =
           operation instanceof LimitProbe
               || operation instanceof SettingProbe
               || (operation instanceof Create create && limited.contains(create.name().account()));
-      for (Exchange exchange : operation.exchanges()) {
+      for (RecordedCall exchange : operation.exchanges()) {
         if (exchange.blocked() && evidence.timeline().lackedRoom(operation, exchange)) {
           continue;
         }
@@ -200,7 +200,7 @@ final class ErrorRules {
   }
 
   /** A restore may be refused if a clock has jumped in its source's lifetime. */
-  private static Set<Exchange> restoresInDoubt(Evidence evidence) {
+  private static Set<RecordedCall> restoresInDoubt(Evidence evidence) {
     return evidence.all(RefusedRestore.class).stream()
         .filter(restore -> !evidence.clocksRight(restore.sourceId(), restore.exchange().end()))
         .map(RefusedRestore::exchange)
@@ -208,7 +208,8 @@ final class ErrorRules {
   }
 
   /** A deleted database's token gets 404, unless a later database may have taken the name. */
-  private static boolean nameWasReused(Operation operation, Exchange refusal, Lives lives) {
+  private static boolean nameWasReused(
+      Operation operation, RecordedCall refusal, NameGenerations lives) {
     String id =
         switch (operation) {
           case Transaction transaction -> transaction.id();
@@ -227,7 +228,7 @@ final class ErrorRules {
   /** An upload has found the database full, or a keyed write has no answer to repeat. */
   private static boolean followsUnknownAttempt(Operation operation) {
     return operation instanceof Transaction
-        && operation.exchanges().stream().anyMatch(Exchange::unknown);
+        && operation.exchanges().stream().anyMatch(RecordedCall::unknown);
   }
 
   private static boolean namesOneThing(Operation operation) {

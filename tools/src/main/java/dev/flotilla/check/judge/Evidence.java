@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
@@ -19,6 +18,7 @@ import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.StatusReading;
 import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,10 +30,10 @@ import java.util.stream.Stream;
 /** A record in order of start, with the indexes that several judges share. */
 final class Evidence {
   private final List<Operation> operations;
-  private final Timeline timeline;
+  private final FaultTimeline timeline;
   private final Reach reach;
-  private final Lives lives;
-  private final Map<String, Log> logs = new LinkedHashMap<>();
+  private final NameGenerations lives;
+  private final Map<String, ObjectLog> logs = new LinkedHashMap<>();
   private final ListMultimap<Name, Transaction> uploads = ArrayListMultimap.create();
 
   Evidence(List<Operation> history, List<Fault> faults) {
@@ -41,24 +41,26 @@ final class Evidence {
         history.stream()
             .sorted(Comparator.comparingLong(each -> each.exchanges().getFirst().start()))
             .toList();
-    timeline = new Timeline(faults, all(StatusReading.class));
+    timeline = new FaultTimeline(faults, all(StatusReading.class));
     reach = new Reach(faults, all(StatusReading.class), all(Location.class), all(Move.class));
-    lives = new Lives(all(Create.class), all(Delete.class));
+    lives = new NameGenerations(all(Create.class), all(Delete.class));
     for (Branch branch : all(Branch.class)) {
       Life source = lives.withId(branch.sourceId());
       if (branch.exchange().ok() && source != null) {
-        logs.computeIfAbsent(branch.id(), _ -> new Log(branch.name()))
-            .inherit(logs.computeIfAbsent(branch.sourceId(), _ -> new Log(source.name())), branch);
+        logs.computeIfAbsent(branch.id(), _ -> new ObjectLog(branch.name()))
+            .inherit(
+                logs.computeIfAbsent(branch.sourceId(), _ -> new ObjectLog(source.name())), branch);
       }
     }
     // Audits go first, so that a disagreement is blamed on the transaction.
     for (Audit audit : all(Audit.class)) {
       if (audit.exchange().ok()) {
-        logs.computeIfAbsent(audit.id(), _ -> new Log(audit.name())).add(audit);
+        logs.computeIfAbsent(audit.id(), _ -> new ObjectLog(audit.name())).add(audit);
       }
     }
     for (Transaction transaction : all(Transaction.class)) {
-      logs.computeIfAbsent(transaction.id(), _ -> new Log(transaction.name())).add(transaction);
+      logs.computeIfAbsent(transaction.id(), _ -> new ObjectLog(transaction.name()))
+          .add(transaction);
       if (transaction.uploads()) {
         uploads.put(transaction.name(), transaction);
       }
@@ -69,7 +71,7 @@ final class Evidence {
     return operations.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  List<Exchange> exchanges() {
+  List<RecordedCall> exchanges() {
     return operations.stream().flatMap(each -> each.exchanges().stream()).toList();
   }
 
@@ -90,7 +92,7 @@ final class Evidence {
     return timeline.clocksRight(requireNonNull(lives.withId(id)).earliestBirth(), time);
   }
 
-  Timeline timeline() {
+  FaultTimeline timeline() {
     return timeline;
   }
 
@@ -98,11 +100,11 @@ final class Evidence {
     return reach;
   }
 
-  Lives lives() {
+  NameGenerations lives() {
     return lives;
   }
 
-  Collection<Log> logs() {
+  Collection<ObjectLog> logs() {
     return logs.values();
   }
 }

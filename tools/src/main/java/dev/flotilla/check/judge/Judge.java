@@ -37,14 +37,14 @@ public enum Judge {
   PROGRESS(LivenessRules::progress);
 
   @SuppressWarnings("ImmutableEnumChecker") // References to static methods have no state.
-  private final BiConsumer<Evidence, Verdict> rule;
+  private final BiConsumer<Evidence, JudgeVerdict> rule;
 
-  Judge(BiConsumer<Evidence, Verdict> rule) {
+  Judge(BiConsumer<Evidence, JudgeVerdict> rule) {
     this.rule = rule;
   }
 
-  Verdict hear(Evidence evidence) {
-    Verdict verdict = new Verdict();
+  JudgeVerdict hear(Evidence evidence) {
+    JudgeVerdict verdict = new JudgeVerdict();
     rule.accept(evidence, verdict);
     return verdict;
   }

@@ -2,10 +2,10 @@ package dev.flotilla.check.judge;
 
 import static dev.flotilla.check.history.Micros.NEVER;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Delete;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,8 +32,8 @@ record Life(
   static Life of(Name name, List<Create> creates, List<Delete> deletes) {
     List<Create> acknowledged = creates.stream().filter(each -> each.exchange().ok()).toList();
     Set<String> settledKeys = acknowledged.stream().map(Create::key).collect(Collectors.toSet());
-    List<Exchange> births = creates.stream().map(Create::exchange).toList();
-    List<Exchange> deaths = deletes.stream().map(Delete::exchange).toList();
+    List<RecordedCall> births = creates.stream().map(Create::exchange).toList();
+    List<RecordedCall> deaths = deletes.stream().map(Delete::exchange).toList();
     // A 409 to a create and a 404 to a delete are acknowledgements too: callers act on them.
     return new Life(
         name,
@@ -49,27 +49,27 @@ record Life(
   }
 
   /** When the first of the requests that may have been applied was sent. */
-  static long firstEffect(Stream<Exchange> exchanges) {
+  static long firstEffect(Stream<RecordedCall> exchanges) {
     return exchanges
         .filter(each -> each.ok() || each.unknown())
-        .mapToLong(Exchange::start)
+        .mapToLong(RecordedCall::start)
         .min()
         .orElse(NEVER);
   }
 
-  private static long firstEnd(Stream<Exchange> exchanges) {
-    return exchanges.mapToLong(Exchange::end).min().orElse(NEVER);
+  private static long firstEnd(Stream<RecordedCall> exchanges) {
+    return exchanges.mapToLong(RecordedCall::end).min().orElse(NEVER);
   }
 
-  boolean surelyAliveThroughout(Exchange exchange) {
+  boolean surelyAliveThroughout(RecordedCall exchange) {
     return latestBirth < exchange.start() && exchange.end() < earliestDeath;
   }
 
-  boolean surelyDeadBefore(Exchange exchange) {
+  boolean surelyDeadBefore(RecordedCall exchange) {
     return latestDeath < exchange.start();
   }
 
-  boolean maybeAliveDuring(Exchange exchange) {
+  boolean maybeAliveDuring(RecordedCall exchange) {
     return earliestBirth <= exchange.end() && (doubtful || !surelyDeadBefore(exchange));
   }
 

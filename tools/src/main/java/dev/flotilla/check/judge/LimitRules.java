@@ -6,17 +6,17 @@ import static dev.flotilla.check.judge.UsageRules.LAG;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 
 /** Growth is refused from 5 s after an account goes over its limit until it frees the space. */
 final class LimitRules {
   private LimitRules() {}
 
-  static void storageLimits(Evidence evidence, Verdict verdict) {
+  static void storageLimits(Evidence evidence, JudgeVerdict verdict) {
     for (String account : evidence.limitedAccounts()) {
       List<LimitProbe> probes =
           evidence.all(LimitProbe.class).stream()
@@ -45,7 +45,7 @@ final class LimitRules {
     over.put(Range.closedOpen(0L, NEVER), false);
     for (LimitProbe probe : probes) {
       if (probe.action() == Action.FILL || probe.action() == Action.FREE) {
-        Exchange exchange = probe.exchange();
+        RecordedCall exchange = probe.exchange();
         over.remove(Range.closedOpen(exchange.start(), NEVER));
         if (exchange.ok()) {
           over.put(Range.closedOpen(exchange.end() + LAG, NEVER), probe.action() == Action.FILL);
@@ -56,7 +56,10 @@ final class LimitRules {
   }
 
   private static void judgeGrowth(
-      Exchange growth, RangeMap<Long, Boolean> over, Timeline timeline, Verdict verdict) {
+      RecordedCall growth,
+      RangeMap<Long, Boolean> over,
+      FaultTimeline timeline,
+      JudgeVerdict verdict) {
     var period = over.getEntry(growth.start());
     if (period == null
         || !period.getKey().contains(growth.end())

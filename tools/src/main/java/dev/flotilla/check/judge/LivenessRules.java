@@ -3,7 +3,6 @@ package dev.flotilla.check.judge;
 import static dev.flotilla.check.history.Micros.NEVER;
 import static dev.flotilla.check.history.Micros.SECOND;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Change;
@@ -20,6 +19,7 @@ import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
 import dev.flotilla.check.history.Operation.View;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,10 +41,10 @@ final class LivenessRules {
 
   private LivenessRules() {}
 
-  static void available(Evidence evidence, Verdict verdict) {
-    Timeline timeline = evidence.timeline();
+  static void available(Evidence evidence, JudgeVerdict verdict) {
+    FaultTimeline timeline = evidence.timeline();
     for (Operation operation : evidence.all(Operation.class)) {
-      for (Exchange exchange : operation.exchanges()) {
+      for (RecordedCall exchange : operation.exchanges()) {
         if (isSpared(operation, exchange, evidence)
             && timeline.centreWell(exchange)
             && (timeline.disksHadRoom(exchange) || !needsRoom(operation))) {
@@ -58,8 +58,8 @@ final class LivenessRules {
   }
 
   /** Everything but a create or a delete works, and no read waits. */
-  static void availableWithoutCentre(Evidence evidence, Verdict verdict) {
-    Timeline timeline = evidence.timeline();
+  static void availableWithoutCentre(Evidence evidence, JudgeVerdict verdict) {
+    FaultTimeline timeline = evidence.timeline();
     for (Operation operation : evidence.all(Operation.class)) {
       if (isManagement(operation)
           || operation instanceof Chore
@@ -72,7 +72,7 @@ final class LivenessRules {
           operation instanceof Lookup
               || operation instanceof View
               || (operation instanceof Transaction transaction && transaction.appends().isEmpty());
-      for (Exchange exchange : operation.exchanges()) {
+      for (RecordedCall exchange : operation.exchanges()) {
         if (isSpared(operation, exchange, evidence) && !timeline.centreWell(exchange)) {
           verdict.expect(
               served(operation, exchange, evidence) && !(reads && exchange.micros() > SLOW_READ),
@@ -84,7 +84,7 @@ final class LivenessRules {
   }
 
   /** Whether no fault of the sites can have touched the call. */
-  private static boolean isSpared(Operation operation, Exchange exchange, Evidence evidence) {
+  private static boolean isSpared(Operation operation, RecordedCall exchange, Evidence evidence) {
     return evidence.timeline().sitesWell(exchange)
         || (operation instanceof Transaction transaction
             && evidence.reach().spares(transaction.name(), exchange));
@@ -94,7 +94,7 @@ final class LivenessRules {
    * The workload holds locks briefly, so a writer that gives up waiting for one was let down. A
    * database refuses queries while a file is being uploaded to it.
    */
-  private static boolean served(Operation operation, Exchange exchange, Evidence evidence) {
+  private static boolean served(Operation operation, RecordedCall exchange, Evidence evidence) {
     if (exchange.turnedAway()
         && operation instanceof Lookup lookup
         && lookup.way() == Lookup.Way.QUERY) {
@@ -104,7 +104,7 @@ final class LivenessRules {
     return !exchange.inconclusive() && !exchange.code().equals("SQLITE_BUSY");
   }
 
-  static void managementDeadline(Evidence evidence, Verdict verdict) {
+  static void managementDeadline(Evidence evidence, JudgeVerdict verdict) {
     for (Operation.Call call : evidence.all(Operation.Call.class)) {
       if (isManagement(call) && evidence.timeline().edgeRan(call.exchange())) {
         verdict.expect(call.exchange().micros() <= MANAGEMENT_DEADLINE, "over 3 s: %s", call);
@@ -123,9 +123,9 @@ final class LivenessRules {
         || (operation instanceof SettingProbe probe && probe.deletes());
   }
 
-  static void noHungCall(Evidence evidence, Verdict verdict) {
+  static void noHungCall(Evidence evidence, JudgeVerdict verdict) {
     for (Operation operation : evidence.all(Operation.class)) {
-      for (Exchange exchange : operation.exchanges()) {
+      for (RecordedCall exchange : operation.exchanges()) {
         if (evidence.timeline().edgeRan(exchange)) {
           verdict.expect(exchange.micros() <= HUNG, "hung: %s", operation);
         }
@@ -134,7 +134,7 @@ final class LivenessRules {
   }
 
   /** A fleet that refuses everything breaks no other promise, and must not pass. */
-  static void progress(Evidence evidence, Verdict verdict) {
+  static void progress(Evidence evidence, JudgeVerdict verdict) {
     Set<String> audited =
         evidence.all(Audit.class).stream()
             .filter(audit -> audit.exchange().ok())
@@ -170,7 +170,7 @@ final class LivenessRules {
   }
 
   /** The other judges say nothing of moves unless some came to an end. */
-  static void moves(Evidence evidence, Verdict verdict) {
+  static void moves(Evidence evidence, JudgeVerdict verdict) {
     List<Move> moves = evidence.all(Move.class);
     moves.stream()
         .filter(Move::arrived)
@@ -180,7 +180,7 @@ final class LivenessRules {
     }
   }
 
-  private static void enoughSucceeded(String what, List<Boolean> outcomes, Verdict verdict) {
+  private static void enoughSucceeded(String what, List<Boolean> outcomes, JudgeVerdict verdict) {
     long successes = outcomes.stream().filter(success -> success).count();
     verdict.expect(
         successes >= Math.max(LEAST_SUCCESSES, outcomes.size() / LEAST_SHARE),

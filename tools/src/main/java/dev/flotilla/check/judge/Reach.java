@@ -1,12 +1,12 @@
 package dev.flotilla.check.judge;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Location;
 import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.StatusReading;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,7 +54,7 @@ final class Reach {
       List<StatusReading> statuses,
       List<Location> locations,
       List<Move> moves) {
-    this.faults = faults.stream().filter(Timeline::touchesSites).toList();
+    this.faults = faults.stream().filter(FaultTimeline::touchesSites).toList();
     statuses.forEach(this.statuses::add);
     for (Location location : locations) {
       this.locations.computeIfAbsent(location.name(), _ -> new Series<>()).add(location);
@@ -67,17 +67,17 @@ final class Reach {
   }
 
   /** Whether one node at most was unwell during the query, and had no part in serving it. */
-  boolean spares(Name database, Exchange query) {
+  boolean spares(Name database, RecordedCall query) {
     List<Fault> unwell =
         faults.stream()
-            .filter(
-                it -> it.start() <= query.end() && query.start() <= it.end() + Timeline.RECOVERY)
+            .filter(it ->
+                it.start() <= query.end() && query.start() <= it.end() + FaultTimeline.RECOVERY)
             .toList();
     return unwell.stream().map(Fault::nodes).distinct().count() <= 1
         && unwell.stream().allMatch(fault -> spares(fault, database, query));
   }
 
-  private boolean spares(Fault fault, Name database, Exchange query) {
+  private boolean spares(Fault fault, Name database, RecordedCall query) {
     if (fault.scope() != Fault.Scope.NODE || fault.nodes().size() != 1) {
       return false;
     }

@@ -2,10 +2,10 @@ package dev.flotilla.check.judge;
 
 import static dev.flotilla.check.history.Micros.NEVER;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Edit;
 import dev.flotilla.check.history.Operation.Roster;
 import dev.flotilla.check.history.Operation.View;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +32,7 @@ final class RosterRules {
     }
 
     void edited(Edit edit) {
-      Exchange exchange = edit.exchange();
+      RecordedCall exchange = edit.exchange();
       long earliest = exchange.ok() || exchange.unknown() ? exchange.start() : NEVER;
       long latest = exchange.ok() ? exchange.end() : NEVER;
       if (edit.adds()) {
@@ -44,14 +44,14 @@ final class RosterRules {
       }
     }
 
-    void missed(Exchange exchange, Verdict verdict) {
+    void missed(RecordedCall exchange, JudgeVerdict verdict) {
       if (latestBirth < exchange.start()) {
         verdict.expect(earliestDeath <= exchange.end(), "%s is missing at %s", name, exchange);
         latestDeath = Math.min(latestDeath, exchange.end());
       }
     }
 
-    void shown(Exchange exchange, Verdict verdict) {
+    void shown(RecordedCall exchange, JudgeVerdict verdict) {
       verdict.expect(earliestBirth <= exchange.end(), "nothing has added %s at %s", name, exchange);
       verdict.expect(exchange.start() <= latestDeath, "%s is back at %s", name, exchange);
     }
@@ -59,7 +59,7 @@ final class RosterRules {
 
   private RosterRules() {}
 
-  static void rosters(Evidence evidence, Verdict verdict) {
+  static void rosters(Evidence evidence, JudgeVerdict verdict) {
     for (Roster roster : Roster.values()) {
       judge(
           evidence.all(Edit.class).stream().filter(edit -> edit.roster() == roster).toList(),
@@ -70,7 +70,7 @@ final class RosterRules {
     }
   }
 
-  private static void judge(List<Edit> edits, List<View> views, Verdict verdict) {
+  private static void judge(List<Edit> edits, List<View> views, JudgeVerdict verdict) {
     Map<String, Item> items = new HashMap<>();
     edits.forEach(edit -> items.computeIfAbsent(edit.item(), Item::new).edited(edit));
     for (View view : views) {
@@ -91,7 +91,7 @@ final class RosterRules {
                 .toList());
     List<Item> living = new ArrayList<>();
     for (View view : views) {
-      Exchange exchange = view.exchange();
+      RecordedCall exchange = view.exchange();
       while (!unborn.isEmpty() && unborn.getFirst().latestBirth < exchange.start()) {
         living.add(unborn.removeFirst());
       }

@@ -6,10 +6,10 @@ import static dev.flotilla.check.judge.UsageRules.LAG;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.check.history.Operation.SettingProbe;
+import dev.flotilla.check.history.RecordedCall;
 
 /**
  * A database's setting holds from its acknowledgement, whatever is broken, and an account's limit
@@ -18,12 +18,12 @@ import dev.flotilla.check.history.Operation.SettingProbe;
 final class SettingRules {
   private SettingRules() {}
 
-  static void settings(Evidence evidence, Verdict verdict) {
+  static void settings(Evidence evidence, JudgeVerdict verdict) {
     for (Setting setting : Setting.values()) {
       boolean lags = setting == Setting.STORAGE_LIMIT;
       RangeMap<Long, Boolean> on = whenOn(evidence, setting, lags ? LAG : 0);
       for (SettingProbe probe : evidence.all(SettingProbe.class)) {
-        Exchange exchange = probe.exchange();
+        RecordedCall exchange = probe.exchange();
         var period = on.getEntry(exchange.start());
         if (probe.setting() == setting
             && period != null
@@ -47,7 +47,7 @@ final class SettingRules {
     RangeMap<Long, Boolean> on = TreeRangeMap.create();
     long[] inDoubtUntil = new long[2];
     for (Change change : evidence.all(Change.class)) {
-      Exchange exchange = change.exchange();
+      RecordedCall exchange = change.exchange();
       if (change.setting() != setting || !(exchange.ok() || exchange.unknown())) {
         continue;
       }

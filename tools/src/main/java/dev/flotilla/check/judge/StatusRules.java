@@ -2,11 +2,11 @@ package dev.flotilla.check.judge;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.StatusReading;
 import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 import java.util.Set;
 
@@ -20,7 +20,7 @@ final class StatusRules {
 
   private StatusRules() {}
 
-  static void cleanStatus(Evidence evidence, Verdict verdict) {
+  static void cleanStatus(Evidence evidence, JudgeVerdict verdict) {
     List<StatusReading> clean =
         evidence.all(StatusReading.class).stream().filter(StatusReading::clean).toList();
     for (StatusReading reading : clean) {
@@ -42,7 +42,7 @@ final class StatusRules {
   }
 
   /** The node may be an edge itself, and may have been cut off while it ran. */
-  private static void judgeReads(Evidence evidence, Fault fault, Verdict verdict) {
+  private static void judgeReads(Evidence evidence, Fault fault, JudgeVerdict verdict) {
     Set<String> failingEdges =
         evidence.all(Transaction.class).stream()
             .filter(read -> read.appends().isEmpty())
@@ -50,7 +50,7 @@ final class StatusRules {
             .filter(first ->
                 first.start() > fault.start() + FAILOVER && first.start() + FAILOVER < fault.end())
             .filter(first -> first.inconclusive() || first.micros() > FAILOVER)
-            .map(Exchange::edge)
+            .map(RecordedCall::edge)
             .collect(toSet());
     verdict.expect(
         failingEdges.size() <= 1,

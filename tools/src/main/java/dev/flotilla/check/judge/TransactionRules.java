@@ -9,7 +9,7 @@ import dev.flotilla.check.history.Operation.Export;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
-import dev.flotilla.check.judge.Log.Claim;
+import dev.flotilla.check.judge.ObjectLog.Claim;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +25,14 @@ final class TransactionRules {
 
   private TransactionRules() {}
 
-  static void linearizable(Evidence evidence, Verdict verdict) {
-    for (Log log : evidence.logs()) {
+  static void linearizable(Evidence evidence, JudgeVerdict verdict) {
+    for (ObjectLog log : evidence.logs()) {
       oneOrder(log, verdict);
       realTimeOrder(log, verdict);
     }
   }
 
-  private static void oneOrder(Log log, Verdict verdict) {
+  private static void oneOrder(ObjectLog log, JudgeVerdict verdict) {
     for (Claim claim : log.claims()) {
       Claim there = requireNonNull(log.at(claim.position()));
       verdict.expect(
@@ -57,8 +57,8 @@ final class TransactionRules {
   }
 
   /** Nothing starts from a shorter log than some client had already been shown. */
-  private static void realTimeOrder(Log log, Verdict verdict) {
-    Tally shown = log.lengthShown();
+  private static void realTimeOrder(ObjectLog log, JudgeVerdict verdict) {
+    RunningFold shown = log.lengthShown();
     for (Transaction transaction : log.transactions()) {
       long known = shown.before(transaction.start());
       if (!transaction.steps().isEmpty()) {
@@ -92,8 +92,8 @@ final class TransactionRules {
     }
   }
 
-  static void serializable(Evidence evidence, Verdict verdict) {
-    for (Log log : evidence.logs()) {
+  static void serializable(Evidence evidence, JudgeVerdict verdict) {
+    for (ObjectLog log : evidence.logs()) {
       for (Transaction transaction : log.transactions()) {
         ranAlone(log, transaction, verdict);
         allOrNothing(log, transaction, verdict);
@@ -102,7 +102,7 @@ final class TransactionRules {
   }
 
   /** It saw only whole transactions, and none that came between its own statements. */
-  private static void ranAlone(Log log, Transaction transaction, Verdict verdict) {
+  private static void ranAlone(ObjectLog log, Transaction transaction, JudgeVerdict verdict) {
     Step previous = null;
     for (Step step : transaction.steps()) {
       if (previous != null) {
@@ -127,7 +127,7 @@ final class TransactionRules {
     }
   }
 
-  private static void allOrNothing(Log log, Transaction transaction, Verdict verdict) {
+  private static void allOrNothing(ObjectLog log, Transaction transaction, JudgeVerdict verdict) {
     Claim trace = log.traceOf(transaction);
     if (trace == null) {
       return;
@@ -162,9 +162,9 @@ final class TransactionRules {
   }
 
   /** A branch is a read of its source. The other judges then see that the two go their own ways. */
-  static void branches(Evidence evidence, Verdict verdict) {
-    for (Log source : evidence.logs()) {
-      Tally shown = source.lengthShown();
+  static void branches(Evidence evidence, JudgeVerdict verdict) {
+    for (ObjectLog source : evidence.logs()) {
+      RunningFold shown = source.lengthShown();
       for (Branch branch : source.branches()) {
         Step last = branch.last();
         Transaction writer = source.ownerOf(last.position()).writerOf(last.value());
@@ -185,9 +185,9 @@ final class TransactionRules {
    * A restore has what was acknowledged before its time, and nothing that was sent after it. A
    * database's commit times never go back, so one wrong clock in its past excuses both.
    */
-  static void restores(Evidence evidence, Verdict verdict) {
-    for (Log source : evidence.logs()) {
-      Tally shown = source.lengthShown();
+  static void restores(Evidence evidence, JudgeVerdict verdict) {
+    for (ObjectLog source : evidence.logs()) {
+      RunningFold shown = source.lengthShown();
       for (Branch branch : source.branches()) {
         long time = branch.restoredTo();
         if (time == Micros.NEVER
@@ -207,7 +207,7 @@ final class TransactionRules {
   }
 
   /** An export is sound, and its log is the beginning of the one that the audit found. */
-  static void exports(Evidence evidence, Verdict verdict) {
+  static void exports(Evidence evidence, JudgeVerdict verdict) {
     Map<String, List<Long>> audited = new HashMap<>();
     // An audit that failed found no log. The judge of progress objects to that.
     evidence.all(Audit.class).stream()
@@ -226,8 +226,8 @@ final class TransactionRules {
     }
   }
 
-  static void intact(Evidence evidence, Verdict verdict) {
-    for (Log log : evidence.logs()) {
+  static void intact(Evidence evidence, JudgeVerdict verdict) {
+    for (ObjectLog log : evidence.logs()) {
       for (Audit audit : log.audits()) {
         verdict.expect(audit.damage().isEmpty(), "%s is damaged: %s", log.name(), audit.damage());
       }

@@ -2,14 +2,14 @@ package dev.flotilla.check.judge;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
-import dev.flotilla.check.judge.Log.Claim;
+import dev.flotilla.check.history.RecordedCall;
+import dev.flotilla.check.judge.ObjectLog.Claim;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,25 +36,25 @@ final class UsageRules {
 
   /** A tally for each account and for each database. */
   private static final class Tallies {
-    private final Map<String, Tally> byOwner = new HashMap<>();
+    private final Map<String, RunningFold> byOwner = new HashMap<>();
 
     void add(Transaction transaction, long time, long number) {
       of(transaction.name().account()).add(time, number);
       of(transaction.id()).add(time, number);
     }
 
-    Tally of(String owner) {
-      return byOwner.computeIfAbsent(owner, _ -> Tally.sum());
+    RunningFold of(String owner) {
+      return byOwner.computeIfAbsent(owner, _ -> RunningFold.sum());
     }
   }
 
   private UsageRules() {}
 
-  static void exact(Evidence evidence, Verdict verdict) {
+  static void exact(Evidence evidence, JudgeVerdict verdict) {
     List<UsageReading> readings = readingsOfKnownWrites(evidence);
     for (Counter counter : COUNTERS) {
       Tallies possible = new Tallies();
-      for (Log log : evidence.logs()) {
+      for (ObjectLog log : evidence.logs()) {
         for (Transaction transaction : log.transactions()) {
           if (mayHaveWritten(log, transaction)) {
             possible.add(
@@ -62,10 +62,10 @@ final class UsageRules {
           }
         }
       }
-      Map<String, Tally> shown = new HashMap<>();
+      Map<String, RunningFold> shown = new HashMap<>();
       for (UsageReading reading : readings) {
         shown
-            .computeIfAbsent(owner(reading), _ -> Tally.maximum())
+            .computeIfAbsent(owner(reading), _ -> RunningFold.maximum())
             .add(reading.exchange().end(), counter.read().applyAsLong(reading));
       }
       for (UsageReading reading : readings) {
@@ -73,14 +73,16 @@ final class UsageRules {
         long most = possible.of(owner(reading)).before(reading.exchange().end());
         verdict.expect(count <= most, "%s can be %s at most: %s", counter.name(), most, reading);
         long earlier =
-            shown.getOrDefault(owner(reading), Tally.maximum()).before(reading.exchange().start());
+            shown
+                .getOrDefault(owner(reading), RunningFold.maximum())
+                .before(reading.exchange().start());
         verdict.expect(count >= earlier, "%s fell from %s: %s", counter.name(), earlier, reading);
       }
     }
     sizesMatchAudits(evidence, verdict);
   }
 
-  private static boolean mayHaveWritten(Log log, Transaction transaction) {
+  private static boolean mayHaveWritten(ObjectLog log, Transaction transaction) {
     return log.traceOf(transaction) != null
         || (!transaction.appends().isEmpty()
             && transaction.outcome() == Outcome.UNKNOWN
@@ -88,13 +90,13 @@ final class UsageRules {
   }
 
   /** Every database that the account lists is audited, so an orphan shows as one too many. */
-  private static void sizesMatchAudits(Evidence evidence, Verdict verdict) {
+  private static void sizesMatchAudits(Evidence evidence, JudgeVerdict verdict) {
     Map<String, List<Audit>> audits =
         evidence.all(Audit.class).stream()
             .filter(audit -> audit.exchange().ok())
             .collect(groupingBy(audit -> audit.name().account()));
     for (UsageReading reading : evidence.all(UsageReading.class)) {
-      Exchange exchange = reading.exchange();
+      RecordedCall exchange = reading.exchange();
       List<Audit> all = audits.get(reading.account());
       if (all != null
           && exchange.ok()
@@ -112,11 +114,11 @@ final class UsageRules {
     }
   }
 
-  static void onTime(Evidence evidence, Verdict verdict) {
+  static void onTime(Evidence evidence, JudgeVerdict verdict) {
     List<UsageReading> readings = readingsOfKnownWrites(evidence);
     for (Counter counter : COUNTERS) {
       Tallies certain = new Tallies();
-      for (Log log : evidence.logs()) {
+      for (ObjectLog log : evidence.logs()) {
         for (Transaction transaction : log.transactions()) {
           Claim trace = log.traceOf(transaction);
           if (trace != null) {

@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CaseFormat;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.check.history.Operation.SettingProbe;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Sql;
 import java.time.Duration;
@@ -30,11 +30,11 @@ final class Configuring {
   private static final Sql PAGES = Sql.of("INSERT INTO probe VALUES (zeroblob(10000))");
 
   private final Edges edges;
-  private final Tenant tenant;
+  private final CheckedAccount tenant;
   private final Setting setting;
-  private final Database database;
+  private final CheckedDatabase database;
 
-  Configuring(Edges edges, Tenant tenant, Setting setting, Deadline setUp) {
+  Configuring(Edges edges, CheckedAccount tenant, Setting setting, PhaseEnd setUp) {
     this.edges = edges;
     this.tenant = tenant;
     this.setting = setting;
@@ -42,7 +42,7 @@ final class Configuring {
         tenant.mustCreate(
             CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, setting.name()), setUp);
     tenant.prepare(database, setUp, TABLE);
-    Exchange first = setUp.retry(() -> change(isAlwaysOn()), Exchange::ok);
+    RecordedCall first = setUp.retry(() -> change(isAlwaysOn()), RecordedCall::ok);
     checkState(first.ok(), "cannot configure %s: %s", database.name(), first);
   }
 
@@ -55,23 +55,23 @@ final class Configuring {
     return setting == Setting.DELETE_PROTECTION;
   }
 
-  void run(Deadline end) {
+  void run(PhaseEnd end) {
     for (boolean on = true; !end.passed(); on = !on || isAlwaysOn()) {
       change(on);
-      Deadline phase = Deadline.after(setting == Setting.STORAGE_LIMIT ? LIMIT_PHASE : PHASE);
+      PhaseEnd phase = PhaseEnd.after(setting == Setting.STORAGE_LIMIT ? LIMIT_PHASE : PHASE);
       while (!phase.passed() && !end.passed()) {
         edges.record(new SettingProbe(probe(edges.any()), name(), setting));
-        Deadline.dawdle(PROBE_MILLIS);
+        PhaseEnd.dawdle(PROBE_MILLIS);
       }
     }
     if (setting == Setting.BLOCK_READS) { // The audit must read.
-      Deadline.after(Workload.PATIENCE).retry(() -> change(false), Exchange::ok);
+      PhaseEnd.after(CheckRun.PATIENCE).retry(() -> change(false), RecordedCall::ok);
     }
   }
 
-  private Exchange change(boolean on) {
+  private RecordedCall change(boolean on) {
     ObjectNode body = Hrana.JSON.createObjectNode();
-    Exchange exchange =
+    RecordedCall exchange =
         switch (setting) {
           case BLOCK_READS -> tenant.configure(name(), body.put("block_reads", on));
           case SIZE_LIMIT -> tenant.configure(name(), body.put("size_limit", on ? "1" : "0"));
@@ -84,17 +84,17 @@ final class Configuring {
   }
 
   /** A limit is judged at commit, so it cannot refuse a write that is rolled back. */
-  private Exchange probe(EdgeClient via) {
+  private RecordedCall probe(EdgeClient via) {
     return switch (setting) {
       case BLOCK_READS -> query(via, List.of(READ));
       case SIZE_LIMIT -> query(via, List.of(EMPTY, PAGES));
       case BLOCK_WRITES -> query(via, List.of(BEGIN, ROW));
       case STORAGE_LIMIT -> query(via, List.of(ROW));
-      case DELETE_PROTECTION -> tenant.tryDelete(name(), Tenant.newKey());
+      case DELETE_PROTECTION -> tenant.tryDelete(name(), CheckedAccount.newKey());
     };
   }
 
-  private Exchange query(EdgeClient via, List<Sql> statements) {
+  private RecordedCall query(EdgeClient via, List<Sql> statements) {
     return Edges.send(via, edge -> database.at(edge).stream(null, statements, /* close= */ true))
         .exchange();
   }

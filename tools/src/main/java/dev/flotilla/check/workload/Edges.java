@@ -1,10 +1,10 @@
 package dev.flotilla.check.workload;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Chore;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.EdgeClient;
@@ -25,7 +25,7 @@ final class Edges implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   /** A reply, with its body if the status was 2xx. */
-  record Timed<T>(Exchange exchange, @Nullable T body) {
+  record Timed<T>(RecordedCall exchange, @Nullable T body) {
     <U> U map(Function<T, U> part, U otherwise) {
       return body == null ? otherwise : part.apply(body);
     }
@@ -71,7 +71,7 @@ final class Edges implements AutoCloseable {
     Optional<Result.Failed> failed =
         reply.body() instanceof Answer answer ? answer.failure() : Optional.empty();
     return new Timed<>(
-        new Exchange(
+        new RecordedCall(
             edge.url().getAuthority(),
             start,
             end,

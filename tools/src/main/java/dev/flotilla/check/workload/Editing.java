@@ -3,10 +3,10 @@ package dev.flotilla.check.workload;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Edit;
 import dev.flotilla.check.history.Operation.Roster;
 import dev.flotilla.check.history.Operation.View;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.check.workload.Edges.Timed;
 import java.util.Set;
 
@@ -23,32 +23,32 @@ final class Editing {
   private static final int VIEW_MILLIS = 200;
 
   private final Edges edges;
-  private final Tenant tenant;
+  private final CheckedAccount tenant;
   private final Roster roster;
   private final String path;
 
-  Editing(Edges edges, Tenant tenant, Roster roster) {
+  Editing(Edges edges, CheckedAccount tenant, Roster roster) {
     this.edges = edges;
     this.tenant = tenant;
     this.roster = roster;
     this.path = roster == Roster.GROUPS ? tenant.path("/groups") : API_TOKENS;
   }
 
-  void edit(Deadline end) {
+  void edit(PhaseEnd end) {
     for (int i = 0; !end.passed(); i++) {
       String item = PREFIX + i;
       edges.record(new Edit(add(item).exchange(), roster, item, /* adds= */ true));
       view();
-      Deadline.dawdle(EDIT_MILLIS);
+      PhaseEnd.dawdle(EDIT_MILLIS);
       end.retry(() -> remove(item), done -> !done.inconclusive());
       view();
     }
   }
 
-  void watch(Deadline end) {
+  void watch(PhaseEnd end) {
     while (!end.passed()) {
       view();
-      Deadline.dawdle(VIEW_MILLIS);
+      PhaseEnd.dawdle(VIEW_MILLIS);
     }
   }
 
@@ -60,8 +60,8 @@ final class Editing {
     };
   }
 
-  private Exchange remove(String item) {
-    Exchange exchange = tenant.call(edges.any(), "DELETE", path + "/" + item, null).exchange();
+  private RecordedCall remove(String item) {
+    RecordedCall exchange = tenant.call(edges.any(), "DELETE", path + "/" + item, null).exchange();
     return edges.record(new Edit(exchange, roster, item, /* adds= */ false)).exchange();
   }
 

@@ -2,10 +2,10 @@ package dev.flotilla.check.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Export;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Step;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.check.workload.Edges.Timed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,13 +32,13 @@ final class Exports {
 
   private Exports() {}
 
-  static void export(Edges edges, Database database) {
+  static void export(Edges edges, CheckedDatabase database) {
     boolean dump = ThreadLocalRandom.current().nextBoolean();
     Timed<byte[]> reply =
         Edges.send(
             edges.any(),
             edge -> edges.streaming().download(edge, database, dump ? "dump" : "export"));
-    Exchange exchange = reply.exchange();
+    RecordedCall exchange = reply.exchange();
     List<Step> steps = new ArrayList<>();
     if (reply.body() != null) {
       Contents contents = open(reply.body(), dump);

@@ -1,8 +1,8 @@
 package dev.flotilla.check.workload;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.TokenUse;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.client.EdgeClient;
 import java.time.Duration;
 
@@ -12,41 +12,41 @@ final class GroupRotation {
   static final Duration SPREAD = Duration.ofMillis(5_200);
 
   private final Edges edges;
-  private final Tenant tenant;
-  private final Database database;
+  private final CheckedAccount tenant;
+  private final CheckedDatabase database;
 
   /** A rotation with an unknown outcome may yet revoke any token, so none is sure to work. */
   private boolean inDoubt;
 
-  GroupRotation(Edges edges, Tenant tenant, Database database) {
+  GroupRotation(Edges edges, CheckedAccount tenant, CheckedDatabase database) {
     this.edges = edges;
     this.tenant = tenant;
     this.database = database;
   }
 
   /** Leaves the tenant with a token that works. */
-  void run(Deadline end) {
+  void run(PhaseEnd end) {
     while (!end.passed()) {
-      Database old = bearer();
-      Exchange rotation = tenant.rotateGroup();
+      CheckedDatabase old = bearer();
+      RecordedCall rotation = tenant.rotateGroup();
       inDoubt |= rotation.unknown();
-      if (Deadline.after(Workload.PATIENCE).retry(tenant::renewGroupToken, done -> done)
+      if (PhaseEnd.after(CheckRun.PATIENCE).retry(tenant::renewGroupToken, done -> done)
           && !inDoubt) {
         for (EdgeClient edge : edges.all()) {
           edges.record(new TokenUse(bearer().ping(edge), database.name(), /* revoked= */ false));
         }
       }
-      Deadline.sleep(SPREAD);
+      PhaseEnd.sleep(SPREAD);
       if (rotation.ok()) {
         for (EdgeClient edge : edges.all()) {
           edges.record(new OldToken(old.ping(edge), database.name(), rotation.end()));
         }
       }
     }
-    Deadline.after(Workload.PATIENCE).retry(tenant::renewGroupToken, done -> done);
+    PhaseEnd.after(CheckRun.PATIENCE).retry(tenant::renewGroupToken, done -> done);
   }
 
-  private Database bearer() {
+  private CheckedDatabase bearer() {
     return tenant.byName(database.name(), database.id());
   }
 }

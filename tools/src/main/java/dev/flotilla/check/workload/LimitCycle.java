@@ -1,9 +1,9 @@
 package dev.flotilla.check.workload;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.client.Sql;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,11 +24,11 @@ final class LimitCycle {
   private static final int PROBE_MILLIS = 300;
 
   private final Edges edges;
-  private final Tenant tenant;
-  private final Database ballast;
-  private final Database probes;
+  private final CheckedAccount tenant;
+  private final CheckedDatabase ballast;
+  private final CheckedDatabase probes;
 
-  LimitCycle(Edges edges, Tenant tenant, Deadline setUp) {
+  LimitCycle(Edges edges, CheckedAccount tenant, PhaseEnd setUp) {
     this.edges = edges;
     this.tenant = tenant;
     this.ballast = tenant.mustCreate("ballast", setUp);
@@ -57,31 +57,32 @@ final class LimitCycle {
     return (ThreadLocalRandom.current().nextBoolean() ? ballast : probes).name();
   }
 
-  void run(Deadline end) {
+  void run(PhaseEnd end) {
     for (int cycle = 1; cycle <= CYCLES && !end.passed(); cycle++) {
       Sql fill = Sql.of("UPDATE ballast SET pad = zeroblob(?) WHERE cycle = ?", LIMIT_BYTES, cycle);
-      end.retry(() -> send(ballast, Action.FILL, fill), Exchange::ok);
+      end.retry(() -> send(ballast, Action.FILL, fill), RecordedCall::ok);
       watch(end);
-      tenant.create(tenant.name("extra-" + cycle), 0, Tenant.newKey());
+      tenant.create(tenant.name("extra-" + cycle), 0, CheckedAccount.newKey());
       send(probes, Action.SHRINK, Sql.of("DELETE FROM probe"));
       Sql free = Sql.of("DELETE FROM ballast WHERE cycle <= ?", cycle);
-      end.retry(() -> send(ballast, Action.FREE, free), Exchange::ok);
+      end.retry(() -> send(ballast, Action.FREE, free), RecordedCall::ok);
       watch(end);
     }
   }
 
-  private void watch(Deadline end) {
-    Deadline phase = Deadline.after(PHASE);
+  private void watch(PhaseEnd end) {
+    PhaseEnd phase = PhaseEnd.after(PHASE);
     while (!phase.passed() && !end.passed()) {
       send(probes, Action.GROW, Sql.of("INSERT INTO probe DEFAULT VALUES"));
       send(probes, Action.GROW_BY_DELETE, Sql.of("DELETE FROM back_door"));
       send(probes, Action.READ, Sql.of("SELECT count(*) FROM probe"));
-      Deadline.dawdle(PROBE_MILLIS);
+      PhaseEnd.dawdle(PROBE_MILLIS);
     }
   }
 
-  private Exchange send(Database database, Action action, Sql sql) {
-    Exchange exchange = Edges.send(edges.any(), edge -> database.at(edge).execute(sql)).exchange();
+  private RecordedCall send(CheckedDatabase database, Action action, Sql sql) {
+    RecordedCall exchange =
+        Edges.send(edges.any(), edge -> database.at(edge).execute(sql)).exchange();
     edges.record(new LimitProbe(exchange, database.name(), action));
     return exchange;
   }

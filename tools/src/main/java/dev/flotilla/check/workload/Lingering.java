@@ -2,9 +2,9 @@ package dev.flotilla.check.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Resumption;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.Sql;
@@ -17,9 +17,9 @@ final class Lingering {
   private static final int PAUSE_MILLIS = 1_000;
 
   private final Edges edges;
-  private final Database database;
+  private final CheckedDatabase database;
 
-  Lingering(Edges edges, Tenant tenant, Deadline setUp) {
+  Lingering(Edges edges, CheckedAccount tenant, PhaseEnd setUp) {
     this.edges = edges;
     this.database = tenant.mustCreate("lingering", setUp);
     tenant.prepare(database, setUp, Sql.of("CREATE TABLE IF NOT EXISTS marks (n)"));
@@ -30,7 +30,7 @@ final class Lingering {
   }
 
   /** A stream that has a temporary table has something to lose. */
-  void run(boolean temporary, Deadline end) {
+  void run(boolean temporary, PhaseEnd end) {
     String table = temporary ? "scraps" : "marks";
     while (!end.passed()) {
       long mark = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -44,23 +44,23 @@ final class Lingering {
       if (opened.exchange().ok()) {
         follow(requireNonNull(opened.body()), table, mark, temporary, end);
       }
-      Deadline.dawdle(PAUSE_MILLIS);
+      PhaseEnd.dawdle(PAUSE_MILLIS);
     }
   }
 
   /** Until the stream ends, or an answer is lost with its baton. */
-  private void follow(Answer opened, String table, long mark, boolean temporary, Deadline end) {
+  private void follow(Answer opened, String table, long mark, boolean temporary, PhaseEnd end) {
     List<Sql> probe =
         List.of(
             Sql.of("SELECT rowid FROM " + table + " WHERE rowid = last_insert_rowid()"),
             Sql.of("PRAGMA foreign_keys"));
     Answer last = opened;
     while (!end.passed()) {
-      Deadline.dawdle(PAUSE_MILLIS);
+      PhaseEnd.dawdle(PAUSE_MILLIS);
       String baton = last.baton();
       Timed<Answer> reply =
           Edges.send(edges.any(), edge -> database.at(edge).stream(baton, probe, false));
-      Exchange exchange = reply.exchange();
+      RecordedCall exchange = reply.exchange();
       last = exchange.ok() ? requireNonNull(reply.body()) : last;
       boolean same =
           exchange.ok()

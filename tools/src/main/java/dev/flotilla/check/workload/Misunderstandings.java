@@ -21,10 +21,10 @@ final class Misunderstandings {
   }
 
   private final Edges edges;
-  private final Tenant tenant;
+  private final CheckedAccount tenant;
   private final List<Call> calls;
 
-  Misunderstandings(Edges edges, Tenant tenant, Database database) {
+  Misunderstandings(Edges edges, CheckedAccount tenant, CheckedDatabase database) {
     this.edges = edges;
     this.tenant = tenant;
     String name = database.name().database();
@@ -49,7 +49,7 @@ final class Misunderstandings {
                     .formatted(name)));
   }
 
-  void run(Deadline end) {
+  void run(PhaseEnd end) {
     for (int i = 0; !end.passed(); i++) {
       Call call = calls.get(i % calls.size());
       var reply =
@@ -60,7 +60,7 @@ final class Misunderstandings {
               call.headers(),
               parse(call.body()));
       edges.record(new Unsupported(reply.exchange(), call.toString()));
-      Deadline.dawdle(PAUSE_MILLIS);
+      PhaseEnd.dawdle(PAUSE_MILLIS);
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.flotilla.check.workload;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Lookup.Way;
 import dev.flotilla.check.history.Operation.Name;
-import dev.flotilla.check.workload.Tenant.Creation;
+import dev.flotilla.check.history.RecordedCall;
+import dev.flotilla.check.workload.CheckedAccount.Creation;
 import dev.flotilla.client.EdgeClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +22,10 @@ final class NameReuse {
   private static final int PAUSE_MILLIS = 400;
 
   private final Edges edges;
-  private final Tenant tenant;
+  private final CheckedAccount tenant;
   private final Transactions transactions;
   private final Name name;
-  private final Deadline end;
+  private final PhaseEnd end;
 
   /** Runs what the name's next step need not wait for, so a stuck edge does not slow the rest. */
   private final Clients onlookers;
@@ -37,10 +37,10 @@ final class NameReuse {
 
   NameReuse(
       Edges edges,
-      Tenant tenant,
+      CheckedAccount tenant,
       Transactions transactions,
       Name name,
-      Deadline end,
+      PhaseEnd end,
       Clients onlookers) {
     this.edges = edges;
     this.tenant = tenant;
@@ -59,7 +59,7 @@ final class NameReuse {
 
   /** Returns whether the name is certainly free again. */
   private boolean live(int generation) {
-    AtomicReference<Database> created = new AtomicReference<>();
+    AtomicReference<CheckedDatabase> created = new AtomicReference<>();
     race(key -> {
       Creation creation = tenant.create(name, generation, key);
       if (creation.database() != null && created.compareAndSet(null, creation.database())) {
@@ -67,9 +67,9 @@ final class NameReuse {
       }
       return creation.exchange();
     });
-    Database database = created.get();
+    CheckedDatabase database = created.get();
     if (database == null || inDoubt) {
-      Deadline.dawdle(PAUSE_MILLIS);
+      PhaseEnd.dawdle(PAUSE_MILLIS);
       return false;
     }
     boolean uploads = oneIn(UPLOAD_ODDS);
@@ -90,7 +90,7 @@ final class NameReuse {
         oneIn(2),
         () ->
             race(key -> {
-              Exchange deletion = tenant.delete(name, generation, key);
+              RecordedCall deletion = tenant.delete(name, generation, key);
               if (deletion.ok()) {
                 deletedBy.set(key);
                 onlookers.start(() -> Exports.export(edges, database));
@@ -107,15 +107,15 @@ final class NameReuse {
     echoes.add(() -> tenant.delete(name, generation, key));
     echoes.add(() -> transactions.any(database));
     if (oneIn(2)) {
-      Deadline.dawdle(PAUSE_MILLIS);
+      PhaseEnd.dawdle(PAUSE_MILLIS);
     }
     return !inDoubt;
   }
 
-  private void use(Database database) {
+  private void use(CheckedDatabase database) {
     for (int i = 0; i < TRANSACTIONS; i++) {
       onlookers.start(() -> transactions.any(database));
-      Deadline.dawdle(PAUSE_MILLIS / TRANSACTIONS);
+      PhaseEnd.dawdle(PAUSE_MILLIS / TRANSACTIONS);
     }
     echoes.get(ThreadLocalRandom.current().nextInt(echoes.size())).run();
     transactions.read(database, edges.any());
@@ -125,7 +125,7 @@ final class NameReuse {
   }
 
   /** Sends a request under a new key, and now and then a rival's at the same time. */
-  private void race(Function<String, Exchange> request) {
+  private void race(Function<String, RecordedCall> request) {
     try (Clients rivals = new Clients()) {
       for (int i = oneIn(4) ? 2 : 1; i > 0; i--) {
         rivals.start(() -> settle(request));
@@ -134,10 +134,10 @@ final class NameReuse {
   }
 
   /** Repeats a request until its outcome is known. It may give up while it has only refusals. */
-  private void settle(Function<String, Exchange> request) {
-    String key = Tenant.newKey();
-    List<Exchange> attempts = new ArrayList<>();
-    Exchange last =
+  private void settle(Function<String, RecordedCall> request) {
+    String key = CheckedAccount.newKey();
+    List<RecordedCall> attempts = new ArrayList<>();
+    RecordedCall last =
         end.retry(
             () -> {
               attempts.add(request.apply(key));
@@ -145,8 +145,8 @@ final class NameReuse {
             },
             attempt ->
                 !attempt.inconclusive()
-                    || (attempts.stream().noneMatch(Exchange::unknown) && oneIn(8)));
-    if (!last.ok() && attempts.stream().anyMatch(Exchange::unknown)) {
+                    || (attempts.stream().noneMatch(RecordedCall::unknown) && oneIn(8)));
+    if (!last.ok() && attempts.stream().anyMatch(RecordedCall::unknown)) {
       inDoubt = true;
     }
     edges.all().forEach(edge -> onlookers.start(() -> look(edge)));

@@ -3,11 +3,11 @@ package dev.flotilla.check.workload;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Overwrite.Means;
 import dev.flotilla.check.history.Operation.Sight;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
@@ -51,22 +51,22 @@ final class Rewinding {
           Sql.of("PRAGMA integrity_check"));
 
   private final Edges edges;
-  private final Tenant tenant;
+  private final CheckedAccount tenant;
   private long stamp = FIRST_STAMP;
 
-  Rewinding(Edges edges, Tenant tenant) {
+  Rewinding(Edges edges, CheckedAccount tenant) {
     this.edges = edges;
     this.tenant = tenant;
   }
 
-  void run(Deadline end) {
+  void run(PhaseEnd end) {
     for (int pair = 0; !end.passed(); pair++) {
-      Database one = tenant.create("one-" + pair, end).database();
-      Database other = tenant.create("other-" + pair, end).database();
+      CheckedDatabase one = tenant.create("one-" + pair, end).database();
+      CheckedDatabase other = tenant.create("other-" + pair, end).database();
       if (one != null && other != null) {
         int rounds = 0;
         while (rounds++ < ROUNDS && !end.passed() && round(one, other, end)) {
-          Deadline.sleep(MARGIN);
+          PhaseEnd.sleep(MARGIN);
         }
         tenant.delete(one, end);
         tenant.delete(other, end);
@@ -75,15 +75,15 @@ final class Rewinding {
   }
 
   /** Returns whether the content of both is still certain. */
-  private boolean round(Database database, Database other, Deadline end) {
-    Database source = ThreadLocalRandom.current().nextBoolean() ? database : other;
+  private boolean round(CheckedDatabase database, CheckedDatabase other, PhaseEnd end) {
+    CheckedDatabase source = ThreadLocalRandom.current().nextBoolean() ? database : other;
     if (!fill(source, end)) {
       return false;
     }
     long wanted = stamp;
-    Deadline.sleep(MARGIN);
+    PhaseEnd.sleep(MARGIN);
     long moment = Micros.now();
-    Deadline.sleep(MARGIN);
+    PhaseEnd.sleep(MARGIN);
     ObjectNode body = Hrana.JSON.createObjectNode();
     if (source.equals(database)) {
       body.put("timestamp", Micros.toInstant(moment).toString());
@@ -94,7 +94,7 @@ final class Rewinding {
     return fill(database, end) && settle(restore(database, body), database, means, wanted, end);
   }
 
-  private Exchange restore(Database database, ObjectNode body) {
+  private RecordedCall restore(CheckedDatabase database, ObjectNode body) {
     String path = tenant.path("/databases/" + database.name().database() + "/restore");
     try (Clients rival = new Clients()) {
       rival.start(() -> {
@@ -106,7 +106,7 @@ final class Rewinding {
     }
   }
 
-  private boolean fill(Database database, Deadline end) {
+  private boolean fill(CheckedDatabase database, PhaseEnd end) {
     List<Sql> statements =
         List.of(
             Sql.of("CREATE TABLE IF NOT EXISTS head (stamp)"),
@@ -121,7 +121,7 @@ final class Rewinding {
                 INSERT INTO body SELECT %s FROM n, head\
                 """
                     .formatted(ROWS, PAD)));
-    Exchange exchange =
+    RecordedCall exchange =
         Edges.send(edges.any(), edge -> database.at(edge).transaction(statements)).exchange();
     if (!exchange.ok()) { // There may be no table to look at.
       edges.record(new Overwrite(exchange, database.name(), database.id(), Means.SQL, stamp));
@@ -131,13 +131,13 @@ final class Rewinding {
   }
 
   private boolean settle(
-      Exchange exchange, Database database, Means means, long wanted, Deadline end) {
+      RecordedCall exchange, CheckedDatabase database, Means means, long wanted, PhaseEnd end) {
     edges.record(new Overwrite(exchange, database.name(), database.id(), means, wanted));
     end.retry(() -> look(edges.any(), database), done -> !done.inconclusive());
     return !exchange.unknown();
   }
 
-  private Exchange look(EdgeClient via, Database database) {
+  private RecordedCall look(EdgeClient via, CheckedDatabase database) {
     Timed<Answer> reply = Edges.send(via, edge -> database.at(edge).stream(null, LOOK, true));
     long seen = 0;
     boolean whole = false;

@@ -1,8 +1,8 @@
 package dev.flotilla.check.workload;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.TokenUse;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.client.EdgeClient;
 
 /** Revokes one database's tokens again and again, and tries each token before and after. */
@@ -10,13 +10,13 @@ final class Rotation {
   private static final int PAUSE_MILLIS = 2_000;
 
   private final Edges edges;
-  private final Tenant tenant;
-  private final Database database;
+  private final CheckedAccount tenant;
+  private final CheckedDatabase database;
 
   /** A rotation with an unknown outcome may yet revoke any token, so none is sure to work. */
   private boolean inDoubt;
 
-  Rotation(Edges edges, Tenant tenant, Database database) {
+  Rotation(Edges edges, CheckedAccount tenant, CheckedDatabase database) {
     this.edges = edges;
     this.tenant = tenant;
     this.database = database;
@@ -26,25 +26,25 @@ final class Rotation {
     return database.name();
   }
 
-  void run(Deadline end) {
+  void run(PhaseEnd end) {
     while (!end.passed()) {
       String token = tenant.mint(database.name()).body();
       if (token != null) {
         if (!inDoubt) {
           use(edges.any(), token, /* revoked= */ false);
         }
-        Exchange rotation = tenant.rotate(database.name());
+        RecordedCall rotation = tenant.rotate(database.name());
         inDoubt |= rotation.unknown();
         if (rotation.ok()) {
           edges.all().forEach(edge -> use(edge, token, /* revoked= */ true));
         }
       }
-      Deadline.dawdle(PAUSE_MILLIS);
+      PhaseEnd.dawdle(PAUSE_MILLIS);
     }
   }
 
   private void use(EdgeClient via, String token, boolean revoked) {
-    Database bearer = new Database(database.name(), database.id(), token);
+    CheckedDatabase bearer = new CheckedDatabase(database.name(), database.id(), token);
     edges.record(new TokenUse(bearer.ping(via), database.name(), revoked));
   }
 }

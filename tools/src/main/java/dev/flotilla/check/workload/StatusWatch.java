@@ -20,7 +20,7 @@ final class StatusWatch {
 
   private StatusWatch() {}
 
-  static void run(Edges edges, String adminToken, Deadline end) {
+  static void run(Edges edges, String adminToken, PhaseEnd end) {
     while (!end.passed()) {
       Timed<JsonNode> reply = Edges.send(edges.any(), edge -> edge.admin(adminToken).status());
       edges.record(
@@ -29,19 +29,20 @@ final class StatusWatch {
               reply.map(status -> status.path("stuck").isEmpty(), false),
               reply.map(StatusWatch::shortShards, List.of()),
               reply.map(StatusWatch::leaders, Map.of())));
-      Deadline.sleep(PAUSE);
+      PhaseEnd.sleep(PAUSE);
     }
   }
 
   /** Asks where each database is in turn, so that the judges know whose fault may touch it. */
-  static void locate(Edges edges, String adminToken, List<Database> databases, Deadline end) {
+  static void locate(
+      Edges edges, String adminToken, List<CheckedDatabase> databases, PhaseEnd end) {
     for (int turn = 0; !end.passed(); turn++) {
       Name name = databases.get(turn % databases.size()).name();
       Timed<Placement> reply =
           Edges.send(
               edges.any(), edge -> edge.admin(adminToken).locate(name.account(), name.database()));
       edges.record(new Location(reply.exchange(), name, reply.map(Placement::shard, 0)));
-      Deadline.sleep(LOCATE_PAUSE);
+      PhaseEnd.sleep(LOCATE_PAUSE);
     }
   }
 

@@ -30,13 +30,13 @@ final class Streaming implements AutoCloseable {
           .sslContext(Trust.forJdk())
           .build();
 
-  SocketStream openSocket(EdgeClient edge, Database database) {
-    return new SocketStream(client, edge, database);
+  StreamOnSocket openSocket(EdgeClient edge, CheckedDatabase database) {
+    return new StreamOnSocket(client, edge, database);
   }
 
   /** Leaves its stream open. */
   CompletableFuture<Reply<Answer>> cursor(
-      EdgeClient edge, Database database, @Nullable String baton, List<Sql> statements) {
+      EdgeClient edge, CheckedDatabase database, @Nullable String baton, List<Sql> statements) {
     var body = BodyPublishers.ofString(Hrana.cursor(baton, statements).toString());
     return send(edge, database, "v3/cursor", HttpRequest.newBuilder().POST(body))
         .thenApply(reply -> reply.map(bytes -> Hrana.cursorAnswer(bytes, statements.size())));
@@ -44,7 +44,7 @@ final class Streaming implements AutoCloseable {
 
   CompletableFuture<Reply<Answer>> protobuf(
       EdgeClient edge,
-      Database database,
+      CheckedDatabase database,
       @Nullable String baton,
       List<Sql> statements,
       boolean close) {
@@ -53,12 +53,13 @@ final class Streaming implements AutoCloseable {
         .thenApply(reply -> reply.map(bytes -> Protobuf.answer(bytes, statements.size())));
   }
 
-  CompletableFuture<Reply<byte[]>> download(EdgeClient edge, Database database, String path) {
+  CompletableFuture<Reply<byte[]>> download(
+      EdgeClient edge, CheckedDatabase database, String path) {
     return send(edge, database, path, HttpRequest.newBuilder());
   }
 
   private CompletableFuture<Reply<byte[]>> send(
-      EdgeClient edge, Database database, String path, HttpRequest.Builder request) {
+      EdgeClient edge, CheckedDatabase database, String path, HttpRequest.Builder request) {
     request
         .uri(edge.url().resolve("/db/" + database.name() + "/" + path))
         .header("Authorization", "Bearer " + database.token());

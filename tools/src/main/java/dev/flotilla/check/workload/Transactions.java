@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
+import dev.flotilla.check.history.RecordedCall;
 import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
@@ -61,7 +61,7 @@ final class Transactions {
   }
 
   /** Makes the tables if they are not there yet, and appends. */
-  boolean migrate(Database database, Sql... moreTables) {
+  boolean migrate(CheckedDatabase database, Sql... moreTables) {
     Draft draft = new Draft(database, edges.any());
     List<Sql> statements = new ArrayList<>(LogSchema.TABLES);
     Collections.addAll(statements, moreTables);
@@ -70,11 +70,11 @@ final class Transactions {
   }
 
   /** An upload is a database's first write. Returns whether the database now has a log. */
-  boolean upload(Database database, Deadline end) {
+  boolean upload(CheckedDatabase database, PhaseEnd end) {
     long value = nextValue();
     byte[] dump = LogSchema.dump(value).getBytes(UTF_8);
-    List<Exchange> attempts = new ArrayList<>();
-    Exchange last =
+    List<RecordedCall> attempts = new ArrayList<>();
+    RecordedCall last =
         end.retry(
             () -> {
               attempts.add(
@@ -96,7 +96,7 @@ final class Transactions {
     return last.ok() || last.conflict();
   }
 
-  void any(Database database) {
+  void any(CheckedDatabase database) {
     Draft draft = new Draft(database, edges.any());
     draft.wire = Wire.any();
     int draw = ThreadLocalRandom.current().nextInt(100);
@@ -118,19 +118,19 @@ final class Transactions {
     }
   }
 
-  void read(Database database, EdgeClient edge) {
+  void read(CheckedDatabase database, EdgeClient edge) {
     new Draft(database, edge).autocommit(READ);
   }
 
   /** Reads the end of a log, and leaves it to the caller to record that. */
-  Transaction peek(Database database) {
+  Transaction peek(CheckedDatabase database) {
     Draft draft = new Draft(database, edges.any());
     draft.stream(List.of(READ), /* close= */ true);
     return draft.toTransaction(draft.outcomeOfCommit());
   }
 
   /** Keeps a transaction open during {@code event}, which runs even if the transaction cannot. */
-  void straddle(Database database, boolean holdsLock, Runnable event) {
+  void straddle(CheckedDatabase database, boolean holdsLock, Runnable event) {
     Draft draft = new Draft(database, edges.any());
     AtomicBoolean happened = new AtomicBoolean();
     Runnable once =
@@ -151,11 +151,11 @@ final class Transactions {
     return (count.incrementAndGet() * SCATTER) & VALUE_MASK;
   }
 
-  private static Outcome outcomeOf(List<Exchange> attempts) {
+  private static Outcome outcomeOf(List<RecordedCall> attempts) {
     return Collections.min(attempts.stream().map(Transactions::outcomeOf).toList());
   }
 
-  static Outcome outcomeOf(Exchange commit) {
+  static Outcome outcomeOf(RecordedCall commit) {
     if (commit.ok()) {
       return Outcome.COMMITTED;
     }
@@ -168,21 +168,21 @@ final class Transactions {
   }
 
   private static void think() {
-    Deadline.dawdle(THINK_MILLIS);
+    PhaseEnd.dawdle(THINK_MILLIS);
   }
 
   /** A transaction that is under way. */
   private final class Draft {
-    private final Database database;
+    private final CheckedDatabase database;
     private final EdgeClient edge;
-    private final List<Exchange> exchanges = new ArrayList<>();
+    private final List<RecordedCall> exchanges = new ArrayList<>();
     private final List<Long> appends = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private Wire wire = Wire.JSON;
     private int rows;
     private @Nullable String baton;
 
-    Draft(Database database, EdgeClient edge) {
+    Draft(CheckedDatabase database, EdgeClient edge) {
       this.database = database;
       this.edge = edge;
     }
@@ -211,7 +211,7 @@ final class Transactions {
 
     /** Sends a batch under one idempotency key to several edges, even after it has succeeded. */
     void keyed(List<Sql> statements) {
-      String key = Tenant.newKey();
+      String key = CheckedAccount.newKey();
       Answer first = null;
       for (int attempt = 0; attempt < KEYED_ATTEMPTS; attempt++) {
         Timed<Answer> reply =
@@ -249,10 +249,10 @@ final class Transactions {
 
     /** Like a client that does not look at its answers, it goes on after its stream is lost. */
     void overSocket() {
-      try (SocketStream socket = edges.streaming().openSocket(edge, database)) {
+      try (StreamOnSocket socket = edges.streaming().openSocket(edge, database)) {
         for (List<Sql> statements : List.of(List.of(BEGIN_IMMEDIATE), writes(), List.of(COMMIT))) {
           take(statements, Edges.send(edge, _ -> socket.execute(statements)));
-          Exchange last = exchanges.getLast();
+          RecordedCall last = exchanges.getLast();
           if (last.code().startsWith("SQLITE_") || last.status() <= Reply.NOT_SENT) {
             break;
           }

@@ -10,8 +10,8 @@ import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.put;
 import static dev.flotilla.check.judge.Story.status;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Listing;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,7 @@ class CatalogRulesTest {
   @Test
   void anotherObjectAnswersAToken() {
     story
-        .commit(new Exchange(EDGE, 1, 2, 200, "", "", "other", false), put(1, 10))
+        .commit(new RecordedCall(EDGE, 1, 2, 200, "", "", "other", false), put(1, 10))
         .breaks(Judge.ONE_OBJECT, "'other' answered");
   }
 

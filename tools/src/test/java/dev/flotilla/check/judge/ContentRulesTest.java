@@ -8,11 +8,11 @@ import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.status;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault.Scope;
 import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Resumption;
 import dev.flotilla.check.history.Operation.Sight;
+import dev.flotilla.check.history.RecordedCall;
 import org.junit.jupiter.api.Test;
 
 class ContentRulesTest {
@@ -51,7 +51,7 @@ class ContentRulesTest {
 
   @Test
   void onlyAStreamWithSomethingToLoseMayEnd() {
-    Exchange expired = exchange(1, 2, 400, "STREAM_EXPIRED");
+    RecordedCall expired = exchange(1, 2, 400, "STREAM_EXPIRED");
     new Story().add(new Resumption(expired, true, false)).isSound();
     new Story().add(new Resumption(expired, false, false)).breaks(Judge.STREAMS, "yet ended");
   }

@@ -13,7 +13,6 @@ import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.status;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.Lookup;
@@ -23,6 +22,7 @@ import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.Operation.Unsupported;
+import dev.flotilla.check.history.RecordedCall;
 import org.junit.jupiter.api.Test;
 
 class ErrorRulesTest {
@@ -41,7 +41,8 @@ class ErrorRulesTest {
 
   private static RepeatedCommit repeatedCommit(String message) {
     return new RepeatedCommit(
-        new Exchange(EDGE, SECOND, SECOND + 1, 400, "STREAM_EXPIRED", message, "", false), "id");
+        new RecordedCall(EDGE, SECOND, SECOND + 1, 400, "STREAM_EXPIRED", message, "", false),
+        "id");
   }
 
   @Test
@@ -92,7 +93,7 @@ class ErrorRulesTest {
   @Test
   void refusalWithoutRetryAfter() {
     story
-        .lookUp(new Exchange(EDGE, 1, 2, 503, "UNAVAILABLE", "", "", false), "")
+        .lookUp(new RecordedCall(EDGE, 1, 2, 503, "UNAVAILABLE", "", "", false), "")
         .breaks(Judge.REFUSALS, "no Retry-After");
   }
 

@@ -7,12 +7,12 @@ import static dev.flotilla.check.judge.Story.NAME;
 import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
 import dev.flotilla.check.history.Operation.Name;
+import dev.flotilla.check.history.RecordedCall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,11 +20,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LimitRulesTest {
   private final Story story = new Story().add(probe(ok(10), Action.FILL));
 
-  private static LimitProbe probe(Exchange exchange, Action action) {
+  private static LimitProbe probe(RecordedCall exchange, Action action) {
     return new LimitProbe(exchange, NAME, action);
   }
 
-  private static Exchange blocked(double start) {
+  private static RecordedCall blocked(double start) {
     return exchange(start, start + 0.5, 200, "BLOCKED");
   }
 

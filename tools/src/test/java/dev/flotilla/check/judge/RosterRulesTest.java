@@ -5,20 +5,20 @@ import static dev.flotilla.check.history.Operation.Roster.GROUPS;
 import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.status;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Edit;
 import dev.flotilla.check.history.Operation.View;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RosterRulesTest {
   private final Story story = new Story().fault(CENTRE, 0, 20);
 
-  private static Edit add(Exchange exchange) {
+  private static Edit add(RecordedCall exchange) {
     return new Edit(exchange, GROUPS, "item", true);
   }
 
-  private static Edit remove(Exchange exchange) {
+  private static Edit remove(RecordedCall exchange) {
     return new Edit(exchange, GROUPS, "item", false);
   }
 

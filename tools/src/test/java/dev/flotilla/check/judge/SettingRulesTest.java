@@ -9,23 +9,23 @@ import static dev.flotilla.check.judge.Story.exchange;
 import static dev.flotilla.check.judge.Story.ok;
 import static dev.flotilla.check.judge.Story.status;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.SettingProbe;
+import dev.flotilla.check.history.RecordedCall;
 import org.junit.jupiter.api.Test;
 
 class SettingRulesTest {
   private final Story story = new Story().add(block(ok(10), true));
 
-  private static Change block(Exchange exchange, boolean on) {
+  private static Change block(RecordedCall exchange, boolean on) {
     return new Change(exchange, NAME, BLOCK_WRITES, on);
   }
 
-  private static SettingProbe write(Exchange exchange) {
+  private static SettingProbe write(RecordedCall exchange) {
     return new SettingProbe(exchange, NAME, BLOCK_WRITES);
   }
 
-  private static Exchange blocked(double start) {
+  private static RecordedCall blocked(double start) {
     return exchange(start, start + 0.5, 200, "BLOCKED");
   }
 

@@ -1,9 +1,9 @@
 package dev.flotilla.check.judge;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation.StatusReading;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 class StatusRulesTest {
   private final Story story = new Story().fault(Fault.Scope.NODE, 10, 22);
 
-  private static Exchange refused(String edge, double start) {
-    Exchange at = Story.status(start, 503);
-    return new Exchange(edge, at.start(), at.end(), 503, "UNAVAILABLE", "", "", true);
+  private static RecordedCall refused(String edge, double start) {
+    RecordedCall at = Story.status(start, 503);
+    return new RecordedCall(edge, at.start(), at.end(), 503, "UNAVAILABLE", "", "", true);
   }
 
   private Story withStatus(boolean clean) {

@@ -2,7 +2,6 @@ package dev.flotilla.check.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.check.history.Exchange;
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
@@ -14,6 +13,7 @@ import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
+import dev.flotilla.check.history.RecordedCall;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,15 +35,15 @@ final class Story {
     create(ok(0), 0, "create-0", ID);
   }
 
-  static Exchange exchange(double start, double end, int status, String code) {
-    return new Exchange(EDGE, micros(start), micros(end), status, code, "", ID, true);
+  static RecordedCall exchange(double start, double end, int status, String code) {
+    return new RecordedCall(EDGE, micros(start), micros(end), status, code, "", ID, true);
   }
 
-  static Exchange ok(double start) {
+  static RecordedCall ok(double start) {
     return status(start, 200);
   }
 
-  static Exchange status(double start, int status) {
+  static RecordedCall status(double start, int status) {
     return exchange(start, start + 0.5, status, status == 200 ? "" : "ERROR");
   }
 
@@ -64,30 +64,30 @@ final class Story {
     return this;
   }
 
-  Story create(Exchange exchange, int generation, String key, String id) {
+  Story create(RecordedCall exchange, int generation, String key, String id) {
     return add(new Create(exchange, NAME, generation, key, id));
   }
 
-  Story delete(Exchange exchange, int generation, String key) {
+  Story delete(RecordedCall exchange, int generation, String key) {
     return add(new Delete(exchange, NAME, generation, key));
   }
 
-  Story lookUp(Exchange exchange, String id) {
+  Story lookUp(RecordedCall exchange, String id) {
     return add(new Lookup(exchange, NAME, Lookup.Way.GET, id));
   }
 
-  Story commit(Exchange exchange, Step... steps) {
+  Story commit(RecordedCall exchange, Step... steps) {
     return transaction(List.of(exchange), Outcome.COMMITTED, steps);
   }
 
-  Story transaction(List<Exchange> exchanges, Outcome outcome, Step... steps) {
+  Story transaction(List<RecordedCall> exchanges, Outcome outcome, Step... steps) {
     List<Long> appends = List.of(steps).stream().filter(Step::appended).map(Step::value).toList();
     return add(
         new Transaction(exchanges, NAME, ID, appends, appends.size(), List.of(steps), outcome));
   }
 
   /** A write whose reply showed nothing. */
-  Story attempt(Exchange exchange, Outcome outcome, Long... values) {
+  Story attempt(RecordedCall exchange, Outcome outcome, Long... values) {
     return add(
         new Transaction(
             List.of(exchange), NAME, ID, List.of(values), values.length, List.of(), outcome));
@@ -110,7 +110,7 @@ final class Story {
 
   /** No judge objects, but for the one that wants a longer story. */
   void isSound() {
-    Report report = Report.of(history, faults);
+    Verdicts report = Verdicts.of(history, faults);
     report
         .verdicts()
         .forEach((judge, verdict) -> {
@@ -121,7 +121,7 @@ final class Story {
   }
 
   void breaks(Judge judge, String complaint) {
-    Report report = Report.of(history, faults);
+    Verdicts report = Verdicts.of(history, faults);
     assertThat(report.passed()).isFalse();
     assertThat(report.verdicts().get(judge).examples())
         .anyMatch(example -> example.contains(complaint));

@@ -1,0 +1,26 @@
+package dev.flotilla.backup.blob;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A place for backups: whole objects, by name. Every call blocks, may come from any thread, and
+ * throws a {@link dev.flotilla.runtime.Failure} that names the cause if the store lets it down.
+ */
+public interface BlobStore {
+  /** An object's name within its folder, its size, and when it was written by the store's clock. */
+  record Listed(String name, long bytes, long writtenMillis) {}
+
+  /** The object is durable on return, and is never seen in part. */
+  void put(String folder, String name, byte[] content);
+
+  byte[] get(String folder, String name);
+
+  boolean has(String folder, String name);
+
+  /** The objects whose names come after {@code after}, in order. */
+  Stream<Listed> list(String folder, String after);
+
+  /** An object that does not exist is passed over. */
+  void delete(String folder, List<String> names);
+}

@@ -1,0 +1,234 @@
+package dev.flotilla.backup.restore;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.LoopCalls;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.state.CatchUp;
+import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Shard;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.LoadBackup;
+import dev.flotilla.wire.backup.Loading;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.shard.Command;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Loads one shard's backup into a {@link Restoration}, and brings it in line with the catalog. */
+final class ShardLoad {
+  /** What one visit to the loop writes or applies. */
+  private static final int STEP_ITEMS = 128;
+
+  private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+
+  /** How long a new fleet's sequencer may take to begin its backup. */
+  private static final int BEGINNING_SECONDS = 20;
+
+  /** A backup to look in. Not all entries in a lost fleet's count. */
+  record Origin(Supplier<Backup> backup, CatalogCut cut) {
+    boolean isOwn() {
+      return cut.equals(CatalogCut.NONE);
+    }
+  }
+
+  private final NodeContext context;
+  private final LoopCalls onLoop;
+  private final int shard;
+  private final boolean acceptsOlder;
+  private final Restoration target;
+  private final Path tempDir;
+  private final Loading.Builder progress = Loading.newBuilder();
+  private long index;
+
+  ShardLoad(NodeContext context, LoadBackup order, Restoration target, Path tempDir) {
+    this.tempDir = tempDir;
+    this.context = context;
+    this.onLoop = new LoopCalls(context.loop());
+    this.shard = order.getShard();
+    this.acceptsOlder = order.getAcceptOlder();
+    this.target = target;
+  }
+
+  /** On the loop, to which it belongs. */
+  Loading progress() {
+    return progress.build();
+  }
+
+  /** It takes the first origin that has anything of the shard. */
+  void run(List<Origin> origins) {
+    for (Origin origin : origins) {
+      Backup backup = origin.backup().get();
+      if (!origin.equals(origins.getLast())) {
+        checkIsThere(backup);
+      }
+      if (backup.shard(shard).isBegun()) {
+        if (origin.isOwn() && !backup.catalog().forks().isEmpty()) {
+          throw aheadOfCatalog();
+        }
+        restore(backup.shard(shard), origin);
+        return;
+      }
+    }
+    throw noSnapshot();
+  }
+
+  /** An earlier fleet's backup must not stand in for one that is only out of reach. */
+  private static void checkIsThere(Backup backup) {
+    for (int second = 0; !backup.isInReach(); second++) {
+      if (second == BEGINNING_SECONDS) {
+        throw Code.NOT_FOUND.because(
+            "the backup of fleet " + backup.fleet() + " is empty or out of reach");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+  }
+
+  private static Failure noSnapshot() {
+    return Code.NOT_FOUND.because(
+        "the backup has no snapshot of it, which leaves only the override");
+  }
+
+  /** Such a catalog gives its numbers out again, and new databases would lie on old ones' pages. */
+  private static Failure aheadOfCatalog() {
+    return Code.CONFLICT.because(
+        "the backup has a later history than the fleet's catalog; use `flotilla fleet restore`");
+  }
+
+  private static Failure ofEarlierEra(Chain chain) {
+    return Code.CONFLICT.because(
+        "its backup ends at %s, before its last override or restore; an earlier place"
+                .formatted(chain.end().time())
+            + " may have the rest of the backup, and otherwise `flotilla shard restore"
+            + " --accept-older` takes this");
+  }
+
+  private void restore(Archive archive, Origin origin) {
+    List<Point> snapshots = archive.snapshots();
+    Point snapshot =
+        snapshots.reversed().stream()
+            .filter(it -> archive.manifest(it).getFeedCursor() <= origin.cut().lastCursorOf(shard))
+            .findFirst()
+            .orElseThrow(ShardLoad::noSnapshot);
+    Chain chain = archive.latestFrom(snapshot);
+    if (!acceptsOlder && chain.end().era() < feed(Long.MAX_VALUE).getLedEra()) {
+      throw ofEarlierEra(chain);
+    }
+    load(chain, origin.cut());
+    catchUp(origin, chain);
+    onLoop.run(() -> {
+      target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
+      progress.setDone(true);
+    });
+  }
+
+  private void load(Chain chain, CatalogCut cut) {
+    Archive archive = chain.archive();
+    long totalBytes = archive.manifest(chain.snapshot()).getBytes() + chain.logBytes();
+    onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
+    archive.parts(chain.snapshot()).forEachOrdered(this::write);
+    index = chain.end().index();
+    WithinCatalog allowed = new WithinCatalog(cut);
+    apply(
+        archive
+            .entries(chain)
+            .map(it ->
+                new Archive.Logged(it.index(), allowed.apply(Restoration.commandOf(it.bytes()))))
+            .filter(command -> !command.bytes().isEmpty()));
+  }
+
+  private void write(Part part) {
+    List<List<ByteString>> values = Lists.partition(part.getValuesList(), STEP_ITEMS);
+    List<List<ByteString>> keys = Lists.partition(part.getKeysList(), STEP_ITEMS);
+    for (int i = 0; i < keys.size(); i++) {
+      Batch batch = Restoration.batchOf(keys.get(i), values.get(i));
+      onLoop.run(() -> target.write(batch));
+    }
+    pace(part.getSerializedSize());
+  }
+
+  private void apply(Stream<Archive.Logged> commands) {
+    commands
+        .gather(Gatherers.windowFixed(STEP_ITEMS))
+        .forEachOrdered(step -> {
+          onLoop.run(() -> {
+            step.forEach(command -> target.apply(command.index(), command.bytes()));
+            // Changed records would otherwise pile up in memory, and then hold the loop.
+            target.checkpoint();
+          });
+          pace(step.stream().mapToLong(command -> command.bytes().size()).sum());
+        });
+  }
+
+  /** Waiting for the disk keeps the load from outrunning it. */
+  private void pace(long bytes) {
+    var _ =
+        onLoop.await(() -> {
+          progress.setBytes(Math.min(progress.getBytes() + bytes, progress.getTotalBytes()));
+          return context.store().sync();
+        });
+  }
+
+  private void catchUp(Origin origin, Chain chain) {
+    long cursor = Shard.storedCursor(context.store(), shard);
+    ShardFeed feed = feed(cursor);
+    // The sequencer may not have left its note yet.
+    if (origin.isOwn() && cursor > feed.getLast()) {
+      throw aheadOfCatalog();
+    }
+    CatchUp catchUp = new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed);
+    // A fleet's restore has taken such moves back: see UnfinishedMoves.
+    List<Database> moves = origin.isOwn() ? catchUp.missedMoves() : List.of();
+    if (!moves.isEmpty()) {
+      append(catchUp.removals().stream().map(Command::toByteString));
+      var stays =
+          new EarlierStays(
+              origin.backup().get(), tempDir, chain.completeMillis(), this::repeatMove);
+      stays.awaitSources(moves, context.loop().wallMillis());
+      stays.find(moves);
+    }
+    append(catchUp.commands().stream().map(Command::toByteString));
+  }
+
+  private void repeatMove(EarlierStays.Copy copy) {
+    RepeatedMove move = new RepeatedMove(context.store(), shard, copy);
+    onLoop.run(() -> target.write(move.cleanSlate()));
+    // A parcel is as much as one visit to the loop should store.
+    move.commands().forEachOrdered(command -> append(Stream.of(command)));
+  }
+
+  private void append(Stream<ByteString> commands) {
+    apply(commands.map(command -> new Archive.Logged(++index, command)));
+  }
+
+  private ShardFeed feed(long cursor) {
+    FeedQuery query = FeedQuery.newBuilder().setShard(shard).setAfter(cursor).build();
+    for (Topology.Node control : onLoop.get(() -> context.topology().with(Role.CONTROL))) {
+      try {
+        return onLoop.await(
+            () -> context.network().call(control.name(), BackupCalls.FEED, query, FEED_TIMEOUT));
+      } catch (Failure _) {
+        // Another control node may be the sequencer.
+      }
+    }
+    throw Code.UNAVAILABLE.because(
+        "no sequencer answers, to say which databases have been deleted");
+  }
+}

@@ -1,0 +1,482 @@
+package dev.flotilla.backup.upload;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.ArchiveEnd;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.LoopCalls;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.Segment;
+import dev.flotilla.backup.archive.TermHistory;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import dev.flotilla.wire.raft.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one {@link Archive} up with its {@link BackedUpLog}. One thread calls {@link #step} again
+ * and again, and snapshots are taken on another, so that the log goes on meanwhile.
+ *
+ * <p>It keeps nothing that matters. At its start, and after any failure, it asks the store where
+ * the archive ends. If the source cannot go on from there, it begins again with a snapshot.
+ *
+ * <p>It claims a time only once the store says so, in a segment or a mark, and writes one only
+ * after a majority has confirmed that this node still led then.
+ */
+final class Uploader {
+  private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+
+  /** The time between two segments, which leaves the store over half of the promised lag. */
+  private static final Duration GATHER = Duration.ofSeconds(4);
+
+  /** This much leaves sooner, since all replicas keep it in memory until it is uploaded. */
+  private static final int ENOUGH_BYTES = 512 << 10;
+
+  private static final int MAX_OBJECT_BYTES = 4 << 20;
+
+  /** A new snapshot is due once the log since the last is as large as that was, and this large. */
+  private static final long MIN_LOG_BYTES = 64 << 20;
+
+  /** And this many times in a retention period, so that data outstays it by that share at most. */
+  private static final int SNAPSHOTS_PER_RETENTION = 4;
+
+  private static final int EXPIRIES_PER_RETENTION = 60;
+
+  /** How long the deletes that then follow may take to start. */
+  private static final Duration EXPIRY_SLACK = GATHER.multipliedBy(2);
+
+  /** How often it lists the archive again, which notices a loss. A long list is made less often. */
+  private static final Duration REVIEW = Duration.ofSeconds(20);
+
+  private static final Duration REVIEW_FOR_EACH_SEGMENT = Duration.ofMillis(20);
+
+  private static final Duration CONFIRMATION_POLL = Duration.ofMillis(20);
+
+  /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
+  private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
+
+  /** A snapshot that is whole in the store, and from which the log goes on. */
+  private record Base(Point point, long bytes) {}
+
+  final Archive archive;
+  private final Archive catalog;
+  private final FeedCheck feedCheck;
+  private final BackedUpLog source;
+  private final Duration retention;
+  private final Loop loop;
+  private final LoopCalls onLoop;
+  private final Executor snapshotThreads;
+  private final Executor expiryThread;
+  private final long startedNanos;
+
+  /** The last entry in the store, or null if the store must be asked. */
+  private @Nullable Position uploaded;
+
+  /** The entries after that, and the position of the last. */
+  private final List<ByteString> gathered = new ArrayList<>();
+
+  private Position gatheredThrough = Position.getDefaultInstance();
+  private long gatheredBytes;
+  private long uploadedNanos;
+
+  private volatile @Nullable Base base;
+  private long logBytes;
+  private @Nullable CompletableFuture<Void> snapshot;
+  private long reviewedNanos;
+  private Duration reviewPeriod = REVIEW;
+  private long expiryMillis = Long.MAX_VALUE;
+
+  /** The segment that ends at {@link #uploaded}, if there is one. */
+  private @Nullable Segment tail;
+
+  /** This uploader's last mark, which the next one makes needless unless a gap comes between. */
+  private @Nullable Point mark;
+
+  private long claimedNanos;
+
+  private volatile long completeAsOfMillis;
+  private volatile String problem = "";
+
+  /** Somebody waits for the entries up to this index. */
+  private volatile long awaitedIndex;
+
+  private volatile long storedIndex;
+  private final Semaphore hurried = new Semaphore(0);
+  private final AtomicLong steps = new AtomicLong();
+  private volatile long lastFailedStep;
+
+  Uploader(
+      BackedUpLog source,
+      Backup backup,
+      Loop loop,
+      Executor snapshotThreads,
+      Executor expiryThread) {
+
+    this.source = source;
+    this.archive = source.archiveIn(backup);
+    this.catalog = backup.catalog();
+    this.feedCheck = new FeedCheck(catalog);
+    this.retention = backup.retention();
+    this.loop = loop;
+    this.onLoop = new LoopCalls(loop);
+    this.snapshotThreads = snapshotThreads;
+    this.expiryThread = expiryThread;
+    this.startedNanos = loop.nanoTime();
+    this.uploadedNanos = startedNanos - GATHER.toNanos();
+  }
+
+  /** The archive has all that was acknowledged before this time. 0 if that is not known. */
+  long completeAsOfMillis() {
+    return completeAsOfMillis;
+  }
+
+  /** What has last held it up, or empty. */
+  String problem() {
+    return problem;
+  }
+
+  /**
+   * Has a step upload the entries up to an index now, without gathering more. What it gives comes
+   * true once they can be restored, or a step that began after this call has failed.
+   */
+  BooleanSupplier hurry(long index) {
+    awaitedIndex = index;
+    long earlierSteps = steps.get();
+    hurried.release();
+    return () -> canRestore(index) || lastFailedStep > earlierSteps;
+  }
+
+  /** Entries are worth nothing until there is a snapshot to replay them on. */
+  boolean canRestore(long index) {
+    return hasStored(index) && base != null;
+  }
+
+  /** Sleeps between steps, unless it is hurried. */
+  void pause(Duration length) {
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(hurried, length);
+    var _ = hurried.drainPermits();
+  }
+
+  boolean hasStored(long index) {
+    return storedIndex >= index;
+  }
+
+  /** Does what is due. False if that failed, so that the next step should wait a little. */
+  boolean step() {
+    long step = steps.incrementAndGet();
+    try {
+      awaitClock();
+      if (uploaded == null
+          || (snapshot == null && gathered.isEmpty() && isOver(reviewPeriod, reviewedNanos))) {
+        review();
+      }
+      tendSnapshot();
+      while (!gatherAndUpload()) {
+        tendSnapshot();
+      }
+      expireIfDue();
+      problem = base == null ? "its first snapshot is still being taken" : "";
+      return true;
+    } catch (Failure failure) {
+      if (failure.code() != Code.NOT_LEADER && !failure.getMessage().equals(problem)) {
+        LOG.warn("The backup of {} is held up: {}", archive.title(), failure.getMessage());
+      }
+      problem = failure.getMessage();
+      uploaded = null;
+      lastFailedStep = step;
+      return false;
+    }
+  }
+
+  private void awaitClock() {
+    while (!source.isClockChecked() && !isOver(CLOCK_PATIENCE, startedNanos)) {
+      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
+    }
+  }
+
+  /** Finds out where to go on from. */
+  private void review() {
+    Chain.Listing listing = archive.listFromNewest();
+    List<Point> snapshots = listing.snapshots();
+    Chain chain = snapshots.isEmpty() ? null : listing.from(snapshots.getLast());
+    checkIsOwn(new ArchiveEnd(listing));
+    Position last = fromSource(source::last);
+    boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
+    completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
+    if (chain != null && continues(chain)) {
+      Point newest = chain.snapshot();
+      base = isWhole ? new Base(newest, archive.manifest(newest).getBytes()) : null;
+      logBytes = chain.logBytes();
+      goOnFrom(behind(chain));
+    } else if (snapshot != null && !snapshot.isDone()) {
+      // The log would start after that snapshot, and leave a gap.
+      throw Code.UNAVAILABLE.because(problem);
+    } else {
+      source.catalog().ifPresent(this::checkCatalogIsIn);
+      LOG.info("The backup of {} begins anew, with a snapshot", archive.title());
+      base = null;
+      snapshot = null;
+      tail = null;
+      mark = null;
+      goOnFrom(last);
+    }
+    expiryMillis =
+        snapshots.size() > 1
+            ? snapshots.get(1).timeMillis() + retention.toMillis()
+            : Long.MAX_VALUE;
+    reviewPeriod =
+        REVIEW.plus(
+            REVIEW_FOR_EACH_SEGMENT.multipliedBy(chain == null ? 0 : chain.segments().size()));
+    reviewedNanos = loop.nanoTime();
+  }
+
+  /**
+   * A fleet whose disks were emptied or set back must not replace the history that it has lost. The
+   * note that it leaves stops the shards too if the log is the catalog's, and tells restores.
+   */
+  private void checkIsOwn(ArchiveEnd end) {
+    Point self = new Point(fromSource(source::last), source.nowMillis());
+    long era = fromSource(source::wholeSinceEra);
+    if (!catalog.forks().isEmpty()
+        || archive.forks().stream().anyMatch(fork -> fork.era() >= era)) {
+      throw foreign();
+    }
+    boolean isKnown = tail != null && end.isAt(tail.end());
+    if (!isKnown && !end.isIn(this::termIdAt, era)) {
+      confirmLeadership();
+      archive.noteFork(self);
+      throw foreign();
+    }
+  }
+
+  /**
+   * A shard that was idle in a history that the fleet has lost continues its own archive. Its
+   * snapshot would still not fit the catalog's archive, and the sequencer's note may be yet to
+   * come.
+   */
+  private void checkCatalogIsIn(TermHistory fleets) {
+    if (!new ArchiveEnd(catalog.listFromNewest()).isIn(fleets, 0)) {
+      throw Code.UNAVAILABLE.because(
+          "its snapshot waits for a routing replica that has all that the catalog's backup has");
+    }
+  }
+
+  /** The sequencer may have started, or left its note, since the last review. */
+  private void checkCatalogIsOwn(Point end) {
+    if (!catalog.forks().isEmpty()) {
+      throw foreign();
+    }
+    if (feedCheck.contradicts(source.feedEntriesIn(gathered))) {
+      catalog.noteFork(end);
+      throw foreign();
+    }
+  }
+
+  private Failure foreign() {
+    completeAsOfMillis = 0;
+    return Code.CONFLICT.because(
+        "the backup has a later history than the fleet, so it is left alone; restore the fleet,"
+            + " or choose a new place for it");
+  }
+
+  private OptionalLong termIdAt(Position position) {
+    return fromSource(() -> source.termIdAt(position));
+  }
+
+  private boolean continues(Chain chain) {
+    return fromSource(() -> source.continues(chain.end().position()));
+  }
+
+  private Chain behind(Chain newest) {
+    Chain from = archive.behind(newest).filter(this::continues).orElse(newest);
+    completeAsOfMillis = Math.min(completeAsOfMillis, from.completeMillis());
+    return from;
+  }
+
+  private void goOnFrom(Chain chain) {
+    tail = chain.segments().isEmpty() ? null : chain.segments().getLast();
+    goOnFrom(chain.end().position());
+  }
+
+  private void goOnFrom(Position position) {
+    uploaded = position;
+    storedIndex = position.getIndex();
+    gatheredThrough = position;
+    gathered.clear();
+    gatheredBytes = 0;
+    onLoop.run(() -> source.release(position));
+  }
+
+  /** Returns whether it has come to the source's end. */
+  private boolean gatherAndUpload() {
+    long nowMillis = source.nowMillis();
+    Position last = fromSource(source::last);
+
+    while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < MAX_OBJECT_BYTES) {
+      BackedUpLog.Stretch stretch = fromSource(this::readOn);
+      gathered.addAll(stretch.entries());
+      gatheredThrough = stretch.last();
+      gatheredBytes += stretch.entries().stream().mapToLong(ByteString::size).sum();
+    }
+    boolean isAtEnd = gatheredThrough.getIndex() >= last.getIndex();
+    boolean isDue = !hasStored(awaitedIndex) || isOver(GATHER, uploadedNanos);
+    if (gatheredBytes >= ENOUGH_BYTES || (!gathered.isEmpty() && isDue)) {
+      uploadedNanos = loop.nanoTime();
+      // A backlog's segments were not the log's end at any later time than the archive was.
+      Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);
+      Segment segment = new Segment(requireNonNull(uploaded), end, gatheredBytes);
+      if (isAtEnd) {
+        confirmLeadership();
+      }
+      checkCatalogIsOwn(end);
+      archive.put(segment, termIdAt(gatheredThrough).orElseThrow(), gathered);
+      claim(end);
+      tail = segment;
+      logBytes += gatheredBytes;
+      goOnFrom(gatheredThrough);
+    }
+    if (isAtEnd
+        && gathered.isEmpty()
+        && base != null
+        && (mark == null || isOver(GATHER, claimedNanos))) {
+      markIdle(new Point(gatheredThrough, nowMillis));
+    }
+    return isAtEnd;
+  }
+
+  private void markIdle(Point idle) {
+    confirmLeadership();
+    archive.mark(idle);
+    claim(idle);
+    Point earlier = mark;
+    mark = idle;
+    if (earlier != null && !earlier.equals(idle)) {
+      archive.unmark(earlier);
+    }
+  }
+
+  /** The object that says so is worth nothing in a store that lacks the one before it. */
+  private void claim(Point written) {
+    if (tail != null ? !archive.has(tail) : base != null && !archive.has(base.point())) {
+      completeAsOfMillis = 0;
+      throw Code.UNAVAILABLE.because("the store has lost objects of it");
+    }
+    claimedNanos = loop.nanoTime();
+    if (base != null) {
+      completeAsOfMillis = written.timeMillis();
+    }
+  }
+
+  /**
+   * A leader that has been deposed, and does not know it yet, lacks what its successor has done.
+   */
+  private void confirmLeadership() {
+    BooleanSupplier confirmation = fromSource(source::confirmation);
+    while (!fromSource(confirmation::getAsBoolean)) {
+      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
+    }
+  }
+
+  private BackedUpLog.Stretch readOn() {
+    if (!source.continues(gatheredThrough)) {
+      throw Code.UNAVAILABLE.because("the log has gone on without it");
+    }
+    return source.read(gatheredThrough);
+  }
+
+  private void tendSnapshot() {
+    if (snapshot != null && snapshot.isDone()) {
+      CompletableFuture<Void> ended = snapshot;
+      snapshot = null;
+      if (ended.isCompletedExceptionally()) {
+        throw Failure.of(ended.exceptionNow());
+      }
+      review();
+    }
+    if (snapshot == null && isSnapshotDue()) {
+      logBytes = 0;
+      snapshot = CompletableFuture.runAsync(this::takeSnapshot, snapshotThreads);
+    }
+  }
+
+  private boolean isSnapshotDue() {
+    if (base == null) {
+      return true;
+    }
+    long ageMillis = source.nowMillis() - base.point().timeMillis();
+    return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
+        || (logBytes > 0
+            && ageMillis
+                >= retention.dividedBy(SNAPSHOTS_PER_RETENTION).minus(EXPIRY_SLACK).toMillis());
+  }
+
+  private void takeSnapshot() {
+    record Taken(Point point, BackedUpLog.Copy copy) {}
+    Taken taken =
+        fromSource(() -> new Taken(new Point(source.last(), source.nowMillis()), source.copy()));
+    try {
+      confirmLeadership();
+      source.catalog().ifPresent(this::checkCatalogIsIn);
+      Manifest.Builder manifest = taken.copy().manifest().toBuilder();
+      manifest.setTermId(termIdAt(taken.point().position()).orElseThrow());
+      Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(MAX_OBJECT_BYTES));
+      for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
+        archive.put(taken.point(), manifest.getParts(), part.get());
+        manifest.setParts(manifest.getParts() + 1);
+        manifest.setBytes(manifest.getBytes() + part.get().getSerializedSize());
+      }
+      archive.put(taken.point(), manifest.build());
+    } finally {
+      onLoop.run(taken.copy()::close);
+    }
+  }
+
+  /** It goes on trying until the next review, since the store's clock may not agree yet. */
+  private void expireIfDue() {
+    if (source.nowMillis() >= expiryMillis) {
+      expiryMillis = source.nowMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
+      expiryThread.execute(this::expire);
+    }
+  }
+
+  private void expire() {
+    try {
+      archive.expire(source.nowMillis(), retention);
+    } catch (Failure failure) {
+      LOG.warn("Old backups of {} stay for now: {}", archive.title(), failure.getMessage());
+    }
+  }
+
+  private <T> T fromSource(Supplier<T> step) {
+    return onLoop.get(() -> {
+      if (!source.isCurrent()) {
+        throw Code.NOT_LEADER.because("this node no longer leads it");
+      }
+      return step.get();
+    });
+  }
+
+  private boolean isOver(Duration period, long sinceNanos) {
+    return loop.nanoTime() - sinceNanos >= period.toNanos();
+  }
+}

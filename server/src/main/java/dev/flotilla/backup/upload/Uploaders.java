@@ -1,0 +1,157 @@
+package dev.flotilla.backup.upload;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.LoopCalls;
+import dev.flotilla.control.Control;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.CommitClock;
+import dev.flotilla.raft.Replicas;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Runs an {@link Uploader} for each log that this node leads. Use it on the loop only. */
+public final class Uploaders {
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final int SNAPSHOTS_AT_ONCE = 2;
+  private static final int CATALOG_WATCHERS = 3;
+
+  private record Running(BackedUpLog source, Uploader uploader, long sinceNanos) {}
+
+  private final NodeContext context;
+  private final Backup backup;
+  private final ThreadFactory threads;
+  private final Executor snapshotThreads;
+  private final Executor expiryThread;
+  private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
+  private final Map<BackedUpLog, Running> running = new ConcurrentHashMap<>();
+
+  public Uploaders(NodeContext context, Backup backup, ThreadFactory threads) {
+    this.context = context;
+    this.backup = backup;
+    this.threads = threads;
+    this.snapshotThreads = Executors.newFixedThreadPool(SNAPSHOTS_AT_ONCE, threads);
+    this.expiryThread = Executors.newSingleThreadExecutor(threads);
+  }
+
+  /** Call it before any of the replicas can have led. */
+  public void addShards(Replicas replicas, CommitClock clock) {
+    replicas.keepLogsUntilReleased();
+    RemoteCatalog catalog =
+        new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
+    suppliers.add(() ->
+        replicas.leaderLogs().stream()
+            .map(log -> new ShardSource(context, log, clock.agreed(), catalog)));
+    CatalogTail tail = new CatalogTail(backup.catalog(), catalog, catalog::read);
+    threads
+        .newThread(() -> {
+          while (true) {
+            Uninterruptibles.sleepUninterruptibly(CatalogTail.PERIOD);
+            if (running.keySet().stream().anyMatch(Uploaders::watchesCatalog)) {
+              tail.step();
+            }
+          }
+        })
+        .start();
+  }
+
+  /** A few hosts are enough, and the first shards' leaders are a few that are up. */
+  private static boolean watchesCatalog(BackedUpLog source) {
+    return source instanceof ShardSource it && it.log().shard() <= CATALOG_WATCHERS;
+  }
+
+  public void addCatalog(Control control) {
+    // A standby must know the place too, or it would take an unmounted disk for a new one.
+    threads
+        .newThread(() -> {
+          while (!backup.isInReach()) {
+            Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_FAILURE);
+          }
+        })
+        .start();
+    suppliers.add(() ->
+        control.activeEpoch().stream()
+            .map(epoch -> new CatalogSource(control, epoch, control.clock())));
+    control.backUpRevocationsWith(this::backUpCatalog);
+  }
+
+  /** Says whether the store has what is published now, once it has, or fails, or time is up. */
+  private CompletableFuture<Boolean> backUpCatalog(Duration patience) {
+    followLeadership();
+    for (Running it : running.values()) {
+      if (it.source() instanceof CatalogSource catalog) {
+        long published = catalog.last().getIndex();
+        return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(published))
+            .thenApply(_ -> it.uploader().canRestore(published));
+      }
+    }
+    return CompletableFuture.completedFuture(false);
+  }
+
+  public void start() {
+    context.loop().repeat(PAUSE, PAUSE, this::followLeadership);
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    followLeadership();
+    status.setBackedUpAsOfMillis(
+        running.values().stream()
+            .mapToLong(it -> it.uploader().completeAsOfMillis())
+            .min()
+            .orElse(context.loop().wallMillis()));
+    status.setBackupLagMillis(running.values().stream().mapToLong(this::lagMillis).max().orElse(0));
+    running.values().stream()
+        .filter(it -> lagMillis(it) > Chain.MAX_LAG.toMillis())
+        .max(Comparator.comparingLong(this::lagMillis))
+        .ifPresent(worst ->
+            status.addWarnings(
+                "the backup of %s is %s s behind: %s"
+                    .formatted(
+                        worst.uploader().archive.title(),
+                        lagMillis(worst) / 1_000,
+                        worst.uploader().problem().isEmpty()
+                            ? "its store is slow"
+                            : worst.uploader().problem())));
+  }
+
+  /** A new leader is not blamed for an archive that was last written long ago, for being idle. */
+  private long lagMillis(Running it) {
+    long ledMillis = (context.loop().nanoTime() - it.sinceNanos()) / 1_000_000;
+    return Math.clamp(it.source().nowMillis() - it.uploader().completeAsOfMillis(), 0, ledMillis);
+  }
+
+  private void followLeadership() {
+    running.keySet().removeIf(source -> !source.isCurrent());
+    suppliers.stream()
+        .flatMap(Supplier::get)
+        .filter(source -> !running.containsKey(source))
+        .forEach(source -> {
+          Uploader uploader =
+              new Uploader(source, backup, context.loop(), snapshotThreads, expiryThread);
+          running.put(source, new Running(source, uploader, context.loop().nanoTime()));
+          threads.newThread(() -> run(source, uploader)).start();
+        });
+  }
+
+  private void run(BackedUpLog source, Uploader uploader) {
+    while (running.containsKey(source)) {
+      uploader.pause(uploader.step() ? PAUSE : PAUSE_AFTER_FAILURE);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package dev.flotilla.control.commands;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.Generations;
+import dev.flotilla.catalog.TokenLists;
+import dev.flotilla.control.placement.Pins;
+import dev.flotilla.control.placement.ShardChooser;
+import dev.flotilla.control.sequencer.AdmittedCall;
+import dev.flotilla.control.sequencer.Epoch;
+import dev.flotilla.control.sequencer.Ids;
+import dev.flotilla.control.sequencer.Sequencer;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.ApiTokens;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.ApiTokenName;
+import dev.flotilla.wire.control.CreateAccount;
+import dev.flotilla.wire.control.DeleteGroup;
+import dev.flotilla.wire.control.RotateGroup;
+import dev.flotilla.wire.control.UpdateAccount;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the changes to accounts and their groups. */
+public final class AccountCommands {
+  // An edge fetches an account with all of its groups and API tokens, so their numbers are bounded.
+  private static final int MAX_GROUPS = 1_000;
+  private static final int MAX_API_TOKENS = 100;
+
+  private final Epoch epoch;
+  private final CatalogMap map;
+  private final AccountMap accounts;
+  private final Sequencer sequencer;
+  private final ShardChooser chooser;
+  private final Pins pins;
+
+  public AccountCommands(Epoch epoch, Sequencer sequencer, ShardChooser chooser, Pins pins) {
+    this.pins = pins;
+    this.epoch = epoch;
+    this.map = epoch.log.map();
+    this.accounts = map.accounts();
+    this.sequencer = sequencer;
+    this.chooser = chooser;
+  }
+
+  static Failure noSuchAccount() {
+    return Code.NOT_FOUND.because("there is no such organization");
+  }
+
+  public void create(AdmittedCall<Account> request, CreateAccount create) {
+    String slug = create.getSlug();
+    Entry existing = accounts.account(slug);
+    if (existing != null) {
+      request.refuse(
+          existing, Code.CONFLICT.because("an organization named " + slug + " already exists"));
+      return;
+    }
+    Account.Builder account =
+        Account.newBuilder()
+            .setId(sequencer.nextSequence())
+            .setSlug(slug)
+            .setLedgerShard(chooser.ledger())
+            .setApiTokens(withToken(ApiTokens.getDefaultInstance(), TokenLists.DEFAULT_NAME));
+    if (create.hasStorageLimitBytes()) {
+      account.setStorageLimitBytes(create.getStorageLimitBytes());
+    }
+    if (create.hasHistorySeconds()) {
+      account.setHistorySeconds(create.getHistorySeconds());
+    }
+    save(request, account.build(), null);
+  }
+
+  public void update(AdmittedCall<Account> request, UpdateAccount update) {
+    Entry existing = accounts.account(update.getAccount());
+    if (existing == null) {
+      request.refuse(null, noSuchAccount());
+      return;
+    }
+    Account.Builder account = existing.getAccount().toBuilder();
+    if (update.hasStorageLimitBytes()) {
+      account.setStorageLimitBytes(update.getStorageLimitBytes());
+    } else if (!update.getKeepStorageLimit()) {
+      account.clearStorageLimitBytes();
+    }
+    if (update.hasHistorySeconds()) {
+      account.setHistorySeconds(update.getHistorySeconds());
+    }
+    save(request, account.build(), existing);
+  }
+
+  public void createToken(AdmittedCall<Account> request, ApiTokenName wanted) {
+    String name = wanted.getName();
+    changeTokens(
+        request,
+        wanted.getAccount(),
+        tokens -> {
+          if (TokenLists.find(tokens, name).isPresent()) {
+            throw Code.CONFLICT.because("an API token named " + name + " already exists");
+          }
+          // The operator's way in does not count, so that a full list cannot shut it.
+          if (tokens.getLiveCount() >= MAX_API_TOKENS && !name.equals(TokenLists.DEFAULT_NAME)) {
+            throw Code.BLOCKED.because(
+                "an organization can have " + MAX_API_TOKENS + " API tokens; revoke one first");
+          }
+          return withToken(tokens, name);
+        });
+  }
+
+  public void revokeToken(AdmittedCall<Account> request, ApiTokenName revoked) {
+    String name = revoked.getName();
+    changeTokens(
+        request,
+        revoked.getAccount(),
+        tokens ->
+            TokenLists.find(tokens, name)
+                .map(token -> TokenLists.without(tokens, token))
+                .orElseThrow(() -> Code.NOT_FOUND.because("there is no API token named " + name)));
+  }
+
+  private ApiTokens withToken(ApiTokens tokens, String name) {
+    return TokenLists.with(tokens, name, epoch.context.loop().wallMillis());
+  }
+
+  /** {@code change} refuses by throwing. */
+  private void changeTokens(
+      AdmittedCall<Account> request, long id, UnaryOperator<ApiTokens> change) {
+    Entry existing = accounts.account(id);
+    if (existing == null) {
+      request.refuse(null, noSuchAccount());
+      return;
+    }
+    Account.Builder account = existing.getAccount().toBuilder();
+    try {
+      account.setApiTokens(change.apply(account.getApiTokens()));
+    } catch (Failure refusal) {
+      request.refuse(existing, refusal);
+      return;
+    }
+    save(request, account.build(), existing);
+  }
+
+  private static void save(
+      AdmittedCall<Account> request, Account account, @Nullable Entry earlier) {
+    request.carryOut(
+        Sequencer.replacing(earlier).setAccount(account).setShard(account.getLedgerShard()),
+        account);
+  }
+
+  public void createGroup(AdmittedCall<Group> request, Group wanted) {
+    String name = wanted.getName();
+    List<String> sites = epoch.context.topology().sitesWith(Role.HOST);
+    if (!wanted.getLocation().isEmpty() && !sites.contains(wanted.getLocation())) {
+      throw Code.BAD_REQUEST.because("the location must be one of " + String.join(", ", sites));
+    }
+    Entry latest = accounts.groupEntry(wanted.getAccount(), name);
+    if (accounts.account(wanted.getAccount()) == null) {
+      request.refuse(null, noSuchAccount());
+    } else if (accounts.group(wanted.getAccount(), name) != null) {
+      request.refuse(latest, Code.CONFLICT.because("a group named " + name + " already exists"));
+    } else if (accounts.groups(wanted.getAccount()).size() >= MAX_GROUPS) {
+      request.refuse(
+          null, Code.BLOCKED.because("an organization can have " + MAX_GROUPS + " groups"));
+    } else {
+      if (!wanted.getLocation().isEmpty()) {
+        pins.check(wanted.getLocation());
+      }
+      Group group = wanted.toBuilder().setId(Ids.random(epoch.context.random())).build();
+      save(request, Entry.newBuilder().setGroupCreated(group), group);
+      pins.add(group.getLocation());
+    }
+  }
+
+  public void rotateGroup(AdmittedCall<Group> request, RotateGroup rotate) {
+    Entry latest = accounts.groupEntry(rotate.getAccount(), rotate.getName());
+    Group group = accounts.group(rotate.getAccount(), rotate.getName());
+    if (group == null || accounts.account(rotate.getAccount()) == null) {
+      request.refuse(latest, noSuchGroup(rotate.getName()));
+    } else {
+      Group rotated =
+          group.toBuilder()
+              .setTokenGeneration(
+                  Generations.after(group.getTokenGeneration(), sequencer.nextSequence()))
+              .build();
+      save(request, Sequencer.replacing(latest).setGroupCreated(rotated), rotated);
+    }
+  }
+
+  public void deleteGroup(AdmittedCall<Group> request, DeleteGroup delete) {
+    String name = delete.getName();
+    if (name.equals(AccountMap.DEFAULT_GROUP)) {
+      throw Code.BAD_REQUEST.because("the default group cannot be deleted");
+    }
+    Entry latest = accounts.groupEntry(delete.getAccount(), name);
+    if (latest == null || latest.hasGroupDeleted()) {
+      request.refuse(latest, noSuchGroup(name));
+    } else if (map.hasDatabases(latest.getGroupCreated())) {
+      request.refuse(latest, Code.CONFLICT.because("the group " + name + " still has databases"));
+    } else {
+      Group group = latest.getGroupCreated();
+      save(request, Sequencer.replacing(latest).setGroupDeleted(group), group);
+      pins.remove(group.getLocation());
+    }
+  }
+
+  /** The ledger shard keeps an account's groups for the routing replicas that are cut off. */
+  private void save(AdmittedCall<Group> request, Entry.Builder change, Group group) {
+    Account owner = requireNonNull(accounts.account(group.getAccount())).getAccount();
+    request.carryOut(change.setShard(owner.getLedgerShard()), group);
+  }
+
+  private static Failure noSuchGroup(String name) {
+    return Code.NOT_FOUND.because("there is no group " + name);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.flotilla.edge.api.hrana;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.hrana.BodyFormat;
+import dev.flotilla.hrana.EncodedResult;
+import dev.flotilla.hrana.Output;
+import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.hrana.SqlError;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Codes queries and answers of any size within a client loop's budget, the large ones off its loop.
+ */
+final class QueryBodies {
+  static final String DATABASE_ID = "Flotilla-Database-Id";
+
+  private final ClientLoop clientLoop;
+  private final Budget budget;
+
+  QueryBodies(ClientLoop clientLoop) {
+    this.clientLoop = clientLoop;
+    this.budget = clientLoop.budget();
+  }
+
+  static boolean isLarge(Buffer answer) {
+    return answer.size() > Budget.SMALL_BYTES;
+  }
+
+  CompletableFuture<Response> run(
+      QueryEndpoint endpoint, Queries.Caller caller, ByteString body, Runnable onDecoded) {
+    Buffer requests = new Buffer();
+    return budget
+        .decode(
+            body.size(),
+            () ->
+                endpoint
+                    .format()
+                    .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
+        .whenComplete((_, _) -> onDecoded.run())
+        .thenCompose(baton ->
+            baton.startsWith(BatonMarks.LOST)
+                    && QueryShortcut.takes(endpoint.format())
+                    && !TrackedTransactions.isRepeat(baton, caller.idempotencyKey(), requests)
+                ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
+                : run(endpoint, caller, baton, requests));
+  }
+
+  private CompletableFuture<Response> run(
+      QueryEndpoint endpoint, Queries.Caller caller, String baton, Buffer requests) {
+    String sent =
+        QueryShortcut.takes(endpoint.format()) ? TrackedTransactions.original(baton) : baton;
+    return budget
+        .holding(
+            endpoint.account(),
+            requests.array().length,
+            () -> clientLoop.run(endpoint.access().checkCurrent(), sent, requests, caller))
+        .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()))
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return TrackedTransactions.covers(baton, requests, failure)
+              ? refuse(
+                  endpoint,
+                  TrackedTransactions.batonAfter(baton, caller.idempotencyKey(), requests, failure),
+                  requests,
+                  failure)
+              : failedFuture(failure);
+        });
+  }
+
+  /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */
+  private CompletableFuture<Response> refuse(
+      QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
+    Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
+    if (!EncodedResult.batonIn(answer).startsWith(BatonMarks.LOST)) {
+      clientLoop.close(endpoint.access(), TrackedTransactions.original(baton));
+    }
+    return budget.encode(
+        endpoint.account(), answer.size(), () -> encode(endpoint, requests, answer));
+  }
+
+  /** See {@link dev.flotilla.edge.http.Service.Refuser}. */
+  static Response refusal(BodyFormat format, ByteString start, Failure failure) {
+    return TrackedTransactions.refuse(format, start, failure)
+        .map(refusal -> encodeSmall(format, refusal.requests(), refusal.answer()))
+        .orElseGet(() -> Response.of(failure));
+  }
+
+  /** It keeps both buffers. */
+  CompletableFuture<Response> respond(
+      QueryEndpoint endpoint, Buffer requests, String databaseId, Buffer answer) {
+    return completedFuture(answer.size())
+        .thenCompose(size ->
+            budget.encode(endpoint.account(), size, () -> encode(endpoint, requests, answer)))
+        .thenApply(response -> response.with(DATABASE_ID, databaseId));
+  }
+
+  private static Response encode(QueryEndpoint endpoint, Buffer requests, Buffer answer) {
+    SqlError error = endpoint.format().errorIn(answer).orElse(null);
+    if (error != null) {
+      return Response.error(400, error.getCode(), error.getMessage());
+    }
+    if (isLarge(answer)) {
+      Buffer body = new Buffer();
+      return Response.large(
+          endpoint.account(),
+          endpoint.format().contentType(),
+          out -> {
+            endpoint.format().write(requests, answer, new Output(body, piece -> drain(piece, out)));
+            drain(body, out);
+          });
+    }
+    return encodeSmall(endpoint.format(), requests, answer);
+  }
+
+  private static Response encodeSmall(BodyFormat format, Buffer requests, Buffer answer) {
+    Buffer body = new Buffer();
+    format.write(requests, answer, new Output(body));
+    return Response.ok(format.contentType(), Arrays.copyOf(body.array(), body.size()));
+  }
+
+  private static void drain(Buffer piece, OutputStream out) {
+    try {
+      out.write(piece.array(), 0, piece.size());
+      piece.clear();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

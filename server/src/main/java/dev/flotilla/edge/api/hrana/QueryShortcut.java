@@ -1,0 +1,158 @@
+package dev.flotilla.edge.api.hrana;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.ClientQuery;
+import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.edge.http.Head;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.edge.query.QueryListener;
+import dev.flotilla.hrana.BodyFormat;
+import dev.flotilla.hrana.Output;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Pool;
+import dev.flotilla.wire.catalog.Route;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one client loop's small queries from objects and buffers that it uses again. */
+final class QueryShortcut implements Shortcut {
+  private static final byte[] CONTENT_TYPE = "content-type: ".getBytes(US_ASCII);
+  private static final byte[] DATABASE_ID =
+      ("\r\n" + QueryBodies.DATABASE_ID + ": ").getBytes(US_ASCII);
+
+  /** A smaller request is part of what its connection costs, and so not charged to the budget. */
+  private static final int FREE_BYTES = 2 << 10;
+
+  private final ClientLoop clientLoop;
+  private final QueryBodies bodies;
+  private final Pool<Query> pool = new Pool<>(Query::new);
+  private final Buffer fields = new Buffer();
+  private final Buffer spelled = new Buffer();
+  private final Output output = new Output(spelled);
+  private @Nullable QueryEndpoint next;
+
+  QueryShortcut(ClientLoop clientLoop, QueryBodies bodies) {
+    this.clientLoop = clientLoop;
+    this.bodies = bodies;
+  }
+
+  /** The older formats make HTTP errors of SQL's, which it has no code for. */
+  static boolean takes(BodyFormat format) {
+    return format instanceof BodyFormat.Pipeline || format instanceof BodyFormat.Cursor;
+  }
+
+  /** For the request whose head has just been read. */
+  Shortcut to(QueryEndpoint endpoint) {
+    next = endpoint;
+    return this;
+  }
+
+  @Override
+  public void serve(Head head, Buffer body, Responder responder) {
+    QueryEndpoint endpoint = requireNonNull(next);
+    if (TrackedTransactions.isContinuedBy(body)) {
+      ByteString whole = body.toByteString();
+      bodies
+          .run(
+              endpoint,
+              new Queries.Caller(
+                  head.idempotencyKey(), responder::isAwaited, responder.hangUpCheck()),
+              whole,
+              () -> {})
+          .exceptionally(
+              thrown -> QueryBodies.refusal(endpoint.format(), whole, Failure.of(thrown)))
+          .thenAccept(responder::send);
+      return;
+    }
+    endpoint.access().checkCurrent();
+    pool.take().start(endpoint, head, body, responder);
+  }
+
+  private final class Query implements QueryListener {
+    private final ClientQuery query = new ClientQuery(clientLoop, this);
+    private final Buffer requests = new Buffer();
+    private @Nullable QueryEndpoint endpoint;
+    private @Nullable Responder responder;
+    private int heldBytes;
+
+    void start(QueryEndpoint to, Head head, Buffer body, Responder from) {
+      String baton = to.format().read(body, requests.clear());
+      heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
+      if (heldBytes > 0) {
+        clientLoop.budget().checkRoom(to.account(), body.size(), heldBytes);
+        clientLoop.budget().holdRequest(to.account(), heldBytes);
+      }
+      endpoint = to;
+      responder = from;
+      query.start(to.access(), baton, requests, head.idempotencyKey());
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return requireNonNull(responder).isAwaited();
+    }
+
+    @Override
+    public HangUpCheck hangUpCheck() {
+      return requireNonNull(responder).hangUpCheck();
+    }
+
+    @Override
+    public void onAnswer(Route database, Buffer answer) {
+      String databaseId = database.getId();
+      QueryEndpoint to = requireNonNull(endpoint);
+      Responder way = requireNonNull(responder);
+      if (QueryBodies.isLarge(answer)) {
+        bodies
+            .respond(to, requests.take(), databaseId, answer.take())
+            .exceptionally(thrown -> Response.of(Failure.of(thrown)))
+            .thenAccept(way::send);
+      } else {
+        sendSmall(to, databaseId, answer, way);
+      }
+      end();
+    }
+
+    private void sendSmall(QueryEndpoint to, String databaseId, Buffer answer, Responder way) {
+      try {
+        spelled.clear();
+        to.format().write(requests, answer, output);
+      } catch (RuntimeException e) {
+        way.send(Failure.of(e));
+        return;
+      }
+      putAscii(fields.clear().put(CONTENT_TYPE), to.format().contentType());
+      putAscii(fields.put(DATABASE_ID), databaseId);
+      way.send(fields.put('\r').put('\n'), spelled);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      requireNonNull(responder).send(failure);
+      end();
+    }
+
+    private void end() {
+      if (heldBytes > 0) {
+        clientLoop.budget().releaseRequest(requireNonNull(endpoint).account(), heldBytes);
+      }
+      responder = null;
+      if (query.isReusable() && requests.array().length <= Pool.KEPT_BYTES) {
+        pool.give(this);
+      }
+    }
+  }
+
+  private static void putAscii(Buffer out, String text) {
+    int at = out.extend(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      out.array()[at + i] = (byte) text.charAt(i);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.flotilla.edge.api.hrana;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.flotilla.hrana.BodyFormat;
+import dev.flotilla.hrana.LostTransaction;
+import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.StreamRequest;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses within a 200 the clients that leave it to the server to know if a transaction is open.
+ * Such a client, as {@code @tursodatabase/serverless} is, ends each request by asking. It takes an
+ * HTTP error for a return to autocommit, and would run the rest of its transaction so. It also goes
+ * on in a new stream then, and would do so without its settings.
+ *
+ * <p>The refusal ends the transaction, even if its host would go on. The refused statement may have
+ * been the {@code ROLLBACK}, and what followed would then be acknowledged and never committed.
+ */
+final class TrackedTransactions {
+  private static final String OPENING = "{\"baton\":\"";
+  private static final byte[] START = (OPENING + BatonMarks.TRACKED).getBytes(US_ASCII);
+  private static final Pattern BATON = Pattern.compile(Pattern.quote(OPENING) + "([\\w.-]+)\"");
+  private static final Pattern LOST =
+      Pattern.compile("^" + Pattern.quote(BatonMarks.LOST) + "([0-9a-f]{16}\\.)?");
+  private static final int MAX_START_BYTES = 256;
+
+  /**
+   * The requests of a body, or what stands for those of one that cannot be read, and its answer.
+   */
+  record Refusal(Buffer requests, Buffer answer) {}
+
+  private TrackedTransactions() {}
+
+  /** Whether a body, of which this may be only the start, goes on with such a transaction. */
+  static boolean isContinuedBy(Buffer body) {
+    return body.size() >= START.length
+        && Arrays.equals(body.array(), 0, START.length, START, 0, START.length);
+  }
+
+  /**
+   * Whether a request that has been read must hear of this failure within a 200. That a stream with
+   * settings has expired is an HTTP error, which lets the client go on without them. So it is kept
+   * from a bare question, which the client sends by itself, and whose errors the app never sees,
+   * and from a {@code ROLLBACK}, whose errors an app ignores.
+   */
+  static boolean covers(String baton, Buffer requests, Failure failure) {
+    if (!baton.startsWith(BatonMarks.TRACKED) || !mayPass(failure) || isTooMinor(baton, failure)) {
+      return false;
+    }
+    PipelinePeek peek = new PipelinePeek();
+    boolean isNews =
+        baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED;
+    return peek.asksAutocommit(requests)
+        && (!isNews
+            || peek.onlyAsksAutocommit(requests)
+            || LostTransaction.beginsWithRollback(requests));
+  }
+
+  static Buffer refuse(String baton, Buffer requests, Failure failure) {
+    SqlError error =
+        SqlError.newBuilder()
+            .setMessage(failure.getMessage())
+            .setCode(failure.code().forClients().name())
+            .build();
+    boolean isOpen = !baton.startsWith(BatonMarks.LOST) && !baton.startsWith(BatonMarks.AUTOCOMMIT);
+    return LostTransaction.answer(requests, error, isOpen ? BatonMarks.LOST + baton : baton);
+  }
+
+  /**
+   * The baton under which to refuse a request. If a keyed one may have committed its transaction,
+   * only its host can tell a repeat what became of it, so the baton names that request.
+   */
+  static String batonAfter(String baton, String key, Buffer requests, Failure failure) {
+    return key.isEmpty()
+            || !failure.mayHaveApplied()
+            || baton.startsWith(BatonMarks.LOST)
+            || baton.startsWith(BatonMarks.AUTOCOMMIT)
+        ? baton
+        : lostTo(key, requests) + baton;
+  }
+
+  /** Whether a lost transaction's baton comes with the very request that it names. */
+  static boolean isRepeat(String baton, String key, Buffer requests) {
+    return !key.isEmpty() && baton.startsWith(lostTo(key, requests));
+  }
+
+  private static String lostTo(String key, Buffer requests) {
+    HashCode hash =
+        Hashing.farmHashFingerprint64()
+            .newHasher()
+            .putString(key, UTF_8)
+            .putBytes(requests.array(), 0, requests.size())
+            .hash();
+    return BatonMarks.LOST + hash + ".";
+  }
+
+  /** The baton that the host last gave. */
+  static String original(String baton) {
+    return LOST.matcher(baton).replaceFirst("");
+  }
+
+  /** For a request that was refused before it was read. Empty if that is to be an HTTP error. */
+  static Optional<Refusal> refuse(BodyFormat format, ByteString start, Failure failure) {
+    Buffer body = Buffer.wrap(start.toByteArray());
+    Matcher baton =
+        BATON.matcher(
+            new String(body.array(), 0, Math.min(body.size(), MAX_START_BYTES), US_ASCII));
+    if (!isContinuedBy(body)
+        || !baton.lookingAt()
+        || !mayPass(failure)
+        || isTooMinor(baton.group(1), failure)) {
+      return Optional.empty();
+    }
+    Buffer requests = new Buffer();
+    try {
+      format.read(body, requests);
+      if (!baton.group(1).startsWith(BatonMarks.LOST)
+          && !covers(baton.group(1), requests, failure)) {
+        return Optional.empty();
+      }
+    } catch (Failure malformedOrPartial) {
+      requests =
+          Buffer.of(
+              PipelineRequest.newBuilder().addRequests(StreamRequest.getDefaultInstance()).build());
+    }
+    return Optional.of(new Refusal(requests, refuse(baton.group(1), requests, failure)));
+  }
+
+  static Failure lost() {
+    return Code.STREAM_EXPIRED.because(
+        "an earlier request of this transaction failed and ended it, so this was not run; send a"
+            + " ROLLBACK by itself to go on");
+  }
+
+  /**
+   * A stream with only a last rowid and counts to lose gets the HTTP errors that invite no repeat.
+   */
+  private static boolean isTooMinor(String baton, Failure failure) {
+    return baton.equals(BatonMarks.AUTOCOMMIT + BatonMarks.hostPart(baton))
+        && failure.code().httpStatus() < Code.OVERLOADED.httpStatus();
+  }
+
+  /** A database that is gone refuses the statements that follow too. */
+  private static boolean mayPass(Failure failure) {
+    return failure.code() != Code.NOT_FOUND;
+  }
+}

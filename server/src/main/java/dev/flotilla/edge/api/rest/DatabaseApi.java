@@ -1,0 +1,293 @@
+package dev.flotilla.edge.api.rest;
+
+import static com.google.common.base.Strings.nullToEmpty;
+import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.TokenTerms;
+import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.edge.api.route.ApiCall;
+import dev.flotilla.edge.api.route.Endpoint;
+import dev.flotilla.edge.api.route.Endpoint.Trait;
+import dev.flotilla.edge.api.route.Fields;
+import dev.flotilla.edge.api.route.Routes;
+import dev.flotilla.edge.api.route.Urls;
+import dev.flotilla.edge.http.ApiJson;
+import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.edge.manage.Groups;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.manage.NewDatabase;
+import dev.flotilla.edge.manage.RestoreCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Configuration;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.ChangeDatabase;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An account's calls about its databases. */
+public final class DatabaseApi {
+  record Create(
+      String name,
+      @Nullable String group,
+      @Nullable String location,
+      @Nullable Boolean token,
+      Fields.@Nullable Size sizeLimit,
+      @Nullable String expiration,
+      @Nullable Seed seed,
+      Fields.@Nullable Unused schema,
+      Fields.@Nullable Unused isSchema,
+      Fields.@Nullable Unused groupId,
+      Fields.@Nullable Unused useTursodb,
+      Fields.@Nullable Unused remoteEncryption) {}
+
+  /** Turso's CLI says {@code value} where its API says {@code name}. */
+  record Seed(
+      String type,
+      @Nullable String name,
+      @Nullable String value,
+      Fields.@Nullable Time timestamp,
+      Fields.@Nullable Unused url) {}
+
+  record Restore(@Nullable String source, Fields.@Nullable Time timestamp) {}
+
+  record Settings(
+      Fields.@Nullable Size sizeLimit,
+      @Nullable Boolean blockReads,
+      @Nullable Boolean blockWrites,
+      @Nullable Boolean deleteProtection,
+      @Nullable String expiration,
+      Fields.@Nullable Unused allowAttach,
+      Fields.@Nullable Unused allowedIps,
+      Fields.@Nullable Unused allowedAwsVpcIds) {}
+
+  private static final String DATABASES = ORGANIZATION + "/databases";
+  private static final String DATABASE = DATABASES + "/{name}";
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final Duration MAX_LIFETIME = Duration.ofDays(3_650);
+
+  private final Databases databases;
+  private final RestoreCalls restores;
+  private final Groups groups;
+  private final Urls urls;
+
+  public DatabaseApi(Management management, Urls urls) {
+    this.databases = management.databases();
+    this.restores = management.restores();
+    this.groups = management.groups();
+    this.urls = urls;
+  }
+
+  public void addTo(Routes routes) {
+    routes.forAccount(Endpoint.post(DATABASES).with(Trait.KEYED), Create.class, this::create);
+    routes.forAccount(
+        Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
+        (account, call) -> list(account, call, parentId(call)));
+    routes.forAccount(
+        Endpoint.get(DATABASE + "/branches").taking("group", "limit", "cursor"), this::branches);
+    routes.forAccount(Endpoint.get(DATABASE), this::get);
+    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.KEYED), this::delete);
+    routes.forAccount(
+        Endpoint.post(DATABASE + "/restore").with(Trait.SLOW), Restore.class, this::restore);
+    routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);
+    routes.forAccount(Endpoint.get(DATABASE + "/configuration"), this::configuration);
+    routes.forAccount(Endpoint.patch(DATABASE + "/configuration"), Settings.class, this::configure);
+  }
+
+  private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
+    NewDatabase wanted =
+        new NewDatabase(
+            body.name(),
+            Optional.ofNullable(body.group()),
+            call.request().idempotencyKey(),
+            Configuration.newBuilder()
+                .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes())
+                .build(),
+            Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
+            lifetime(requireNonNullElse(body.expiration(), "never")));
+    return checkLocation(
+            account, wanted.group().orElse(AccountMap.DEFAULT_GROUP), nullToEmpty(body.location()))
+        .handle((_, thrown) ->
+            thrown == null
+                ? databases.create(account, wanted, call.deadline())
+                : databases.refuse(account, wanted, Failure.of(thrown), call.deadline()))
+        .thenCompose(outcome -> outcome)
+        .thenApply(database -> {
+          ObjectNode answer = ApiJson.object("database", view(account, call.request(), database));
+          return Boolean.TRUE.equals(body.token())
+              ? answer.put("jwt", databases.token(account, database, TokenTerms.FULL))
+              : answer;
+        });
+  }
+
+  /** Turso's CLI repeats the group's location. */
+  private CompletableFuture<?> checkLocation(Claims.Api account, String group, String location) {
+    if (location.isEmpty()) {
+      return completedFuture(null);
+    }
+    return groups
+        .get(account, group)
+        .thenAccept(found -> {
+          if (!found.getLocation().equals(location)) {
+            throw Code.BAD_REQUEST.because(
+                "\"location\" can only be the group's; create a group in that location, and use"
+                    + " it");
+          }
+        });
+  }
+
+  private static Optional<NewDatabase.Source> source(Seed seed) {
+    List<String> names =
+        Stream.of(seed.name(), seed.value()).filter(Objects::nonNull).distinct().toList();
+    Optional<Instant> at = Optional.ofNullable(seed.timestamp()).map(Fields.Time::instant);
+    return switch (seed.type()) {
+      case "database" -> {
+        if (names.size() != 1) {
+          throw Code.BAD_REQUEST.because("a branch needs one source, in the field \"seed.name\"");
+        }
+        yield Optional.of(new NewDatabase.Source(names.getFirst(), at));
+      }
+      case "database_upload" -> {
+        if (!names.isEmpty() || at.isPresent()) {
+          throw Code.BAD_REQUEST.because("a seed of the type database_upload has no other fields");
+        }
+        yield Optional.empty(); // Any empty database takes an upload.
+      }
+      default ->
+          throw Code.BAD_REQUEST.because("a seed's type must be database or database_upload");
+    };
+  }
+
+  /** Zero for never. */
+  private static Duration lifetime(String expiration) {
+    Duration lifetime = TokenTerms.lifetime(expiration).orElse(Duration.ZERO);
+    if (lifetime.compareTo(MAX_LIFETIME) > 0) {
+      throw Code.BAD_REQUEST.because("expiration must be at most " + MAX_LIFETIME.toDays() + "d");
+    }
+    return lifetime;
+  }
+
+  private static String parentId(ApiCall call) {
+    Optional<String> id = call.parameter("parent");
+    if (id.isPresent() && !ID.matcher(id.get()).matches()) {
+      throw Code.BAD_REQUEST.because(
+          "parent must be a DbId; to go by a name, use /databases/{name}/branches");
+    }
+    return id.orElse("");
+  }
+
+  private CompletableFuture<?> branches(Claims.Api account, ApiCall call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenCompose(parent -> list(account, call, parent.getDatabase().getRoute().getId()));
+  }
+
+  private CompletableFuture<Response> list(Claims.Api account, ApiCall call, String parentId) {
+    DatabaseList list =
+        new DatabaseList(
+            (after, limit) -> databases.list(account, parentId, after, limit),
+            filter(call),
+            database -> view(account, call.request(), database));
+    Optional<String> limit = call.parameter("limit");
+    Optional<String> cursor = call.parameter("cursor");
+    if (limit.isEmpty() && cursor.isEmpty()) {
+      return list.whole();
+    }
+    int size =
+        limit
+            .map(text -> Objects.requireNonNullElse(Ints.tryParse(text), 0))
+            .orElse(Databases.MAX_PAGE);
+    return list.page(cursor.orElse(""), size);
+  }
+
+  private static Predicate<Database> filter(ApiCall call) {
+    Optional<String> group = call.parameter("group");
+    return database -> group.map(database.getGroup()::equals).orElse(true);
+  }
+
+  private CompletableFuture<?> get(Claims.Api account, ApiCall call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(object ->
+            ApiJson.object(
+                "database",
+                view(account, call.request(), object.getDatabase())
+                    .put("history_from", Views.time(object.getHistoryFromMillis()))));
+  }
+
+  private CompletableFuture<?> delete(Claims.Api account, ApiCall call) {
+    return databases
+        .delete(account, call.get("name"), call.request().idempotencyKey(), call.deadline())
+        .thenApply(deleted -> {
+          if (deleted.getReplayed()) {
+            call.audit().putDetails("replayed", "true");
+          }
+          return ApiJson.object("database", call.get("name"));
+        });
+  }
+
+  private CompletableFuture<?> restore(Claims.Api account, ApiCall call, Restore body) {
+    if (body.source() == null && body.timestamp() == null) {
+      throw Code.BAD_REQUEST.because("a restore needs \"timestamp\", \"source\" or both");
+    }
+    String name = call.get("name");
+    Optional<Instant> at = Optional.ofNullable(body.timestamp()).map(Fields.Time::instant);
+    return restores
+        .restore(
+            account,
+            name,
+            new NewDatabase.Source(requireNonNullElse(body.source(), name), at),
+            call.deadline(),
+            call.request().sender()::isWaiting)
+        .thenApply(_ -> ApiJson.object("database", name));
+  }
+
+  private CompletableFuture<?> rotate(Claims.Api account, ApiCall call) {
+    return databases
+        .change(
+            account,
+            call.get("name"),
+            ChangeDatabase.newBuilder().setRotateTokens(true),
+            call.deadline())
+        .thenApply(_ -> ApiJson.object());
+  }
+
+  private CompletableFuture<?> configuration(Claims.Api account, ApiCall call) {
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(object -> Views.configuration(object.getDatabase()));
+  }
+
+  private CompletableFuture<?> configure(Claims.Api account, ApiCall call, Settings body) {
+    ChangeDatabase.Builder change = ChangeDatabase.newBuilder();
+    Optional.ofNullable(body.sizeLimit()).ifPresent(size -> change.setSizeLimitBytes(size.bytes()));
+    Optional.ofNullable(body.blockReads()).ifPresent(change::setBlockReads);
+    Optional.ofNullable(body.blockWrites()).ifPresent(change::setBlockWrites);
+    Optional.ofNullable(body.deleteProtection()).ifPresent(change::setDeleteProtection);
+    if (body.expiration() != null) {
+      change.setLifetimeSeconds(lifetime(body.expiration()).toSeconds());
+    }
+    return databases
+        .change(account, call.get("name"), change, call.deadline())
+        .thenApply(Views::configuration);
+  }
+
+  private ObjectNode view(Claims.Api account, RequestHead request, Database database) {
+    return Views.database(database, urls.of(request, account.slug(), database.getName()));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.flotilla.edge.api.rest;
+
+import static dev.flotilla.edge.api.route.Routes.ADMIN;
+import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.TokenTerms;
+import dev.flotilla.edge.api.route.ApiCall;
+import dev.flotilla.edge.api.route.Endpoint;
+import dev.flotilla.edge.api.route.Endpoint.Trait;
+import dev.flotilla.edge.api.route.Fields;
+import dev.flotilla.edge.api.route.Routes;
+import dev.flotilla.edge.http.ApiJson;
+import dev.flotilla.edge.manage.Databases;
+import dev.flotilla.edge.manage.Management;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that mint tokens for queries. */
+public final class MintApi {
+  record Mint(Fields.@Nullable Unused permissions) {}
+
+  private final Management management;
+
+  public MintApi(Management management) {
+    this.management = management;
+  }
+
+  public void addTo(Routes routes) {
+    routes.forAccount(
+        mint(ORGANIZATION + "/databases/{name}"),
+        Mint.class,
+        (account, call, _) -> forDatabase(account, call));
+    routes.forAccount(
+        mint(ORGANIZATION + "/groups/{group}"),
+        Mint.class,
+        (account, call, _) -> forGroup(account, call));
+    routes.forOperator(
+        mint(ADMIN + "/organizations/{org}/databases/{name}"),
+        call ->
+            management
+                .accounts()
+                .identify(call.get("org"))
+                .thenCompose(account -> forDatabase(account, call)));
+  }
+
+  private static Endpoint mint(String owner) {
+    return Endpoint.post(owner + "/auth/tokens")
+        .taking("authorization", "expiration")
+        .with(Trait.HARMLESS);
+  }
+
+  private CompletableFuture<?> forDatabase(Claims.Api account, ApiCall call) {
+    TokenTerms terms = terms(call);
+    Databases databases = management.databases();
+    return databases
+        .describe(account, call.get("name"))
+        .thenApply(
+            object -> ApiJson.object("jwt", databases.token(account, object.getDatabase(), terms)));
+  }
+
+  private CompletableFuture<?> forGroup(Claims.Api account, ApiCall call) {
+    return management
+        .groups()
+        .token(account, call.get("group"), terms(call))
+        .thenApply(jwt -> ApiJson.object("jwt", jwt));
+  }
+
+  private static TokenTerms terms(ApiCall call) {
+    return TokenTerms.parse(
+        call.parameter("authorization", "full-access"), call.parameter("expiration", "never"));
+  }
+}

@@ -1,0 +1,2 @@
+/** The management calls, which follow Turso's Platform API. */
+package dev.flotilla.edge.api.rest;

@@ -1,0 +1,133 @@
+package dev.flotilla.edge.api.route;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.audit.AuditLog;
+import dev.flotilla.edge.http.ApiJson;
+import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.edge.http.RequestLog;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.audit.AuditEntry;
+import dev.flotilla.wire.audit.Caller;
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts management calls on the audit list, whatever their outcome. */
+public final class Auditor {
+  private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+
+  /** The only fields of a body that are kept, and only if they look like names or numbers. */
+  private static final List<String> DETAILS =
+      List.of(
+          "name",
+          "slug",
+          "group",
+          "location",
+          "shard",
+          "site",
+          "host",
+          "drain",
+          "storage_limit_bytes",
+          "history_seconds",
+          "size_limit",
+          "expiration",
+          "block_reads",
+          "block_writes",
+          "delete_protection");
+
+  private static final List<String> PARAMETERS = List.of("authorization", "expiration");
+
+  private final Edge edge;
+  private final NodeContext context;
+  private final AuditLog log;
+  private final Counter calls;
+
+  public Auditor(Edge edge) {
+    this.edge = edge;
+    this.context = edge.context();
+    this.log = AuditLog.ofCalls(context, edge.shards());
+    this.calls = context.metrics().counter("flotilla.edge.management.calls");
+  }
+
+  /** The same handler, audited. */
+  Routes.Handler watch(Routes.Handler handler) {
+    return call -> {
+      Function<ByteString, CompletableFuture<Response>> respond;
+      try {
+        respond = handler.admit(call);
+      } catch (Failure refusal) {
+        return _ -> completedFuture(record(call, ByteString.EMPTY, Response.of(refusal)));
+      }
+      return body ->
+          completedFuture(body)
+              .thenCompose(respond)
+              .exceptionally(thrown -> Response.of(Failure.of(thrown)))
+              .thenApply(response -> record(call, body, response));
+    };
+  }
+
+  private Response record(ApiCall call, ByteString body, Response response) {
+    RequestHead request = call.request();
+    AuditEntry.Builder entry =
+        call.audit()
+            .setRequestId(RequestLog.identify(context, request, response))
+            .setAddress(request.address())
+            .setMethod(request.method())
+            .setPath(request.safePath(this::isShown))
+            .setStatus(response.status());
+    addDetails(entry, request, body);
+    String organization =
+        entry.getOrganization().isEmpty()
+            ? call.placeholders().getOrDefault("org", entry.getDetailsOrDefault("slug", ""))
+            : entry.getOrganization();
+    log.add(entry.setOrganization(isShown(organization) ? organization : ""));
+    calls.increment();
+    if (entry.getCaller() == Caller.OPERATOR) {
+      LOG.atInfo()
+          .addKeyValue("request_id", entry.getRequestId())
+          .addKeyValue("method", entry.getMethod())
+          .addKeyValue("path", entry.getPath())
+          .addKeyValue("status", entry.getStatus())
+          .log("An operator's call");
+    }
+    return response;
+  }
+
+  private void addDetails(AuditEntry.Builder entry, RequestHead request, ByteString body) {
+    try {
+      for (String parameter : PARAMETERS) {
+        request.parameter(parameter).ifPresent(value -> addDetail(entry, parameter, value));
+      }
+      JsonNode fields = ApiJson.parse(body);
+      for (String field : DETAILS) {
+        addDetail(entry, field, fields.path(field).asText());
+      }
+      addDetail(entry, "seed", fields.at("/seed/name").asText(fields.at("/seed/value").asText()));
+    } catch (Failure malformed) {
+      entry.putDetails("malformed", "true");
+    }
+  }
+
+  /** A name may be a hash, and so look like one of the fleet's secrets. */
+  private boolean isShown(String text) {
+    return RequestHead.isPlain(text)
+        || (RequestHead.isLikeSecret(text)
+            && !edge.management().isOperator(text)
+            && !edge.settings().isSecret(text));
+  }
+
+  private void addDetail(AuditEntry.Builder entry, String name, String value) {
+    if (isShown(value)) {
+      entry.putDetails(name, value);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.flotilla.edge.api.route;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.audit.Caller;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Finds out who makes a call, and notes that for the audit list. Each method throws a refusal. */
+public final class Callers {
+  /** The parameter that names the account where the path does not. */
+  static final String ORGANIZATION = "organization";
+
+  private final Management management;
+
+  public Callers(Management management) {
+    this.management = management;
+  }
+
+  void admitOperator(ApiCall call) {
+    if (!management.isOperator(call.token())) {
+      throw Code.UNAUTHORIZED.because("this call needs the admin token");
+    }
+    call.audit().setCaller(Caller.OPERATOR);
+  }
+
+  /**
+   * Takes the account's API token, or the admin token, with which an operator acts in their own
+   * name. The rest of the check is for the node's loop.
+   */
+  Supplier<CompletableFuture<Claims.Api>> admitToAccount(ApiCall call) {
+    Optional<String> named =
+        Optional.ofNullable(call.placeholders().get("org")).or(() -> call.parameter(ORGANIZATION));
+    if (management.isOperator(call.token())) {
+      call.audit().setCaller(Caller.OPERATOR);
+      String slug =
+          named.orElseThrow(() ->
+              Code.BAD_REQUEST.because("with the admin token, add the parameter \"organization\""));
+      call.audit().setOrganization(slug);
+      return () -> management.accounts().identify(slug);
+    }
+    Claims.Api account = management.authorize(call.token());
+    if (named.filter(slug -> !slug.equals(account.slug())).isPresent()) {
+      throw Code.FORBIDDEN.because("the token belongs to another organization");
+    }
+    call.audit().setOrganization(account.slug()).getApiTokenBuilder().setSerial(account.serial());
+    return () ->
+        management
+            .apiTokens()
+            .checkLive(account)
+            .thenApply(name -> {
+              call.audit().setCaller(Caller.ACCOUNT).getApiTokenBuilder().setName(name);
+              return account;
+            });
+  }
+}

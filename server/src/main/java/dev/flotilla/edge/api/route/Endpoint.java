@@ -1,0 +1,115 @@
+package dev.flotilla.edge.api.route;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a call's head may hold. Whatever else would change its meaning is refused by {@link #check}.
+ *
+ * @param pattern the path's segments, where {@code {name}} matches any one
+ * @param parameters the query parameters that it honours
+ */
+public record Endpoint(
+    String method, List<String> pattern, List<String> parameters, Set<Trait> traits) {
+  /** How a call differs from the usual. */
+  public enum Trait {
+    /**
+     * Its change begins by {@link ApiCall#deadline}, as any does, but its answer may come later.
+     */
+    SLOW,
+    /** A repeat with the same {@code Idempotency-Key} gives the first answer. */
+    KEYED,
+    /** It changes nothing, so it is safe to repeat with a key or without. */
+    HARMLESS
+  }
+
+  public static Endpoint get(String path) {
+    return of("GET", path).with(Trait.HARMLESS);
+  }
+
+  public static Endpoint post(String path) {
+    return of("POST", path);
+  }
+
+  public static Endpoint put(String path) {
+    return of("PUT", path);
+  }
+
+  public static Endpoint patch(String path) {
+    return of("PATCH", path);
+  }
+
+  public static Endpoint delete(String path) {
+    return of("DELETE", path);
+  }
+
+  private static Endpoint of(String method, String path) {
+    return new Endpoint(
+        method, Splitter.on('/').omitEmptyStrings().splitToList(path), List.of(), Set.of());
+  }
+
+  public Endpoint taking(String... more) {
+    return new Endpoint(
+        method,
+        pattern,
+        ImmutableList.<String>builder().addAll(parameters).add(more).build(),
+        traits);
+  }
+
+  public Endpoint with(Trait... more) {
+    return new Endpoint(
+        method,
+        pattern,
+        parameters,
+        ImmutableSet.<Trait>builder().addAll(traits).add(more).build());
+  }
+
+  boolean is(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  /** The segments that stand for the placeholders, if {@code path} is this call's. */
+  Optional<Map<String, String>> match(List<String> path) {
+    if (path.size() != pattern.size()) {
+      return Optional.empty();
+    }
+    Map<String, String> placeholders = new HashMap<>();
+    for (int i = 0; i < path.size(); i++) {
+      String part = pattern.get(i);
+      if (part.startsWith("{")) {
+        placeholders.put(part.substring(1, part.length() - 1), path.get(i));
+      } else if (!part.equals(path.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(placeholders);
+  }
+
+  /** Throws {@code BAD_REQUEST} for a parameter or a header that the call would not honour. */
+  public void check(RequestHead request) {
+    request
+        .parameters()
+        .forEach((name, values) -> {
+          if (!parameters.contains(name)) {
+            throw Refusals.unsupported("parameter", name, parameters);
+          }
+          if (values.size() > 1) {
+            throw Code.BAD_REQUEST.because("the parameter \"" + name + "\" is given twice");
+          }
+        });
+    Headers.check(request, this);
+  }
+
+  @Override
+  public String toString() {
+    return method + " /" + String.join("/", pattern);
+  }
+}

@@ -1,0 +1,433 @@
+package dev.flotilla.edge.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's requests, taken strictly one after another. While one is being answered, later ones
+ * wait and the socket is not read, so pipelined requests keep their order and cost no memory.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Occupant {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** A request of up to this size may still take a shortcut if it comes in several reads. */
+  private static final int GATHERED_BYTES = 8 << 10;
+
+  private enum State {
+    /** It has no request, or only a part of a head. */
+    IDLE,
+    /** It has the head of a request for a shortcut, and a part of the body. */
+    GATHERING,
+    /** It has a part of a head that will be refused. */
+    REFUSING,
+    /** A shortcut has its request, or the client has yet to take that one's answer. */
+    SHORTCUT,
+    EXCHANGE
+  }
+
+  final HangUpCheck hangUpCheck =
+      new HangUpCheck() {
+        @Override
+        public boolean isNeeded() {
+          return inputEnded || readingPaused;
+        }
+
+        @Override
+        public CompletableFuture<?> run() {
+          return completedFuture(null).thenComposeAsync(_ -> checkIfOwed(), server.loop());
+        }
+      };
+
+  private final HttpServer server;
+  private final Channel channel;
+  private final @Nullable Socket plain;
+  private final boolean admitted;
+  private final Patience patience;
+  private final ShortExchange shortExchange;
+
+  private State state = State.IDLE;
+  private @Nullable Exchange current;
+  private @Nullable RefusedHead refused;
+
+  /** What has been read and not used, from {@link #position} on. Usually there is nothing. */
+  private @Nullable Buffer unread;
+
+  private int position;
+  private boolean consuming;
+  private volatile boolean readingPaused;
+  private long backlogSinceNanos;
+  private volatile boolean inputEnded;
+  private @Nullable HangUpProbe probe;
+
+  private boolean resetOnClose;
+  private Occupant occupant = this;
+
+  HttpConnection(HttpServer server, Channel channel, boolean admitted) {
+    this.server = server;
+    this.channel = channel;
+    this.plain = server.plainSockets().adopt(channel);
+    this.admitted = admitted;
+    this.patience = new Patience(server.loop());
+    this.shortExchange = new ShortExchange(server, this);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    Buffer input = unread == null ? server.input().clear() : unread;
+    int at = input.extend(bytes.readableBytes());
+    bytes.readBytes(input.array(), at, input.size() - at).release();
+    consume(input);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent || event == SslCloseCompletionEvent.SUCCESS) {
+      inputEnded = true;
+      resume();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    unread = null;
+    if (current != null) {
+      current.abort();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Closing a client's connection after an unexpected exception", cause);
+    }
+    close();
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  Patience patience() {
+    return patience;
+  }
+
+  /** False if the server already had too many connections. */
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  @Override
+  public boolean isBusy() {
+    return state != State.IDLE;
+  }
+
+  private boolean speaksHttp() {
+    return occupant == this;
+  }
+
+  /** This, or what has taken the channel over. */
+  Occupant occupant() {
+    return occupant;
+  }
+
+  /** Makes an exchange of the current request. {@code head} must have bytes of its own. */
+  Exchange open(Head head) {
+    state = State.EXCHANGE;
+    current = new Exchange(server, this, head);
+    return current;
+  }
+
+  /** The current request has been read and answered in full. */
+  void onFinished() {
+    state = State.IDLE;
+    current = null;
+    patience.awaitRequest();
+    resume();
+  }
+
+  /**
+   * Goes on with what has been read, in a task of its own. Whoever has just answered is so never
+   * given the next request before it has returned.
+   */
+  void resume() {
+    if (!consuming && (unread != null || inputEnded)) {
+      consumeLater();
+    }
+  }
+
+  Sender senderOf(RequestHead request) {
+    return new Sender(server.loop(), this, request);
+  }
+
+  /** Whether the current request was read while an earlier one was being answered. */
+  boolean hasBacklog() {
+    return readingPaused;
+  }
+
+  /** Whether anything has been read after the current request, if only the end of input. */
+  boolean hasMoreInput() {
+    return inputEnded || unread != null;
+  }
+
+  /** The request that has just been read had not reached this machine whole before this time. */
+  long earliestArrivalNanos() {
+    return hasBacklog() ? backlogSinceNanos : server.pulse().readUpToNanos();
+  }
+
+  /** Keeps the probe's few bytes for the caller: the end of input no longer sets it off. */
+  HangUpProbe reserveProbe() {
+    if (probe == null) {
+      probe = new HangUpProbe(server.loop(), channel);
+    }
+    return probe;
+  }
+
+  /** Sends one more byte of the answer to {@code request} ahead. Null if that cannot be done. */
+  @Nullable ChannelFuture probe(RequestHead request) {
+    return current != null && current.owesAnswerTo(request) ? reserveProbe().sendNext() : null;
+  }
+
+  /** Gives the number of a response's bytes that could go straight to the kernel. */
+  int sendAtOnce(ByteBuffer bytes, int from, int until) {
+    return plain == null || probe != null ? 0 : PlainSockets.send(plain, bytes, from, until);
+  }
+
+  /** Writes the first bytes of a response, which the caller flushes. */
+  void beginResponse(ByteBuf bytes) {
+    if (probe != null) {
+      bytes.skipBytes(probe.stop());
+      probe = null;
+    }
+    channel.write(bytes, channel.voidPromise());
+  }
+
+  /** Leaves the channel to another protocol, whose handshake needs Netty's codec. */
+  void handOver(Response.Upgrade upgrade, RequestHead request) {
+    state = State.IDLE;
+    current = null;
+    unread = null;
+    patience.awaitService();
+    if (inputEnded) {
+      close();
+      return;
+    }
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    pauseReading(false);
+    channel.pipeline().remove(this).addLast(new HttpServerCodec());
+    occupant = upgrade.take(channel, request.toHandshake());
+    if (plain != null) {
+      PlainSockets.copyReads(channel);
+    }
+  }
+
+  void timeOut() {
+    if (current != null && current.awaitsSink()) {
+      dismiss(Code.UNAVAILABLE.because("the edge could not pass the body on in time"));
+      return;
+    }
+    dismiss(
+        Code.TOO_SLOW.because(
+            "the limit on sending each %s bytes of a body is %s s"
+                .formatted(Exchange.PROGRESS_BYTES, Patience.SENDING.toSeconds())));
+  }
+
+  @Override
+  public long stalledNanos(long nowNanos) {
+    return patience.stalledNanos(nowNanos);
+  }
+
+  @Override
+  public boolean holdsMemory() {
+    return shortExchange.holdsMemory() || (current != null && current.holdsMemory());
+  }
+
+  @Override
+  public void dismiss(Failure reason) {
+    if (state == State.GATHERING && unread != null) {
+      open(Head.of(unread));
+    }
+    refuseAtOnce();
+    if (current != null) {
+      current.cutShort(reason);
+    }
+    close();
+  }
+
+  /** The kernel keeps the setting, so it also holds if this process is killed. */
+  void resetOnClose(boolean on) {
+    if (resetOnClose != on && channel.isOpen()) {
+      resetOnClose = on;
+      channel.config().setOption(ChannelOption.SO_LINGER, on ? 0 : -1);
+    }
+  }
+
+  void close() {
+    if (resetOnClose && channel.isOpen()) {
+      // Past TLS, which would first tell the client that the stream is whole.
+      channel.pipeline().firstContext().close();
+    } else {
+      channel.close();
+    }
+  }
+
+  private void consumeLater() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          try {
+            consume(unread == null ? server.input().clear() : unread);
+          } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+          }
+        });
+  }
+
+  /** Uses as much of one request as is wanted. A client that pipelines so waits its turn. */
+  private void consume(Buffer input) {
+    if (!channel.isActive() || !speaksHttp()) {
+      return;
+    }
+    consuming = true;
+    int from = position;
+    int at = state == State.IDLE || state == State.GATHERING ? takeHead(input, from) : from;
+    if (refused != null) {
+      at = skipHead(refused, input, at);
+    }
+    if (current != null && current.wantsContent()) {
+      at = current.onBytes(input.array(), at, input.size());
+    }
+    consuming = false;
+    if (!speaksHttp()) {
+      return;
+    }
+    boolean wantsBytes = current == null ? state != State.SHORTCUT : current.wantsContent();
+    boolean hasNext = wantsBytes && at > from && at < input.size();
+    keep(input, at, /* isPart= */ wantsBytes && !hasNext);
+    pauseReading(unread != null && (hasNext || !wantsBytes));
+    if (hasNext) {
+      consumeLater();
+    } else if (inputEnded) {
+      onInputEnded(wantsBytes);
+    }
+  }
+
+  /** Gives the offset up to which it has used the input. */
+  private int takeHead(Buffer input, int from) {
+    Head head = server.parser();
+    try {
+      if (!head.parse(input.array(), from, input.size())) {
+        return from;
+      }
+    } catch (Failure malformed) {
+      refused = new RefusedHead(malformed);
+      state = State.REFUSING;
+      patience.awaitBody();
+      return from;
+    }
+    Shortcut shortcut = admitted ? shortExchange.find(head) : null;
+    long end = head.end() + head.contentLength();
+    if (shortcut != null && end <= input.size()) {
+      state = State.SHORTCUT;
+      patience.awaitService();
+      shortExchange.run(
+          shortcut, head, server.body().clear().put(input.array(), head.end(), (int) end));
+      return (int) end;
+    }
+    if (shortcut != null && end - from <= GATHERED_BYTES) {
+      if (state != State.GATHERING) {
+        state = State.GATHERING;
+        patience.awaitBody();
+      }
+      return from;
+    }
+    int body = head.end();
+    open(Head.of(head.copyTo(new Buffer()))).begin();
+    return body;
+  }
+
+  /** Gives the offset up to which it has used the input. */
+  private int skipHead(RefusedHead head, Buffer input, int from) {
+    int end = head.onBytes(input.array(), from, input.size());
+    if (server.service().refuser(new RequestHead(head.toHead(), this)) == null) {
+      refuseAtOnce();
+      return input.size();
+    }
+    if (head.hasEnded()) {
+      refused = null;
+      open(head.toHead()).refuseHead(head.reason());
+    }
+    return end;
+  }
+
+  private void refuseAtOnce() {
+    RefusedHead head = refused;
+    if (head != null) {
+      refused = null;
+      open(Head.unreadable()).onMalformed(head.reason());
+    }
+  }
+
+  /** Keeps the input from {@code at} on. A part of a request moves to the front, to be added to. */
+  private void keep(Buffer input, int at, boolean isPart) {
+    if (at == input.size()) {
+      unread = null;
+      position = 0;
+    } else if (input != unread || (isPart && at > 0)) {
+      unread = new Buffer().put(input.array(), at, input.size());
+      position = 0;
+    } else {
+      position = at;
+    }
+  }
+
+  private void pauseReading(boolean paused) {
+    if (readingPaused != paused) {
+      readingPaused = paused;
+      backlogSinceNanos = server.pulse().readUpToNanos();
+      channel.config().setAutoRead(!paused);
+    }
+  }
+
+  private void onInputEnded(boolean wantsBytes) {
+    if (wantsBytes) {
+      refuseAtOnce();
+      if (current != null) {
+        current.sendDeferred();
+      }
+      close();
+    } else if (probe == null && owesAnswer()) {
+      reserveProbe().repeat();
+    }
+  }
+
+  /** Whether a request has been read, and its answer has not begun. */
+  private boolean owesAnswer() {
+    return current == null ? state == State.SHORTCUT && !holdsMemory() : current.awaitsAnswer();
+  }
+
+  private CompletableFuture<?> checkIfOwed() {
+    return owesAnswer() ? reserveProbe().check() : completedFuture(null);
+  }
+}

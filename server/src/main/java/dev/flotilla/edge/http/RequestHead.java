@@ -1,0 +1,151 @@
+package dev.flotilla.edge.http;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.flotilla.runtime.Failure.Code;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The head of a request. Whatever is absent reads as empty. */
+public final class RequestHead {
+  private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
+  private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdef").precomputed();
+  private static final CharMatcher NAME =
+      CharMatcher.inRange('a', 'z').or(CharMatcher.anyOf("0123456789.-")).precomputed();
+  private static final Pattern SIZE = Pattern.compile("\\d{1,20}[A-Za-z]{1,3}");
+  private static final int MAX_NAME_LENGTH = 64;
+  private static final int MAX_SHOWN_SEGMENTS = 10;
+
+  private final Head head;
+  private final HttpHeaders headers = new DefaultHttpHeaders();
+  private final HttpConnection connection;
+  private final Channel channel;
+  private final QueryStringDecoder uri;
+  private final List<String> path;
+
+  RequestHead(Head head, HttpConnection connection) {
+    this.connection = connection;
+    this.channel = connection.channel();
+    this.head = head;
+    this.uri = new QueryStringDecoder(head.target());
+    head.forEachField(headers::add);
+    this.path = SEGMENTS.splitToList(uri.rawPath());
+  }
+
+  /** False once the client is known to have hung up. A change needs more: see {@link Sender}. */
+  public boolean isAwaited() {
+    return channel.isActive();
+  }
+
+  public HangUpCheck hangUpCheck() {
+    return connection.hangUpCheck;
+  }
+
+  public Sender sender() {
+    return connection.senderOf(this);
+  }
+
+  /** A {@code HEAD} reads as a {@code GET}. The server leaves the answer's body out. */
+  public String method() {
+    return wantsBody() ? head.method() : "GET";
+  }
+
+  boolean wantsBody() {
+    return !head.method().equals("HEAD");
+  }
+
+  HttpVersion version() {
+    return head.isHttp10() ? HttpVersion.HTTP_1_0 : HttpVersion.HTTP_1_1;
+  }
+
+  FullHttpRequest toHandshake() {
+    FullHttpRequest handshake = new DefaultFullHttpRequest(version(), HttpMethod.GET, "/");
+    handshake.headers().set(headers);
+    return handshake;
+  }
+
+  /** The segments of the path. No name needs an escape, so none is decoded. */
+  public List<String> path() {
+    return path;
+  }
+
+  /** Whether {@code text} looks like a name, a number or a size. No token or secret does. */
+  public static boolean isPlain(String text) {
+    if (text.isEmpty() || text.length() > MAX_NAME_LENGTH) {
+      return false;
+    }
+    return NAME.matchesAllOf(text) ? !isLikeSecret(text) : SIZE.matcher(text).matches();
+  }
+
+  /** Whether {@code text} has the form of a generated secret, which a name may have too. */
+  public static boolean isLikeSecret(String text) {
+    return text.length() == MAX_NAME_LENGTH && HEX.matchesAllOf(text);
+  }
+
+  /** The path for a log, where a token that strayed into it must not show. */
+  public String safePath() {
+    return safePath(RequestHead::isPlain);
+  }
+
+  public String safePath(Predicate<String> isShown) {
+    return path().stream()
+        .limit(MAX_SHOWN_SEGMENTS)
+        .map(segment -> isShown.test(segment) ? segment : "*")
+        .collect(Collectors.joining("/", "/", ""));
+  }
+
+  /** The IP address at the other end of the connection. */
+  public String address() {
+    return channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";
+  }
+
+  public boolean acceptsGzip() {
+    return headers.containsValue(HttpHeaderNames.ACCEPT_ENCODING, "gzip", true);
+  }
+
+  public String header(CharSequence name) {
+    return headers.get(name, "");
+  }
+
+  public String bearerToken() {
+    return head.bearerToken();
+  }
+
+  public String idempotencyKey() {
+    return head.idempotencyKey();
+  }
+
+  public Optional<String> parameter(String name) {
+    return parameters().getOrDefault(name, List.of()).stream().findFirst();
+  }
+
+  /** Every query parameter, with each value that it was given. */
+  public Map<String, List<String>> parameters() {
+    try {
+      return uri.parameters();
+    } catch (IllegalArgumentException e) {
+      // The library's message quotes the URL, in which a client may have put a token.
+      throw Code.BAD_REQUEST.because("the query string is malformed: it has a bad % escape");
+    }
+  }
+
+  @Override
+  public String toString() {
+    return method() + " " + Ascii.truncate(uri.rawPath(), 200, "...");
+  }
+}

@@ -1,0 +1,138 @@
+package dev.flotilla.edge.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Pieces;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one response to a connection, no faster than the client takes it. */
+final class ResponseWriter {
+  private static final byte[] NOTHING = {};
+
+  private final Budget budget;
+  private final HttpConnection connection;
+  private final @Nullable Pieces rest;
+  private final boolean chunked;
+  private final CompletableFuture<Void> sent = new CompletableFuture<>();
+
+  private ResponseWriter(
+      Budget budget, HttpConnection connection, @Nullable Pieces rest, boolean chunked) {
+    this.budget = budget;
+    this.connection = connection;
+    this.rest = rest;
+    this.chunked = chunked;
+  }
+
+  /** Fails if the response was cut short, by the client or by its own source. */
+  static CompletableFuture<Void> send(
+      Budget budget, HttpConnection connection, Response response, boolean withBody) {
+    Pieces rest = response.rest();
+    boolean chunked = withBody && HttpUtil.isTransferEncodingChunked(response.head());
+    ResponseWriter reply = new ResponseWriter(budget, connection, withBody ? rest : null, chunked);
+    connection.beginResponse(Unpooled.wrappedBuffer(encode(response.head())));
+    Blocks blocks = response.blocks();
+    if (!withBody) {
+      response.discardBody();
+      reply.write(NOTHING);
+    } else if (blocks == null) {
+      reply.write(response.body());
+    } else {
+      reply.write(blocks, response.account());
+    }
+    return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
+  }
+
+  private static byte[] encode(HttpResponse head) {
+    return (encodeLines(head) + "\r\n").getBytes(ISO_8859_1);
+  }
+
+  /** All of a head but the empty line that ends it. */
+  static String encodeLines(HttpResponse head) {
+    StringBuilder text = new StringBuilder("HTTP/1.1 ").append(head.status()).append("\r\n");
+    head.headers()
+        .forEach(it -> text.append(it.getKey()).append(": ").append(it.getValue()).append("\r\n"));
+    return text.toString();
+  }
+
+  private void write(Blocks blocks, long account) {
+    int length = blocks.size();
+    budget.holdAnswer(account, length);
+    connection.patience().awaitTaking();
+    writeBlock(
+        blocks,
+        () -> {
+          blocks.release();
+          budget.releaseAnswer(account, length);
+        });
+  }
+
+  /** One in each task, since the loop may have to encrypt it. */
+  private void writeBlock(Blocks blocks, Runnable release) {
+    ByteBuf block = blocks.take();
+    boolean isLast = blocks.isEmpty();
+    connection
+        .channel()
+        .writeAndFlush(block)
+        .addListener(write -> {
+          if (!write.isSuccess()) {
+            release.run();
+            sent.completeExceptionally(write.cause());
+          } else if (isLast) {
+            release.run();
+            sent.complete(null);
+          } else {
+            connection.channel().eventLoop().execute(() -> writeBlock(blocks, release));
+          }
+        });
+  }
+
+  private void write(byte[] piece) {
+    Pieces more = rest != null && rest.hasNext() ? rest : null;
+    int length = piece.length;
+    budget.hold(length);
+    connection.patience().awaitTaking();
+    connection
+        .channel()
+        .writeAndFlush(chunked ? chunk(piece, more == null) : Unpooled.wrappedBuffer(piece))
+        .addListener(write -> {
+          budget.release(length);
+          if (!write.isSuccess()) {
+            sent.completeExceptionally(write.cause());
+          } else if (more == null) {
+            sent.complete(null);
+          } else {
+            writeNext(more);
+          }
+        });
+  }
+
+  /** An empty piece makes no chunk, since that would end the body. */
+  private static ByteBuf chunk(byte[] piece, boolean isLast) {
+    String before = piece.length == 0 ? "" : Integer.toHexString(piece.length) + "\r\n";
+    String after = (piece.length == 0 ? "" : "\r\n") + (isLast ? "0\r\n\r\n" : "");
+    return Unpooled.wrappedBuffer(before.getBytes(ISO_8859_1), piece, after.getBytes(ISO_8859_1));
+  }
+
+  private void writeNext(Pieces more) {
+    connection.patience().awaitService();
+    completedFuture(more)
+        .thenCompose(Pieces::next)
+        .whenCompleteAsync(
+            (piece, thrown) -> {
+              if (thrown == null) {
+                write(piece);
+              } else {
+                sent.completeExceptionally(Failure.of(thrown));
+              }
+            },
+            // Not at once, or a source that is always ready would recurse and keep the loop.
+            connection.channel().eventLoop());
+  }
+}

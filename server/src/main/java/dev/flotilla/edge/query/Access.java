@@ -1,0 +1,76 @@
+package dev.flotilla.edge.query;
+
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Grant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leave to query one database. It is worth keeping for a client's next query, because it remembers
+ * where the database last answered. Its object and its group judge each query all the same.
+ */
+public final class Access {
+  private final DatabaseName name;
+  private final Grant grant;
+  private final @Nullable Route route;
+  private final int groupGeneration;
+  private final Tokens.@Nullable Verified token;
+
+  /** Only the node's loop writes it. */
+  volatile @Nullable Route lastRoute;
+
+  /**
+   * @param route carried by a database token; without one the name is looked up
+   * @param groupGeneration of a group token
+   */
+  public Access(DatabaseName name, Grant grant, @Nullable Route route, int groupGeneration) {
+    this(name, grant, route, groupGeneration, null);
+  }
+
+  Access(
+      DatabaseName name,
+      Grant grant,
+      @Nullable Route route,
+      int groupGeneration,
+      Tokens.@Nullable Verified token) {
+    this.name = name;
+    this.grant = grant;
+    this.route = route;
+    this.groupGeneration = groupGeneration;
+    this.token = token;
+  }
+
+  /** Throws {@code UNAUTHORIZED} if its token has expired since. Any thread may call it. */
+  public Access checkCurrent() {
+    if (token != null) {
+      token.checkCurrent();
+    }
+    return this;
+  }
+
+  /** The same leave, for this one database even if its name passes to another. */
+  public Access pinnedTo(Route database) {
+    if (route != null && !route.getId().equals(database.getId())) {
+      throw Code.FORBIDDEN.because("the token belongs to another database");
+    }
+    return new Access(name, grant, database, groupGeneration, token);
+  }
+
+  public DatabaseName name() {
+    return name;
+  }
+
+  public Grant grant() {
+    return grant;
+  }
+
+  public @Nullable Route route() {
+    return route;
+  }
+
+  public int groupGeneration() {
+    return groupGeneration;
+  }
+}

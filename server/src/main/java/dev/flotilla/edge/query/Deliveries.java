@@ -1,0 +1,126 @@
+package dev.flotilla.edge.query;
+
+import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.NumberedTable;
+import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.shard.QueryPort;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.shard.Attempt;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an edge's {@link Delivery}s share. It numbers their attempts, and speaks for those that are
+ * under way when a host asks about them.
+ */
+public final class Deliveries implements EdgeInquiries.Edge {
+  /** Added to a request's running time, for finding a leader and for replication. */
+  private static final Duration SLACK = Duration.ofSeconds(4);
+
+  /** How often this node's own host is checked for attempts that are overdue. */
+  private static final Duration SWEEP = Duration.ofMillis(250);
+
+  public final NodeContext context;
+  final ShardClient shards;
+  public final QueryPort port;
+  final Counter settlements;
+  final long edge;
+
+  /** Within which a query must be answered, however many routes it is sent along. */
+  final long timeoutNanos;
+
+  /** By the number of the attempt. One that ends at once is never here, unless it is settled. */
+  private final NumberedTable<Delivery> underWay = new NumberedTable<>();
+
+  private long lastNumber;
+  private boolean sweeping;
+
+  public Deliveries(NodeContext context, ShardClient shards, QueryPort port) {
+    this.context = context;
+    this.shards = shards;
+    this.port = port;
+    this.timeoutNanos = SLACK.plusMillis(context.limits().requestMillis()).toNanos();
+    this.settlements = context.metrics().counter("flotilla.edge.settlements");
+    this.edge = context.random().nextLong();
+    port.inquiries().answerFor(this);
+  }
+
+  long nextNumber() {
+    return ++lastNumber;
+  }
+
+  void add(long number, Delivery delivery) {
+    underWay.put(number, delivery);
+    sweepLater();
+  }
+
+  void remove(long number) {
+    underWay.remove(number);
+  }
+
+  private void sweepLater() {
+    if (!sweeping && underWay.size() > 0) {
+      sweeping = true;
+      context.loop().schedule(SWEEP, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    long now = context.loop().nanoTime();
+    underWay.removeAll(delivery -> delivery.isOverdueAtOwnHost(now)).forEach(Delivery::abandon);
+    sweeping = false;
+    sweepLater();
+  }
+
+  @Override
+  public boolean hasMade(Attempt attempt) {
+    return attempt.getEdge() == edge;
+  }
+
+  @Override
+  public boolean awaits(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    return delivery != null && delivery.isAwaited();
+  }
+
+  @Override
+  public boolean isUnsure(Attempt attempt) {
+    return hangUpCheckOf(attempt).isNeeded();
+  }
+
+  @Override
+  public CompletableFuture<?> checkClient(Attempt attempt) {
+    return hangUpCheckOf(attempt).run().whenCompleteAsync((_, _) -> {}, context.loop());
+  }
+
+  private HangUpCheck hangUpCheckOf(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    return delivery == null ? HangUpCheck.NONE : delivery.hangUpCheck();
+  }
+
+  @Override
+  public boolean isRevoked(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    return delivery != null && delivery.isRevoked();
+  }
+
+  @Override
+  public boolean knows(Attempt attempt) {
+    return deliveryOf(attempt) != null;
+  }
+
+  @Override
+  public void onHeavy(Attempt attempt) {
+    Delivery delivery = deliveryOf(attempt);
+    if (delivery != null) {
+      delivery.markHeavy();
+    }
+  }
+
+  private @Nullable Delivery deliveryOf(Attempt attempt) {
+    return hasMade(attempt) ? underWay.get(attempt.getNumber()) : null;
+  }
+}

@@ -1,0 +1,374 @@
+package dev.flotilla.edge.query;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Redirect.Advice;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.shard.Detours;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.shard.LeaderSearch;
+import dev.flotilla.shard.QueryCodec;
+import dev.flotilla.transport.Call;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Detour;
+import dev.flotilla.wire.shard.Settle;
+import dev.flotilla.wire.shard.Settlement;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a pipeline to its shard so that it is applied at most once, and usually answered even if
+ * the leader is lost. It is used again for one pipeline after another, on the node's loop.
+ *
+ * <p>An attempt whose outcome is unknown is never just repeated. The shard's leader is asked to
+ * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
+ * first answer comes back. If it did not, it never will, and a new attempt is safe. Even so, none
+ * follows an attempt that was heavy if its leader fell silent: it may be what killed that one, and
+ * would kill the next.
+ */
+final class Delivery extends QueryCall implements Call {
+  /** Whoever the pipeline is sent for. */
+  interface Sender {
+    /** Whether anyone would still get the answer. */
+    boolean isAwaited();
+
+    HangUpCheck hangUpCheck();
+
+    /** Why its token is no longer good, or null. */
+    @Nullable Failure revocation();
+
+    /** It may be called from within the host. See {@link QueryCall#succeed}. */
+    void onDelivered(Buffer answer);
+
+    void onUndelivered(Failure failure);
+
+    /** Ends the stream of the pipeline's baton, in place of the pipeline. */
+    void closeStream();
+  }
+
+  /** The calls that one pipeline may make, attempts and settlements together. */
+  private static final int MAX_CALLS = 8;
+
+  /** A clock may run a fifth slower than another, which then counts a quarter more. */
+  private static final int DRIFT_DIVISOR = 4;
+
+  /** A pipeline that has waited for longer than this has its token checked again as it is sent. */
+  private static final long PROMPT_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Who has the attempt. */
+  private enum Holder {
+    NOBODY,
+    /** This node's host, which has not returned yet. */
+    STACK,
+    OWN_HOST,
+    NETWORK,
+    /** This node's host, past the deadline. It may still look at the fields, so they must stay. */
+    ABANDONED
+  }
+
+  private final Deliveries deliveries;
+  private final Loop loop;
+  private final Sender sender;
+  private final LeaderSearch search;
+
+  private Holder holder = Holder.NOBODY;
+  private long deadlineNanos;
+  private long sentNanos;
+  private int calls;
+  private boolean heavy;
+
+  Delivery(Deliveries deliveries, Sender sender) {
+    this.deliveries = deliveries;
+    this.loop = deliveries.context.loop();
+    this.sender = sender;
+    this.edge = deliveries.edge;
+    this.edgeNode = deliveries.context.name();
+    this.search =
+        new LeaderSearch(deliveries.shards, ShardCalls.QUERY) {
+          @Override
+          protected void send(String node, long leftNanos) {
+            sendTo(node, leftNanos);
+          }
+
+          @Override
+          protected void sendByDetour(String follower, Detour.Builder detour, long leftNanos) {
+            sendThrough(follower, detour, leftNanos);
+          }
+
+          @Override
+          protected void giveUp(Failure failure) {
+            onAttemptFailed(failure);
+          }
+        };
+  }
+
+  /** Starts the time for a new pipeline. */
+  void begin(long nowNanos) {
+    checkState(holder == Holder.NOBODY, "a delivery is used again while %s has it", holder);
+    deadlineNanos = nowNanos + deliveries.timeoutNanos;
+  }
+
+  void send(Route destination, long nowNanos) {
+    route = destination;
+    calls = 0;
+    heavy = false;
+    if (mayCall(nowNanos)) {
+      attempt(nowNanos);
+    } else {
+      sender.onUndelivered(Forwarding.notAgain("the database was not reached in time"));
+    }
+  }
+
+  boolean isReusable() {
+    return holder == Holder.NOBODY;
+  }
+
+  boolean isAwaited() {
+    return holder != Holder.NOBODY && sender.isAwaited() && !isRevoked();
+  }
+
+  HangUpCheck hangUpCheck() {
+    return sender.hangUpCheck();
+  }
+
+  boolean isRevoked() {
+    return sender.revocation() != null;
+  }
+
+  void markHeavy() {
+    heavy |= holder != Holder.NOBODY;
+  }
+
+  /** The network keeps the time of the calls that it has. */
+  boolean isOverdueAtOwnHost(long nowNanos) {
+    return holder == Holder.OWN_HOST && nowNanos - deadlineNanos >= 0;
+  }
+
+  void abandon() {
+    holder = Holder.ABANDONED;
+    search.onFailed(Code.OUTCOME_UNKNOWN.because("the database did not answer in time"));
+  }
+
+  private void attempt(long nowNanos) {
+    calls++;
+    sentNanos = nowNanos;
+    attempt = deliveries.nextNumber();
+    search.start(route.getShard(), nowNanos, deadlineNanos);
+  }
+
+  /** It may have waited in line, for its route or for a leader. False if that has ended it. */
+  private boolean getReady(long leftNanos) {
+    if (!sender.isAwaited() && (baton.isEmpty() || !Queries.isClose(requests))) {
+      // A repeat with the same key may still want the stream.
+      if (!baton.isEmpty() && idempotencyKey.isEmpty()) {
+        sender.closeStream();
+      }
+      sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
+      return false;
+    }
+    Failure revoked =
+        deliveries.timeoutNanos - leftNanos > PROMPT_NANOS ? sender.revocation() : null;
+    if (revoked != null) {
+      sender.onUndelivered(revoked);
+      return false;
+    }
+    patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
+    era = knownEra();
+    return true;
+  }
+
+  private int knownEra() {
+    return deliveries.shards.directory().era(route.getShard());
+  }
+
+  private void sendTo(String node, long leftNanos) {
+    if (!getReady(leftNanos)) {
+      return;
+    }
+    if (node.equals(edgeNode)) {
+      holder = Holder.STACK;
+      deliveries.port.host().handle(this);
+      if (holder == Holder.STACK) {
+        holder = Holder.OWN_HOST;
+        deliveries.add(attempt, this);
+      }
+    } else {
+      holder = Holder.NETWORK;
+      deliveries.add(attempt, this);
+      deliveries.context.network().call(node, this);
+    }
+  }
+
+  private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {
+    if (!getReady(leftNanos)) {
+      return;
+    }
+    holder = Holder.NETWORK;
+    deliveries.add(attempt, this);
+    Buffer request = new Buffer();
+    writeRequest(request);
+    detour.setEdge(edge).setAccount(account()).setRequest(request.toByteString());
+    Futures.on(
+        loop,
+        Detours.call(deliveries.context, follower, detour, leftNanos),
+        answer -> succeed(Buffer.wrap(answer.toByteArray())),
+        this::fail);
+  }
+
+  @Override
+  public void succeed(Buffer answer) {
+    if (takeBack()) {
+      search.onAnswered();
+      if (!sender.isAwaited() && leavesWriteLock(answer)) {
+        // Settling ends the stream that it left, unless a repeat has been given the baton too.
+        var _ = callSettle();
+      }
+      sender.onDelivered(answer);
+    }
+  }
+
+  private static boolean leavesWriteLock(Buffer answer) {
+    WireReader fields = new WireReader().open(answer);
+    return fields.next(Answer.BATON_FIELD_NUMBER) && fields.string().contains(BatonMarks.WRITING);
+  }
+
+  /** It goes on in a task, because that may call the host, which may be what has called this. */
+  @Override
+  public void fail(Failure failure) {
+    if (takeBack()) {
+      loop.execute(() -> search.onFailed(failure));
+    }
+  }
+
+  /** False if nobody waits for the attempt any more. */
+  private boolean takeBack() {
+    switch (holder) {
+      case NOBODY -> throw new IllegalStateException("an attempt has ended twice");
+      case OWN_HOST, NETWORK -> deliveries.remove(attempt);
+      case STACK -> {}
+      case ABANDONED -> {
+        return false;
+      }
+    }
+    holder = Holder.NOBODY;
+    return true;
+  }
+
+  private void onAttemptFailed(Failure failure) {
+    long now = loop.nanoTime();
+    heavy &= failure.redirect() != Advice.LEADER_LIVES;
+    if (failure.code() == Code.OUTCOME_UNKNOWN && mayCall(now)) {
+      settle(failure);
+    } else if (failure.code() == Code.FENCED && mayCall(now)) {
+      attempt(now);
+    } else {
+      // A host drops what this edge no longer awaits, and does not know why.
+      Failure revoked = failure.code() == Code.UNAVAILABLE ? sender.revocation() : null;
+      sender.onUndelivered(revoked != null ? revoked : failure);
+    }
+  }
+
+  private void settle(Failure unknown) {
+    calls++;
+    // It may still be running, and its host asks about its token.
+    deliveries.add(attempt, this);
+    Futures.on(
+        loop,
+        callSettle(),
+        settlement -> {
+          deliveries.remove(attempt);
+          onSettled(settlement, unknown);
+        },
+        failure -> {
+          deliveries.remove(attempt);
+          if (failure.code() == Code.OUTCOME_UNKNOWN) {
+            onAttemptFailed(unknown);
+          } else {
+            sender.onUndelivered(unknown);
+          }
+        });
+  }
+
+  private CompletableFuture<Settlement> callSettle() {
+    deliveries.settlements.increment();
+    Settle settle =
+        Settle.newBuilder()
+            .setRoute(route)
+            .setAttempt(toAttempt())
+            .setBaton(baton)
+            .setEra(knownEra())
+            .build();
+    Duration left = Duration.ofNanos(deadlineNanos - loop.nanoTime());
+    return deliveries.shards.call(route.getShard(), ShardCalls.SETTLE, settle, left);
+  }
+
+  private void onSettled(Settlement settlement, Failure unknown) {
+    long now = loop.nanoTime();
+    long elapsed = now - sentNanos;
+    if (settlement.getApplied().hasAnswer()) {
+      sender.onDelivered(Buffer.wrap(settlement.getApplied().getAnswer().toByteArray()));
+    } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
+      sender.onUndelivered(unknown);
+    } else if (heavy) {
+      sender.onUndelivered(
+          Forwarding.notAgain(
+              "the database's leader was lost while it ran this long request, which changed"
+                  + " nothing and was not sent again"));
+    } else if (mayCall(now)) {
+      // With a baton, this runs only if the lost attempt left nothing on the stream that matters.
+      attempt(now);
+    } else {
+      sender.onUndelivered(Code.UNAVAILABLE.because("the database's leader keeps being lost"));
+    }
+  }
+
+  private boolean mayCall(long nowNanos) {
+    return calls < MAX_CALLS && deadlineNanos - nowNanos >= SECONDS.toNanos(1);
+  }
+
+  // As a call to another node.
+
+  @Override
+  public Method<?, ?> method() {
+    return ShardCalls.QUERY;
+  }
+
+  @Override
+  public long deadlineNanos() {
+    return deadlineNanos;
+  }
+
+  @Override
+  public int requestBytes() {
+    return requests.size();
+  }
+
+  @Override
+  public void writeRequest(Buffer out) {
+    QueryCodec.write(this, out);
+  }
+
+  @Override
+  public void onAnswer(Buffer answer) {
+    succeed(answer);
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    fail(failure);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.flotilla.edge.query;
+
+import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Route;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes a future of one pipeline. It completes in a task, so what follows may start another. */
+public final class FutureAnswer implements QueryListener {
+  public final CompletableFuture<Queries.Result> result = new CompletableFuture<>();
+  private final Loop loop;
+  private final Queries.Caller caller;
+
+  public FutureAnswer(Loop loop, Queries.Caller caller) {
+    this.loop = loop;
+    this.caller = caller;
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return caller.waits().getAsBoolean();
+  }
+
+  @Override
+  public HangUpCheck hangUpCheck() {
+    return caller.hangUpCheck();
+  }
+
+  @Override
+  public void onAnswer(Route database, Buffer answer) {
+    Queries.Result taken = new Queries.Result(database, answer.take());
+    loop.execute(() -> result.complete(taken));
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    loop.execute(() -> result.completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,235 @@
+package dev.flotilla.edge.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.edge.locate.AccountCache;
+import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.locate.Locator;
+import dev.flotilla.host.leader.Grants;
+import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.hrana.Nothing;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes pipelines to their databases. Nothing here calls the central region. */
+public final class Queries {
+
+  /**
+   * The client of one request.
+   *
+   * @param idempotencyKey empty if it gave none
+   * @param waits false once it has hung up, so that a write that is still queued may be dropped
+   * @param endsWithEdge whether the edge keeps its batons, so that no other edge can go on
+   */
+  public record Caller(
+      String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck, boolean endsWithEdge) {
+    public Caller(String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck) {
+      this(idempotencyKey, waits, hangUpCheck, /* endsWithEdge= */ false);
+    }
+
+    public Caller(String idempotencyKey, BooleanSupplier waits) {
+      this(idempotencyKey, waits, HangUpCheck.NONE);
+    }
+
+    public static Caller onWebSocket(BooleanSupplier isOpen) {
+      return new Caller("", isOpen, HangUpCheck.NONE, /* endsWithEdge= */ true);
+    }
+  }
+
+  /** An object's encoded answer, and the database that gave it. */
+  public record Result(Route database, Buffer answer) {
+    public String databaseId() {
+      return database.getId();
+    }
+  }
+
+  /** For what an edge sends of its own accord. */
+  public static final Caller THE_EDGE = new Caller("", () -> true);
+
+  private static final PipelineRequest CLOSE =
+      PipelineRequest.newBuilder()
+          .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()))
+          .build();
+
+  /** It outlasts a failover. */
+  private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(30);
+
+  public final Deliveries deliveries;
+  private final Tokens tokens;
+  private final Locator locator;
+  private final AccountCache accounts;
+
+  public Queries(Tokens tokens, Locator locator, AccountCache accounts, Deliveries deliveries) {
+    this.tokens = tokens;
+    this.locator = locator;
+    this.accounts = accounts;
+    this.deliveries = deliveries;
+  }
+
+  /** A pipeline that only closes its stream. */
+  public static Buffer closeRequest() {
+    return Buffer.of(CLOSE);
+  }
+
+  static boolean isClose(Buffer requests) {
+    return requests.size() == CLOSE.getSerializedSize()
+        && requests.toByteString().equals(CLOSE.toByteString());
+  }
+
+  /**
+   * Throws a failure unless {@code token} may query the database at {@code address}. Any thread may
+   * call it.
+   */
+  public Access authorize(String token, Address address) {
+    Tokens.Verified verified = tokens.open(token);
+    Claims claims = verified.claims();
+    if (!address.slug().isEmpty() && !address.slug().equals(claims.slug())) {
+      throw Code.FORBIDDEN.because("the token belongs to another organization");
+    }
+    Grant.Builder grant = Grant.newBuilder().setAccount(claims.account());
+    return switch (claims) {
+      case Claims.ForDatabase database -> {
+        if (!address.name().isEmpty() && !address.name().equals(database.name())) {
+          throw Code.FORBIDDEN.because("the token belongs to another database");
+        }
+        yield new Access(
+            new DatabaseName(claims.account(), database.name()),
+            grant
+                .setReadOnly(database.readOnly())
+                .setTokenGeneration(database.generation())
+                .build(),
+            database.route(),
+            0,
+            verified);
+      }
+      case Claims.ForGroup group -> {
+        if (address.name().isEmpty()) {
+          throw Code.BAD_REQUEST.because(
+              "the URL names no database: with a group token it must be /db/%s/NAME/, with the final slash"
+                  .formatted(claims.slug()));
+        }
+        grant.setGroup(group.group()).setGroupId(group.groupId()).setReadOnly(group.readOnly());
+        yield new Access(
+            new DatabaseName(claims.account(), address.name()),
+            grant.build(),
+            null,
+            group.generation(),
+            verified);
+      }
+      case Claims.Api _ ->
+          throw Code.FORBIDDEN.because(
+              "an API token cannot run SQL: use it to mint a database or group token");
+    };
+  }
+
+  /**
+   * Runs {@code requests} on the stream of {@code baton}, or on a new one if that is empty. If a
+   * pipeline with the caller's key has written, gives its answer again.
+   */
+  public CompletableFuture<Result> run(
+      Access access, String baton, Buffer requests, Caller caller) {
+    Loop loop = deliveries.context.loop();
+    FutureAnswer client = new FutureAnswer(loop, caller);
+    RoutedQuery query = new RoutedQuery(this, client, caller.endsWithEdge());
+    query.prepare(access, baton, requests, caller.idempotencyKey());
+    query.submit(loop.nanoTime());
+    return client.result;
+  }
+
+  /**
+   * Where a query can go with no waiting: the last route, unless the token may have been revoked
+   * with its group's. Any thread may ask.
+   */
+  public @Nullable Route readyRoute(Access access) {
+    if (!access.grant().hasGroup()) {
+      return access.lastRoute;
+    }
+    Group group = accounts.freshGroup(access.grant().getAccount(), access.grant().getGroup());
+    return group == null || isRotated(access, group) ? null : access.lastRoute;
+  }
+
+  /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
+  public <T> CompletableFuture<T> onObject(
+      Access access, Function<Route, CompletableFuture<T>> attempt) {
+    return checkToken(access).thenCompose(_ -> locate(access, attempt));
+  }
+
+  /** For an answer that is handed out over time. It fails if a query would now be turned away. */
+  public CompletableFuture<Void> recheck(Access access) {
+    return onObject(
+            access,
+            route ->
+                deliveries.shards.call(
+                    route.getShard(), ShardCalls.DESCRIBE, route, RECHECK_TIMEOUT))
+        .thenAccept(object -> Grants.checkRead(access.grant(), object.getDatabase()));
+  }
+
+  /** For a query that waits. Null unless its token is known to have expired or been rotated. */
+  @Nullable Failure revocation(Access access) {
+    CompletableFuture<Void> check = checkToken(access);
+    Failure failure = check.isCompletedExceptionally() ? Failure.of(check.exceptionNow()) : null;
+    return failure != null && failure.code() == Code.UNAUTHORIZED ? failure : null;
+  }
+
+  private <T> CompletableFuture<T> locate(
+      Access access, Function<Route, CompletableFuture<T>> attempt) {
+    Route route = access.route();
+    if (route == null) {
+      return locator.call(access.name(), attempt);
+    }
+    return locator
+        .call(access.name(), route, attempt)
+        .exceptionallyCompose(
+            thrown -> failedFuture(explain(Failure.of(thrown), access.name(), route)));
+  }
+
+  /** An object knows when its own tokens are rotated, but neither of its group's nor of expiry. */
+  private CompletableFuture<Void> checkToken(Access access) {
+    try {
+      access.checkCurrent();
+    } catch (Failure expired) {
+      return failedFuture(expired);
+    }
+    Grant grant = access.grant();
+    if (!grant.hasGroup()) {
+      return completedFuture(null);
+    }
+    return accounts
+        .group(grant.getAccount(), grant.getGroup())
+        .thenAccept(group -> {
+          if (isRotated(access, group)) {
+            throw Code.UNAUTHORIZED.because("the group's tokens have been rotated; mint a new one");
+          }
+        });
+  }
+
+  private Failure explain(Failure failure, DatabaseName name, Route route) {
+    if (failure.code() != Code.NOT_FOUND) {
+      return failure;
+    }
+    return locator.knowsLater(name, route)
+        ? Code.FORBIDDEN.because("the token belongs to an earlier database named " + name.name())
+        : Code.NOT_FOUND.because("this token's database, " + name.name() + ", has been deleted");
+  }
+
+  private static boolean isRotated(Access access, Group group) {
+    return group.getTokenGeneration() > access.groupGeneration()
+        && group.getId().equals(access.grant().getGroupId());
+  }
+}

@@ -1,0 +1,170 @@
+package dev.flotilla.edge.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.catalog.Route;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one pipeline after another to its database. Each goes straight to where its {@link
+ * Access} was last answered, by plain calls. Only if that is not known, or the database is not
+ * there, is it searched for. But for {@link #prepare}, use it on the node's loop only.
+ */
+public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
+  private final Queries queries;
+  private final Loop loop;
+  private final QueryListener client;
+  private final Delivery delivery;
+  private @Nullable Access access;
+
+  /** During a search, the outcome of the route that is being tried. */
+  private @Nullable CompletableFuture<Buffer> trial;
+
+  /** Why the last route failed, so that a search that starts with it need not try it again. */
+  private @Nullable Failure refusal;
+
+  public RoutedQuery(Queries queries, QueryListener client, boolean endsWithEdge) {
+    this.queries = queries;
+    this.loop = queries.deliveries.context.loop();
+    this.client = client;
+    this.delivery = new Delivery(queries.deliveries, this);
+    delivery.endsWithEdge = endsWithEdge;
+  }
+
+  /** If a pipeline with the same key and requests has written, its answer is given again. */
+  public void prepare(Access next, String baton, Buffer requests, String idempotencyKey) {
+    access = next;
+    delivery.grant = next.grant();
+    delivery.baton = baton;
+    delivery.requests = requests;
+    boolean keyed = !idempotencyKey.isEmpty();
+    delivery.idempotencyKey = keyed ? Fingerprints.of(idempotencyKey, requests) : "";
+    delivery.formerKey = keyed ? Fingerprints.asSpelled(idempotencyKey, requests) : "";
+  }
+
+  public void submit(long nowNanos) {
+    delivery.begin(nowNanos);
+    queries.deliveries.port.scheduler().submit(this, nowNanos);
+  }
+
+  /** False if a host may still look at it, or at its requests. */
+  public boolean isReusable() {
+    return delivery.isReusable();
+  }
+
+  @Override
+  public long account() {
+    return delivery.grant.getAccount();
+  }
+
+  @Override
+  public boolean continuesStream() {
+    return !delivery.baton.isEmpty();
+  }
+
+  @Override
+  public void refuse(Failure overloaded) {
+    client.onFailure(overloaded);
+  }
+
+  @Override
+  public void run() {
+    Route route = queries.readyRoute(access());
+    if (route != null) {
+      delivery.send(route, loop.nanoTime());
+    } else {
+      search();
+    }
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return client.isAwaited();
+  }
+
+  @Override
+  public HangUpCheck hangUpCheck() {
+    return client.hangUpCheck();
+  }
+
+  @Override
+  public @Nullable Failure revocation() {
+    return queries.revocation(access());
+  }
+
+  @Override
+  public void onDelivered(Buffer answer) {
+    if (trial == null) {
+      client.onAnswer(delivery.route, answer);
+    } else {
+      endTrial().complete(answer.take());
+    }
+  }
+
+  @Override
+  public void onUndelivered(Failure failure) {
+    if (trial != null) {
+      endTrial().completeExceptionally(failure);
+    } else if (failure.code() == Code.NOT_FOUND || Forwarding.mayBeElsewhere(failure)) {
+      access().lastRoute = null;
+      refusal = failure;
+      search();
+    } else {
+      client.onFailure(failure);
+    }
+  }
+
+  @Override
+  public void closeStream() {
+    Access owner = access();
+    String baton = delivery.baton;
+    loop.execute(() -> queries.run(owner, baton, Queries.closeRequest(), Queries.THE_EDGE));
+  }
+
+  private void search() {
+    Futures.on(
+        loop,
+        queries.onObject(access(), this::tryRoute),
+        answer -> {
+          access().lastRoute = delivery.route;
+          client.onAnswer(delivery.route, answer);
+        },
+        failure -> {
+          refusal = null;
+          client.onFailure(failure);
+        });
+  }
+
+  private CompletableFuture<Buffer> tryRoute(Route route) {
+    Failure known = refusal;
+    refusal = null;
+    if (known != null && route.equals(delivery.route)) {
+      return failedFuture(known);
+    }
+    CompletableFuture<Buffer> outcome = new CompletableFuture<>();
+    trial = outcome;
+    // The search's futures would swallow a broken invariant.
+    loop.runOrHalt(() -> delivery.send(route, loop.nanoTime()));
+    return outcome;
+  }
+
+  private CompletableFuture<Buffer> endTrial() {
+    CompletableFuture<Buffer> outcome = requireNonNull(trial);
+    trial = null;
+    return outcome;
+  }
+
+  private Access access() {
+    return requireNonNull(access);
+  }
+}

@@ -1,0 +1,2 @@
+/** Keeps a request that is sent again from being applied twice. */
+package dev.flotilla.host.dedup;

@@ -1,0 +1,204 @@
+package dev.flotilla.host.disk;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.object.ShardPort.DiskClaim;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.storage.Store;
+import dev.flotilla.wire.placer.DiskReport;
+import dev.flotilla.wire.placer.DiskReport.Pressure;
+import dev.flotilla.wire.status.NodeStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How close this host's disk is to full, and the disks of the hosts that share a shard with it.
+ * Replicas hold the same bytes, so a leader has to stop for the fullest of them.
+ *
+ * <p>The reserve is a fifth of the disk, and at most 2 GiB. It is what compaction, the log and
+ * deletes work in. A host speaks only while it is short of room, so silence means that all is well.
+ */
+public final class DiskWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
+
+  /** A fast writer must not get through the reserve between two ticks. */
+  private static final long BYTES_BETWEEN_LOOKS = 8 << 20;
+
+  /** A report is repeated at each tick, and counts for a few. */
+  private static final Duration REPORT_LIFE = Duration.ofSeconds(4);
+
+  /** What one data shard has on this disk, and the hosts that hold the same. */
+  public record Share(List<String> members, long historyBytes) {
+    public static Share of(Replica replica, ShardState state) {
+      return new Share(replica.members(), state.summary().getHistoryBytes());
+    }
+  }
+
+  private record Report(Pressure pressure, long freeBytes, long atNanos) {}
+
+  private record Claim(List<String> hosts, long bytes) {}
+
+  private final NodeContext context;
+  private final Supplier<List<Share>> shards;
+
+  /** By host, this one included. Any thread reads it. */
+  private final Map<String, Report> pressed = new ConcurrentHashMap<>();
+
+  /** By sender, the room that this host's large commits need while they are on their way. */
+  private final Map<Object, Claim> claims = new HashMap<>();
+
+  private Pressure own = Pressure.NONE;
+  private long capacityBytes;
+  private long historyBytes;
+  private int shardCount;
+  private long bytesSinceLook;
+
+  public DiskWatch(NodeContext context, Supplier<List<Share>> shards) {
+    this.context = context;
+    this.shards = shards;
+  }
+
+  public void start() {
+    context.network().listen(FleetCalls.DISK, this::note);
+    context.metrics().gauge("flotilla.disk.pressure", this, it -> it.own.getNumber());
+    context.metrics().gauge("flotilla.history.bytes", this, it -> it.historyBytes);
+    look();
+  }
+
+  /** Call it about once a second. */
+  public void tick() {
+    long now = context.loop().nanoTime();
+    List<Share> held = shards.get();
+    shardCount = held.size();
+    historyBytes = held.stream().mapToLong(Share::historyBytes).sum();
+    look();
+    if (isShort()) {
+      context.store().reclaim();
+    }
+    pressed.values().removeIf(report -> now - report.atNanos() > REPORT_LIFE.toNanos());
+  }
+
+  public void onApplied(int bytes) {
+    bytesSinceLook += bytes;
+    if (bytesSinceLook >= BYTES_BETWEEN_LOOKS) {
+      look();
+    }
+  }
+
+  public boolean isShort() {
+    return own != Pressure.NONE;
+  }
+
+  /** What the disk can take before it is short of room. */
+  public long spareBytes() {
+    Store.Room room = context.store().room();
+    return Math.max(0, room.freeBytes() - room.shortBelowBytes());
+  }
+
+  /** The highest among some hosts. For any thread. */
+  public Pressure among(List<String> hosts) {
+    Pressure highest = Pressure.NONE;
+    if (!pressed.isEmpty()) {
+      for (String host : hosts) {
+        Report report = pressed.get(host);
+        highest = report == null ? highest : Comparators.max(highest, report.pressure());
+      }
+    }
+    return highest;
+  }
+
+  /** It replaces the sender's earlier claim. Only hosts that are short of room can fail it. */
+  public DiskClaim claim(Object sender, List<String> hosts, long bytes) {
+    claims.put(sender, new Claim(hosts, bytes));
+    boolean isCovered = true;
+    boolean isAlone = true;
+    for (String host : hosts) {
+      Report report = pressed.get(host);
+      if (report != null) {
+        List<Claim> all = claims.values().stream().filter(it -> it.hosts().contains(host)).toList();
+        isCovered &= all.stream().mapToLong(Claim::bytes).sum() <= report.freeBytes();
+        isAlone &= all.size() == 1;
+      }
+    }
+    return new DiskClaim(isCovered, isAlone);
+  }
+
+  public void release(Object sender) {
+    claims.remove(sender);
+  }
+
+  /**
+   * The history that a shard may keep. All shards share a quarter of the disk, or a sixteenth once
+   * a replica is short of room. Each is sure of an equal part, and may use what the others leave.
+   */
+  public long historyAllowance(Share shard) {
+    long budget = capacityBytes / (among(shard.members()) == Pressure.NONE ? 4 : 16);
+    long others = historyBytes - shard.historyBytes();
+    return Math.max(budget / Math.max(1, shardCount), budget - Math.max(0, others));
+  }
+
+  public void describe(NodeStatus.Builder status) {
+    String effect =
+        switch (own) {
+          case NONE, UNRECOGNIZED -> "";
+          case SHORT -> "keep less history, and slow their fastest writers";
+          case IN_RESERVE -> "refuse growth";
+          case CRITICAL -> "refuse every write but deletes";
+        };
+    if (!effect.isEmpty()) {
+      status.addStuck(
+          "the disk has only %s MiB free, so its shards %s"
+              .formatted(context.store().room().freeBytes() >> 20, effect));
+    }
+  }
+
+  private void look() {
+    bytesSinceLook = 0;
+    Store.Room room = context.store().room();
+    capacityBytes = room.capacityBytes();
+    long reserve = room.reserveBytes();
+    // It takes a little more room to ease than it took to press, so that it does not flap.
+    Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, room));
+    Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), room));
+    if (now != own) {
+      LOG.warn("The disk has {} MiB free, and its pressure is {}", room.freeBytes() >> 20, now);
+    }
+    if (now != own || isShort()) {
+      own = now;
+      announce(DiskReport.newBuilder().setPressure(own).setFreeBytes(room.freeBytes()).build());
+    }
+  }
+
+  private static Pressure pressureAt(long freeBytes, Store.Room room) {
+    if (freeBytes < room.reserveBytes()) {
+      return freeBytes < room.reserveBytes() / 2 ? Pressure.CRITICAL : Pressure.IN_RESERVE;
+    }
+    return freeBytes < room.shortBelowBytes() ? Pressure.SHORT : Pressure.NONE;
+  }
+
+  private void announce(DiskReport report) {
+    note(context.name(), report);
+    shards.get().stream()
+        .flatMap(shard -> shard.members().stream())
+        .filter(member -> !member.equals(context.name()))
+        .distinct()
+        .forEach(member -> context.network().send(member, FleetCalls.DISK, report));
+  }
+
+  private void note(String host, DiskReport report) {
+    if (report.getPressure() == Pressure.NONE) {
+      pressed.remove(host);
+    } else {
+      pressed.put(
+          host, new Report(report.getPressure(), report.getFreeBytes(), context.loop().nanoTime()));
+    }
+  }
+}

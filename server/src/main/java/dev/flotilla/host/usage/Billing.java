@@ -1,0 +1,238 @@
+package dev.flotilla.host.usage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.history.HourClock;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.services.Services;
+import dev.flotilla.host.state.HoldingsScan;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.host.state.StayScan;
+import dev.flotilla.host.state.StaySweep;
+import dev.flotilla.host.state.Stays;
+import dev.flotilla.object.Activity;
+import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.ScanTurns;
+import dev.flotilla.usage.Hours;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.LastReads;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.usage.Breakdown;
+import dev.flotilla.wire.usage.BreakdownQuery;
+import dev.flotilla.wire.usage.Holdings;
+import dev.flotilla.wire.usage.HoldingsQuery;
+import dev.flotilla.wire.usage.PeriodQuery;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's part in usage by database. It gathers what the objects have read, logs each new hour,
+ * answers for periods, and gives up those that are too old.
+ */
+public final class Billing {
+  private static final int MAX_SCANS = 8;
+  private static final int REMEMBERED_DELETES = 1_024;
+  private static final Duration REMEMBERED_FOR = Duration.ofSeconds(30);
+  private static final int HOURS_BETWEEN_SWEEPS = 24;
+
+  /** Old hours are given up by this clock, so no jump may take more than a tenth of them. */
+  private static final Duration LONGEST_JUMP = Duration.ofHours(Hours.KEPT_HOURS / 10);
+
+  private final NodeContext context;
+  private final HourClock clock;
+  private final ShardLeader leader;
+  private final LoadMeter load;
+  private final ReadTally reads;
+  private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
+  private final ScanTurns turns;
+
+  /** A count of their reads may still be on its way through the log. */
+  private final Cache<Long, Database> justDeleted;
+
+  private boolean started;
+  private boolean askingTime;
+  private @Nullable StaySweep sweep;
+  private int nextSweepHour;
+  private boolean sweeping;
+
+  public Billing(Services services, ShardLeader leader, LoadMeter load) {
+    this.context = services.context();
+    this.clock = services.hourClock();
+    this.leader = leader;
+    this.load = load;
+    this.turns =
+        new ScanTurns(
+            context.loop(),
+            MAX_SCANS,
+            MAX_SCANS,
+            "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
+    this.reads = new ReadTally(leader::propose);
+    this.justDeleted =
+        Caches.bounded(REMEMBERED_DELETES)
+            .expireAfterWrite(REMEMBERED_FOR)
+            .ticker(context.loop()::nanoTime)
+            .build();
+  }
+
+  /**
+   * Call it ahead of the term's first feed entry, or at once if the shard has had one. Until then
+   * the shard must log nothing, or its founding could not be abandoned.
+   */
+  public void start() {
+    if (!started) {
+      started = true;
+      if (leader.state().summary().getFormat() < ShardState.FORMAT) {
+        leader.propose(DataCommand.newBuilder().setFormat(ShardState.FORMAT));
+      }
+      if (hour() == 0) {
+        leader.propose(DataCommand.newBuilder().setHour(Stays.UNKNOWN_HOUR));
+      }
+      keepTime();
+    }
+  }
+
+  /** For any thread. */
+  public void onActive(Activity activity) {
+    active.add(activity);
+  }
+
+  /** Those of a database that is leaving may go into its freeze. */
+  public long unloggedRowsRead(long sequence) {
+    gatherActivity();
+    if (reads.unflushed(sequence) > 0
+        && leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isPresent()) {
+      reads.flushAccounts();
+    }
+    return reads.unflushed(sequence);
+  }
+
+  /** Reads are logged late, so a database's last ones follow its delete. */
+  public void onDeleted(ObjectRecord last) {
+    gatherActivity();
+    long sequence = ObjectRecords.sequenceOf(last);
+    if (!ObjectRecords.isFrozen(last)) {
+      justDeleted.put(sequence, last.getDatabase());
+    }
+    onLateReads(sequence, reads.take(sequence));
+  }
+
+  public void onLateReads(long sequence, long rows) {
+    Database database = justDeleted.getIfPresent(sequence);
+    if (rows > 0 && database != null) {
+      var command = LastReads.newBuilder().setDatabase(database).setRows(rows);
+      context
+          .loop()
+          .execute(() -> {
+            reads.flushAccounts();
+            leader.propose(DataCommand.newBuilder().setLastReads(command));
+          });
+    }
+  }
+
+  /** Call it before a planned change of leader too. */
+  public void logReads() {
+    gatherActivity();
+    reads.flush();
+  }
+
+  public void tick() {
+    logReads();
+    keepTime();
+    sweepSome();
+  }
+
+  /** The hour never goes back, so it must not follow one wrong clock ahead. */
+  private void keepTime() {
+    if (!started || askingTime || Hours.of(context.loop().wallMillis()) == hour()) {
+      return;
+    }
+    askingTime = true;
+    clock
+        .agreedMillis(leader.replicas(), LONGEST_JUMP)
+        .thenAccept(millis -> {
+          askingTime = false;
+          if (Hours.of(millis) > hour()) {
+            leader.propose(DataCommand.newBuilder().setHour(Hours.of(millis)));
+          }
+        });
+  }
+
+  public CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
+    return query.getName().isEmpty()
+        ? turns.run(query.getPeriod().getAccount(), () -> scan(query))
+        : scan(query);
+  }
+
+  public CompletableFuture<Holdings> holdings(HoldingsQuery query) {
+    long account = query.getAccount();
+    return turns.run(
+        account,
+        () -> runLatest(() -> new HoldingsScan(account, context.store(), leader.state())::run));
+  }
+
+  private CompletableFuture<Breakdown> scan(BreakdownQuery query) {
+    return runLatest(
+        () -> new StayScan(query, context.store(), leader.state(), unlogged(query))::run);
+  }
+
+  /** Makes a scan on the loop, once it is sure to see every commit, and runs it off the loop. */
+  private <T> CompletableFuture<T> runLatest(Supplier<Supplier<T>> scan) {
+    return leader
+        .confirmLeadership()
+        .thenRun(leader::checkLeading)
+        .thenCompose(_ -> context.offload(scan.get()));
+  }
+
+  private Map<Long, Long> unlogged(BreakdownQuery query) {
+    gatherActivity();
+    PeriodQuery period = query.getPeriod();
+    boolean open = period.getFromHour() <= hour() && hour() < period.getToHour();
+    return open ? reads.unflushed() : Map.of();
+  }
+
+  private void sweepSome() {
+    if (sweep == null && hour() >= nextSweepHour) {
+      nextSweepHour = hour() + HOURS_BETWEEN_SWEEPS;
+      sweep = new StaySweep(context.store(), leader.shard(), hour());
+    }
+    StaySweep pass = sweep;
+    if (pass == null || sweeping) {
+      return;
+    }
+    sweeping = true;
+    context
+        .offload(pass::step)
+        .thenCompose(garbage ->
+            garbage.getKeysCount() == 0
+                ? completedFuture(null)
+                : leader.propose(DataCommand.newBuilder().setGarbage(garbage)))
+        .whenComplete((_, _) -> {
+          sweeping = false;
+          sweep = pass.isOver() ? null : pass;
+        });
+  }
+
+  private int hour() {
+    return leader.state().summary().getHour();
+  }
+
+  private void gatherActivity() {
+    for (int left = active.size(); left > 0; left--) {
+      active.remove().moveTo(this::count);
+    }
+  }
+
+  private void count(Database database, long requests, long rowsRead) {
+    load.onRequests(database.getRoute().getSequence(), requests);
+    reads.add(database, rowsRead);
+  }
+}

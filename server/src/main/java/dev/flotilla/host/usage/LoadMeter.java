@@ -1,0 +1,155 @@
+package dev.flotilla.host.usage;
+
+import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.state.ShardState;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.DatabaseLoad;
+import dev.flotilla.wire.move.ShardLoad;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * How busy a shard is, and which databases make it so. The largest are found by the sweep that
+ * looks for expired history.
+ */
+public final class LoadMeter {
+  private static final int LISTED = 4;
+  private static final Duration WINDOW = Duration.ofSeconds(4);
+
+  private static final int LISTED_DISTANT = 32;
+
+  /** A smaller shard fits anywhere, so its tables are not measured. */
+  private static final long MEASURED_FROM_BYTES = 64 << 20;
+
+  public final Origins origins;
+  private final NodeContext context;
+  private final Loop clock;
+  private final ShardState state;
+
+  private long windowStartNanos;
+  private long requests;
+  private long tableBytes;
+
+  /** By sequence number. */
+  private final Map<Long, Long> byDatabase = new HashMap<>();
+
+  private List<ObjectRecord> largest = List.of();
+  private ShardLoad lastWindow = ShardLoad.getDefaultInstance();
+
+  public LoadMeter(NodeContext context, ShardState state) {
+    this.origins = new Origins(context);
+    this.context = context;
+    this.clock = context.loop();
+    this.state = state;
+    this.windowStartNanos = clock.nanoTime();
+  }
+
+  void onRequests(long sequence, long count) {
+    requests += count;
+    origins.onAnswers(sequence, count);
+    byDatabase.merge(sequence, count, Long::sum);
+  }
+
+  public void onSwept(List<ObjectRecord> records) {
+    Map<Long, ObjectRecord> candidates = new HashMap<>();
+    Stream.concat(largest.stream(), records.stream())
+        .filter(LoadMeter::isMovable)
+        .forEach(record -> candidates.put(sequenceOf(record), record));
+    largest =
+        candidates.values().stream()
+            .collect(Comparators.greatest(LISTED, comparingLong(LoadMeter::bytesOf)));
+  }
+
+  public ShardLoad load() {
+    return lastWindow.toBuilder()
+        .setShard(state.records.shard())
+        .setBytes(state.summary().getBytes())
+        .setTableBytes(tableBytes)
+        .build();
+  }
+
+  public void tick() {
+    long elapsedNanos = clock.nanoTime() - windowStartNanos;
+    if (elapsedNanos < WINDOW.toNanos()) {
+      return;
+    }
+    double seconds = elapsedNanos / 1e9;
+    List<ObjectRecord> hottest =
+        movable(
+            byDatabase.entrySet().stream()
+                .collect(Comparators.greatest(LISTED, Map.Entry.comparingByValue()))
+                .stream()
+                .map(Map.Entry::getKey));
+    largest = movable(largest.stream().map(ObjectRecords::sequenceOf));
+    onSwept(hottest);
+    ShardLoad.Builder load =
+        ShardLoad.newBuilder().setRequestsPerSecond(Math.round(requests / seconds));
+    hottest.forEach(record -> load.addHottest(loadOf(record, seconds)));
+    largest.forEach(record -> load.addLargest(loadOf(record, seconds)));
+    origins
+        .takeDistant(LISTED_DISTANT)
+        .forEach((sequence, site) ->
+            state
+                .records
+                .get(sequence)
+                .filter(LoadMeter::isMovable)
+                .ifPresent(record ->
+                    load.addDistant(loadOf(record, seconds).toBuilder().setUsersSite(site))));
+    lastWindow = load.build();
+    windowStartNanos += elapsedNanos;
+    requests = 0;
+    byDatabase.clear();
+    measureTables();
+  }
+
+  private void measureTables() {
+    if (state.summary().getBytes() < MEASURED_FROM_BYTES) {
+      tableBytes = 0;
+      return;
+    }
+    byte[] prefix = new Key().int32(state.records.shard()).bytes();
+    Futures.on(
+        clock,
+        context.offload(() -> context.store().tableBytes(Space.STATE, prefix)),
+        bytes -> tableBytes = bytes);
+  }
+
+  private List<ObjectRecord> movable(Stream<Long> sequences) {
+    return sequences
+        .flatMap(sequence -> state.records.get(sequence).stream())
+        .filter(LoadMeter::isMovable)
+        .toList();
+  }
+
+  private DatabaseLoad loadOf(ObjectRecord record, double seconds) {
+    long count = byDatabase.getOrDefault(sequenceOf(record), 0L);
+    return DatabaseLoad.newBuilder()
+        .setAccount(record.getDatabase().getAccount())
+        .setName(record.getDatabase().getName())
+        .setBytes(bytesOf(record))
+        .setRequestsPerSecond(Math.round(count / seconds))
+        .build();
+  }
+
+  private static boolean isMovable(ObjectRecord record) {
+    return record.hasVolume()
+        && !ObjectRecords.isTemplate(record)
+        && !ObjectRecords.isLeaving(record);
+  }
+
+  private static long bytesOf(ObjectRecord record) {
+    return ShardState.storageBytes(record.getVolume());
+  }
+}

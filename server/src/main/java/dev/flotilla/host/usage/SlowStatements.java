@@ -1,0 +1,73 @@
+package dev.flotilla.host.usage;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Iterables;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.usage.SlowList;
+import dev.flotilla.wire.usage.SlowQuery;
+import dev.flotilla.wire.usage.SlowStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The slowest statements of each account that a leader has run in the last day. Thread-safe: only a
+ * statement that was slow comes here.
+ */
+public final class SlowStatements {
+  private static final int MAX_ACCOUNTS = 256;
+  private static final int PER_ACCOUNT = 20;
+  private static final long KEPT_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final Loop clock;
+
+  /** The account that has had none for longest is first. */
+  private final SequencedMap<Long, List<SlowStatement>> byAccount = new LinkedHashMap<>();
+
+  public SlowStatements(Loop clock) {
+    this.clock = clock;
+  }
+
+  public synchronized void add(Database database, String sql, long nanos, long rowsRead) {
+    List<SlowStatement> kept = recent(database.getAccount());
+    int known =
+        Iterables.indexOf(
+            kept, it -> it.getDatabase().equals(database.getName()) && it.getSql().equals(sql));
+    SlowStatement.Builder runs =
+        known < 0
+            ? SlowStatement.newBuilder().setDatabase(database.getName()).setSql(sql)
+            : kept.remove(known).toBuilder();
+    runs.setRuns(runs.getRuns() + 1)
+        .setTotalNanos(runs.getTotalNanos() + nanos)
+        .setLastAtMillis(clock.wallMillis());
+    if (nanos > runs.getLongestNanos()) {
+      runs.setLongestNanos(nanos).setRowsRead(rowsRead);
+    }
+    kept.add(runs.build());
+    if (kept.size() > PER_ACCOUNT) {
+      kept.remove(Collections.min(kept, comparingLong(SlowStatement::getLongestNanos)));
+    }
+    byAccount.putLast(database.getAccount(), kept);
+    if (byAccount.size() > MAX_ACCOUNTS) {
+      byAccount.pollFirstEntry();
+    }
+  }
+
+  public synchronized SlowList list(SlowQuery query) {
+    List<SlowStatement> kept = recent(query.getAccount());
+    kept.removeIf(
+        it -> !query.getDatabase().isEmpty() && !query.getDatabase().equals(it.getDatabase()));
+    return SlowList.newBuilder().addAllStatements(kept).build();
+  }
+
+  private List<SlowStatement> recent(long account) {
+    List<SlowStatement> kept = new ArrayList<>(byAccount.getOrDefault(account, List.of()));
+    kept.removeIf(it -> clock.wallMillis() - it.getLastAtMillis() > KEPT_MILLIS);
+    return kept;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.flotilla.object;
+
+import java.util.concurrent.Executor;
+
+/** The threads that run SQL. Use it, and its executors, on the loop only, but for {@link #pace}. */
+public interface TurnRunners {
+  /** One request's use of a worker, until it ends or waits for the write lock. */
+  interface Pace extends AutoCloseable {
+    Pace FREE = () -> {};
+
+    /** Call it often. It makes a long request wait while others have their turns. */
+    void onProgress();
+
+    /** See {@link dev.flotilla.sql.connection.Backing#takeRation}. */
+    default boolean takeRation(long answerBytes) {
+      return true;
+    }
+
+    /** Starts a short task on another thread, but only if nothing else wants that core. */
+    default boolean tryOnSpareCore(Runnable task) {
+      return false;
+    }
+
+    @Override
+    default void close() {}
+  }
+
+  /** Runs an account's tasks, which may wait while it has its share of the threads. */
+  Executor of(long account);
+
+  /** The reports of progress that a turn on the loop may make, however little time they take. */
+  default int stepsOnLoop() {
+    return 1_000;
+  }
+
+  /** Tells of a query that needs no worker. It makes its account a neighbour. For any thread. */
+  default void onBriefQuery(long account) {}
+
+  /** For a worker that is about to run a request. */
+  default Pace pace() {
+    return Pace.FREE;
+  }
+
+  /** Lowers a worker's priority, if its request has reported no progress since the last call. */
+  default void demoteIfSilent(Thread worker) {}
+}

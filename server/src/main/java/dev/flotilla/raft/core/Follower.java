@@ -1,0 +1,303 @@
+package dev.flotilla.raft.core;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.raft.log.Entry;
+import dev.flotilla.raft.log.HardState;
+import dev.flotilla.raft.log.Log;
+import dev.flotilla.raft.log.Memberships;
+import dev.flotilla.raft.log.Positions;
+import dev.flotilla.raft.log.Terms;
+import dev.flotilla.storage.Store;
+import dev.flotilla.wire.raft.Append;
+import dev.flotilla.wire.raft.AppendReply;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.DiskRoom;
+import dev.flotilla.wire.raft.Halt;
+import dev.flotilla.wire.raft.Heartbeat;
+import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.Position;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.SnapshotChunk;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the leader's log. A learner is a follower that the membership gives no vote. */
+public final class Follower implements RaftRole {
+  /** A whole snapshot that waits for the log to reach it. It is void if the state was deleted. */
+  private record Stored(SnapshotChunk.Header header, int stateDiscards) {}
+
+  private final Raft raft;
+  private final Log log;
+  private String leader;
+  private int electionTicks;
+  private int silentTicks;
+
+  /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
+  private long earlierCommit;
+
+  /** How often this role has deleted the state, which ends any snapshot that was arriving. */
+  private int discards;
+
+  private @Nullable Stored stored;
+
+  /** The last id of a term that the leader's log and this one were found to share. */
+  private long sharedTermId;
+
+  public Follower(Raft raft, String leader) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.leader = leader;
+    this.electionTicks = raft.drawElectionTicks();
+  }
+
+  @Override
+  public String leader() {
+    return leader;
+  }
+
+  @Override
+  public void tick() {
+    boolean isAlone = log.membership().getVotersCount() == 1 && raft.isEligible();
+    if ((++silentTicks < electionTicks && !isAlone) || raft.isHoldingVotes()) {
+      return;
+    }
+    if (raft.isEligible()) {
+      Candidate.canvass(raft);
+      return;
+    }
+    leader = "";
+    silentTicks = 0;
+    raft.probe(log.membership().getVotersList());
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    if (message.hasAppend()) {
+      follow(from);
+      onAppend(message.getAppend());
+    } else if (message.hasHeartbeat()) {
+      follow(from);
+      onHeartbeat(message.getHeartbeat());
+    } else if (message.hasConfirm()) {
+      raft.send(from, raft.message().setConfirmed(message.getConfirm()));
+    } else if (message.hasTakeOver() && raft.isEligible()) {
+      Candidate.stand(raft, /* handedOver= */ true);
+    }
+  }
+
+  @Override
+  public Optional<String> stuck() {
+    if (!raft.isLongLeaderless()) {
+      return Optional.empty();
+    }
+    if (raft.isOfEarlierEra()) {
+      return Optional.of(
+          "waits for a leader, since this node has nothing from after its last override or"
+              + " restore");
+    }
+    if (raft.isBelowFloor()) {
+      Position floor = raft.hardState.floor();
+      return Optional.of(
+          "waits for a leader that has entry %s of term %s, which this node may have acknowledged"
+              .formatted(floor.getIndex(), floor.getTerm()));
+    }
+    return Optional.of("has no leader");
+  }
+
+  /**
+   * Nobody waits for a follower to apply, and an entry costs less while the processor's caches hold
+   * the code that applied the last. So entries gather, until the next heartbeat at most, which also
+   * bounds what a new leader has to apply before it serves.
+   */
+  public boolean isGatheringEntries() {
+    return log.applied() >= earlierCommit && !log.isMemoryTight();
+  }
+
+  /** There is no need to sit out the silence, but votes are still held. */
+  void onLeaderGone() {
+    silentTicks = electionTicks;
+    if (!raft.isHoldingVotes() && raft.isEligible()) {
+      Candidate.canvass(raft);
+    }
+  }
+
+  /**
+   * Decides whether to take a snapshot. If so, the log stays, and so does any part of an earlier
+   * snapshot. Other state goes.
+   */
+  public boolean acceptSnapshot(SnapshotChunk.Header header) {
+    if (header.getTerm() != raft.term()) {
+      return false;
+    }
+    yieldIfContradicted(header.getPosition().getTerm(), header.getPosition().getIndex());
+    Position enough = header.getReplacesLog() ? header.getPosition() : header.getLogBase();
+    if (raft.role() != this
+        || header.getPosition().getIndex() < log.base().getIndex()
+        || (hasWholeState() && log.has(enough))) {
+      return false;
+    }
+    stored = null;
+    if (raft.condition() != Condition.ABSENT) {
+      raft.setCondition(Condition.ABSENT);
+    }
+    return true;
+  }
+
+  public void onSnapshotStored(SnapshotChunk.Header header) {
+    stored = new Stored(header, raft.discards());
+    useSnapshotIfReached();
+  }
+
+  private boolean hasWholeState() {
+    return raft.condition() == Condition.SOUND
+        || (stored != null && stored.stateDiscards == raft.discards());
+  }
+
+  private void useSnapshotIfReached() {
+    if (stored != null
+        && stored.stateDiscards == raft.discards()
+        && log.has(stored.header.getPosition())) {
+      log.skipTo(stored.header.getPosition().getIndex());
+      raft.setCondition(Condition.SOUND);
+      raft.setSources(stored.header.getSourcesList());
+      stored = null;
+    }
+  }
+
+  public boolean isFirstSuccessor() {
+    return Memberships.isFirstSuccessor(log.membership(), raft.shard, leader, raft.node.name());
+  }
+
+  public int discards() {
+    return discards;
+  }
+
+  private void follow(String from) {
+    raft.onElected();
+    if (!from.equals(leader)) {
+      leader = from;
+      electionTicks = isFirstSuccessor() ? Timing.MIN_ELECTION_TICKS : Timing.MAX_ELECTION_TICKS;
+    }
+    silentTicks = 0;
+  }
+
+  private void onAppend(Append append) {
+    AppendReply.Builder reply = AppendReply.newBuilder().setStream(append.getStream());
+    if (tryAppend(append)) {
+      long matched = append.getPrevious().getIndex() + append.getEntriesCount();
+      log.commitTo(Math.min(append.getCommit(), matched));
+      useSnapshotIfReached();
+      raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched(matched)));
+    } else if (raft.role() == this) {
+      reply.setRetryFrom(log.lastPossibleMatch(append.getPrevious()));
+      raft.send(leader, raft.message().setAppendReply(reply));
+    }
+  }
+
+  private boolean tryAppend(Append append) {
+    long index = append.getPrevious().getIndex();
+    if (!log.has(append.getPrevious())) {
+      yieldIfContradicted(append.getPrevious().getTerm(), index);
+      return false;
+    }
+    if (yieldIfOtherTerm(append.getPrevious(), append.getPreviousTermId())) {
+      return false;
+    }
+    for (ByteString bytes : append.getEntriesList()) {
+      Entry entry = new Entry(bytes);
+      if (log.has(entry.term, ++index)) {
+        if (entry.isOpening()
+            && yieldIfOtherTerm(Positions.of(entry.term, index), entry.opening().getId())) {
+          return false;
+        }
+        continue;
+      }
+      if (yieldIfContradicted(entry.term, index)) {
+        return false;
+      }
+      if (index <= log.lastIndex()) {
+        log.deleteFrom(index);
+      }
+      log.append(entry);
+    }
+    return true;
+  }
+
+  /** Returns whether the leader's entry at this position contradicts a committed one. */
+  private boolean yieldIfContradicted(long term, long index) {
+    if (index > log.commit() || log.has(term, index)) {
+      return false;
+    }
+    yieldToOtherHistory();
+    return true;
+  }
+
+  /**
+   * Returns whether the two logs have the same position from different leaders. That happens when
+   * members whose disks were set back have held an election of the same term again.
+   */
+  private boolean yieldIfOtherTerm(Position shared, long leadersId) {
+    if (leadersId == Terms.NO_ID || leadersId == sharedTermId) {
+      return false;
+    }
+    long ownId = raft.termIdAt(shared);
+    if (ownId == leadersId || ownId == Terms.NO_ID) {
+      sharedTermId = ownId;
+      return false;
+    }
+    yieldToOtherHistory();
+    return true;
+  }
+
+  /**
+   * If the leader is of a later era, an operator has given this copy's history up. Otherwise nobody
+   * has chosen between the two histories yet, and this copy may be the last of its own.
+   */
+  private void yieldToOtherHistory() {
+    if (HardState.era(raft.term()) > HardState.era(log.positionAt(log.commit()).getTerm())) {
+      raft.discardAll(log.committedMembership());
+      discards++;
+    } else {
+      Halted.halt(raft, Halt.getDefaultInstance());
+    }
+  }
+
+  /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */
+  private void onHeartbeat(Heartbeat heartbeat) {
+    raft.holdVotes();
+    if (heartbeat.getListsLives()) {
+      raft.isInLatestLife = heartbeat.getLivesOrDefault(raft.node.name(), 0) <= raft.life();
+    }
+    if (log.has(heartbeat.getCommit())) {
+      log.commitTo(heartbeat.getCommit().getIndex());
+    }
+    if (raft.isDiskHung()) {
+      // It can still vouch for the leader. In all else it counts as silent.
+      raft.send(leader, raft.message().setConfirmed(heartbeat.getRound()));
+      return;
+    }
+    boolean isSound = raft.condition() == Condition.SOUND;
+    if (isSound) {
+      log.truncate(heartbeat.getKeepAfter());
+    }
+    boolean isReady = isSound && !raft.isLeaving() && log.applied() >= earlierCommit;
+    HeartbeatReply.Builder reply =
+        HeartbeatReply.newBuilder()
+            .setRound(heartbeat.getRound())
+            .setLastIndex(log.lastIndex())
+            .setBaseIndex(log.base().getIndex())
+            .setWantsSnapshot(!hasWholeState())
+            .addAllSources(raft.sources())
+            .setFit(isReady && raft.wantsToLead())
+            .setReluctant(isReady && !raft.wantsToLead());
+    Store.Room room = log.room();
+    if (room.freeBytes() < room.shortBelowBytes()) {
+      reply.setRoom(
+          DiskRoom.newBuilder()
+              .setFreeBytes(room.freeBytes())
+              .setReserveBytes(room.reserveBytes()));
+    }
+    earlierCommit = log.commit();
+    raft.send(leader, raft.message().setHeartbeatReply(reply));
+  }
+}

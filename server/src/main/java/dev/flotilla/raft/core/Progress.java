@@ -1,0 +1,392 @@
+package dev.flotilla.raft.core;
+
+import dev.flotilla.raft.log.Entry;
+import dev.flotilla.raft.log.Log;
+import dev.flotilla.wire.raft.Append;
+import dev.flotilla.wire.raft.AppendReply;
+import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.DiskRoom;
+import dev.flotilla.wire.raft.HeartbeatReply;
+import dev.flotilla.wire.raft.Position;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's dealings with one follower. Entries are sent without waiting, up to a window. A
+ * rejection starts a new stream from where the logs may meet, and replies to older streams are
+ * dropped, so a late acknowledgement never revives what the follower has since lost.
+ */
+public final class Progress {
+  /** After this long without a reply to an append, the leader asks where the follower stands. */
+  private static final int QUIET_TICKS = 2;
+
+  /** A voter that is silent for this long loses its vote. It outlasts a restart of the process. */
+  private static final int AWAY_TICKS = 150;
+
+  /** A follower that stores nothing for this long is not catching up, though it may answer. */
+  private static final int STALL_TICKS = 50;
+
+  /** Distance or a slow disk may keep a follower this far behind the commits, and it keeps up. */
+  private static final int LAG_TICKS = 10;
+
+  /** A successor must reach the end of the log before the hand-over is given up. */
+  private static final int SUCCESSOR_LAG_TICKS = Timing.HANDOVER_TICKS - 1;
+
+  /** A follower that keeps up may lack this much, and always gets it: it may hold deletes. */
+  private static final int USUAL_LAG_SEGMENTS = 2;
+
+  /** The wait for room on a follower's disk, before each try of a snapshot. */
+  private static final int ROOM_TICKS = 30;
+
+  /** Room that is lacking for less than this may only have been taken by a compaction. */
+  private static final int LONG_REFUSAL_TICKS = 150;
+
+  private record Flight(long lastIndex, int bytes) {}
+
+  private final Raft raft;
+  private final Log log;
+  private final String follower;
+  private final Deque<Flight> flights = new ArrayDeque<>();
+  private long flightBytes;
+  private long stream;
+
+  /** The follower has the leader's entries up to here, on disk. */
+  private long match;
+
+  private long next;
+  private long round;
+  private boolean wantsSnapshot;
+  private boolean isKnownSound;
+  private int silentTicks;
+  private int quietTicks;
+  private int unheardTicks;
+
+  /** For how many heartbeats in a row the follower has kept up. */
+  private int fitTicks;
+
+  /** For how many in a row it has been willing to lead as well, and close enough behind. */
+  private int willingTicks;
+
+  private int unfitTicks;
+  private int stalledTicks;
+
+  /** For how many heartbeats in a row its log has begun after the backup's end. */
+  private int pastBackupTicks;
+
+  /** Until the follower has said, its copy may have come from the leader. */
+  private List<String> sources;
+
+  /** Since the follower last kept up. */
+  private int behindTicks = Timing.SILENCE_TICKS;
+
+  /** The commit index at each of the last ticks, the latest first. */
+  private final long[] earlierCommits = new long[LAG_TICKS + 1];
+
+  /** Null unless its disk is short of room. */
+  private @Nullable DiskRoom room;
+
+  /** Whether nothing can be committed without it. Until the leader has counted, that may be. */
+  private boolean isNeeded = true;
+
+  private int heldBackTicks;
+
+  /** Since it last had no room for a snapshot. */
+  private int refusedTicks = 2 * ROOM_TICKS;
+
+  /** For how long it has refused one snapshot after the other. */
+  private int refusingTicks;
+
+  Progress(Raft raft, String follower) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.follower = follower;
+    // A node can be removed and added again within one term.
+    this.stream = raft.node.random().nextInt(Integer.MAX_VALUE);
+    this.next = log.lastIndex() + 1;
+    Arrays.fill(earlierCommits, log.commit());
+    this.sources = raft.lineage().nodes().asList();
+  }
+
+  public String follower() {
+    return follower;
+  }
+
+  long match() {
+    return match;
+  }
+
+  /** The latest that the follower has answered. */
+  long round() {
+    return round;
+  }
+
+  void onConfirmed(long answered) {
+    round = Math.max(round, answered);
+    unheardTicks = 0;
+  }
+
+  int silentTicks() {
+    return silentTicks;
+  }
+
+  /** A follower whose disk hangs is silent, but within reach: it still confirms rounds. */
+  boolean isWithinReach() {
+    return !isSilent() || unheardTicks <= Timing.SILENCE_TICKS;
+  }
+
+  /** The time for which the whole group stands still does not count towards being away. */
+  void excuse() {
+    silentTicks = Math.min(silentTicks, Timing.STUCK_TICKS + 1);
+  }
+
+  boolean isSilent() {
+    return silentTicks > Timing.SILENCE_TICKS;
+  }
+
+  boolean isAway() {
+    return silentTicks > AWAY_TICKS;
+  }
+
+  public int fitTicks() {
+    return fitTicks;
+  }
+
+  int fitToLeadTicks() {
+    return Math.min(fitTicks, willingTicks);
+  }
+
+  boolean isLongUnfit() {
+    return unfitTicks > Timing.SILENCE_TICKS;
+  }
+
+  DamageSources lineage() {
+    return DamageSources.of(follower, sources);
+  }
+
+  /** Whether commits would wait for it if another member stopped. */
+  boolean isBehind() {
+    return behindTicks >= Timing.SILENCE_TICKS;
+  }
+
+  public boolean needsSnapshot() {
+    return !isSilent() && (wantsSnapshot || isBehindLog());
+  }
+
+  /** A snapshot may fit where the log does not, since it has the later deletes in it. */
+  public boolean isDueSnapshot() {
+    return (needsSnapshot() || isLongHeldBack()) && refusedTicks > ROOM_TICKS;
+  }
+
+  public boolean isLongHeldBack() {
+    return heldBackTicks > ROOM_TICKS;
+  }
+
+  public void onNoRoomForSnapshot() {
+    refusedTicks = 0;
+  }
+
+  boolean waitsForRoom() {
+    return isHeldBack() || isRefusing();
+  }
+
+  /** Whether neither the log nor a snapshot has fitted on its disk for a while. */
+  public boolean lacksRoom() {
+    return refusingTicks > LONG_REFUSAL_TICKS;
+  }
+
+  private boolean isRefusing() {
+    return refusedTicks < 2 * ROOM_TICKS;
+  }
+
+  /** Whether it would be sent the entries after {@code index}, and not be held back. */
+  public boolean takesLogAfter(long index) {
+    int segments = log.segmentsAfter(index);
+    return room == null || segments <= USUAL_LAG_SEGMENTS || leavesHalfOfReserve(segments, room);
+  }
+
+  void setNeeded(boolean now) {
+    isNeeded = now;
+  }
+
+  /**
+   * Whether it gets no entries, because they would fill its disk. The limits on growth do not see
+   * to that, since they leave out a host that is down or has no vote.
+   */
+  private boolean isHeldBack() {
+    if (room == null && !wantsSnapshot) {
+      return false;
+    }
+    int missed = log.segmentsAfter(next - 1) - log.segmentsAfter(log.commit());
+    boolean lags = missed > USUAL_LAG_SEGMENTS;
+    if (wantsSnapshot && !isNeeded && raft.condition() == Condition.SOUND) {
+      // It cannot apply them, so they would pile up in the room that the snapshot needs.
+      return lags || room != null;
+    }
+    if (room == null || !lags) {
+      return false;
+    }
+    return isNeeded
+        ? diskBytes(missed) > room.getFreeBytes()
+            && room.getFreeBytes() < room.getReserveBytes() / 4
+        : !leavesHalfOfReserve(missed, room);
+  }
+
+  private boolean leavesHalfOfReserve(int segments, DiskRoom room) {
+    return diskBytes(segments) <= room.getFreeBytes() - room.getReserveBytes() / 2;
+  }
+
+  /** An entry takes room twice, in the log and in the state. */
+  private long diskBytes(int segments) {
+    return 2L * segments * raft.node.tuning().segmentBytes();
+  }
+
+  /** The index after which the log should be kept for this follower, if it is worth keeping. */
+  long keepAfter() {
+    long needed = Math.max(match, log.base().getIndex());
+    boolean isAbsent = isSilent() || stalledTicks > STALL_TICKS;
+    int allowed = isAbsent ? raft.absentSegments() : raft.node.tuning().catchUpSegments();
+    return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
+  }
+
+  void tick() {
+    System.arraycopy(earlierCommits, 0, earlierCommits, 1, LAG_TICKS);
+    earlierCommits[0] = log.commit();
+    quietTicks++;
+    unheardTicks++;
+    stalledTicks = match == log.lastIndex() ? 0 : stalledTicks + 1;
+    behindTicks = Math.min(behindTicks + 1, Timing.SILENCE_TICKS);
+    if (++silentTicks > Timing.HANDOVER_TICKS) {
+      fitTicks = 0;
+    }
+    unfitTicks++;
+    heldBackTicks = !isSilent() && isHeldBack() ? heldBackTicks + 1 : 0;
+    refusedTicks = Math.min(refusedTicks + 1, 2 * ROOM_TICKS);
+    refusingTicks = isRefusing() ? refusingTicks + 1 : 0;
+  }
+
+  /** Sends one message of entries, if there are any and the window has room. */
+  void replicate() {
+    if (!canSendMore()) {
+      return;
+    }
+    List<Entry> entries = log.read(next, log.lastIndex(), raft.node.tuning().appendBytes());
+    send(entries);
+    int bytes = 0;
+    for (Entry entry : entries) {
+      bytes += entry.weight();
+    }
+    if (flights.isEmpty()) {
+      quietTicks = 0;
+    }
+    next += entries.size();
+    flights.add(new Flight(next - 1, bytes));
+    flightBytes += bytes;
+  }
+
+  boolean canSendMore() {
+    return next <= log.lastIndex()
+        && !isBehindLog()
+        && flightBytes < raft.node.tuning().windowBytes()
+        && !isHeldBack();
+  }
+
+  void onAppendReply(AppendReply reply) {
+    silentTicks = 0;
+    if (reply.getStream() != stream) {
+      return;
+    }
+    quietTicks = 0;
+    if (reply.hasRetryFrom()) {
+      restartAfter(log.lastPossibleMatch(reply.getRetryFrom()).getIndex());
+      return;
+    }
+    if (reply.getMatched() > match) {
+      match = reply.getMatched();
+      onStored();
+    }
+    if (isKnownSound && match == log.lastIndex()) {
+      behindTicks = 0;
+    }
+    while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
+      flightBytes -= flights.removeFirst().bytes;
+    }
+  }
+
+  /** The follower has got further, with entries or with a snapshot. */
+  public void onStored() {
+    stalledTicks = 0;
+  }
+
+  /**
+   * The backup goes on after {@code backupEnd}, so the next leader must have the log from there.
+   */
+  void onHeartbeatReply(HeartbeatReply reply, long backupEnd) {
+    silentTicks = 0;
+    onConfirmed(reply.getRound());
+    wantsSnapshot = reply.getWantsSnapshot();
+    isKnownSound = !wantsSnapshot;
+    sources = reply.getSourcesList();
+    room = reply.hasRoom() ? reply.getRoom() : null;
+    boolean keepsUp = match > 0 && match >= earlierCommits[LAG_TICKS];
+    boolean isFit = (reply.getFit() || reply.getReluctant()) && keepsUp;
+    boolean isClose = match >= earlierCommits[SUCCESSOR_LAG_TICKS];
+    willingTicks = reply.getFit() && isClose ? willingTicks + 1 : 0;
+    unfitTicks = isFit ? 0 : unfitTicks;
+    pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
+    boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
+    fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
+    if (keepsUp || wantsSnapshot) {
+      behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
+    }
+    if (quietTicks >= QUIET_TICKS && Math.min(match, reply.getLastIndex()) < log.lastIndex()) {
+      ask();
+    }
+  }
+
+  /** Forgets what the follower has acknowledged, and finds out anew. */
+  void forget() {
+    match = 0;
+    behindTicks = Timing.SILENCE_TICKS;
+    fitTicks = 0;
+    heldBackTicks = 0;
+    wantsSnapshot = false;
+    isKnownSound = false;
+    restartAfter(log.lastIndex());
+    ask();
+  }
+
+  /** The reply to an empty append makes up for any that were lost, in either direction. */
+  private void ask() {
+    quietTicks = 0;
+    if (!isBehindLog()) {
+      send(List.of());
+    }
+  }
+
+  boolean isBehindLog() {
+    return next <= log.base().getIndex();
+  }
+
+  private void restartAfter(long index) {
+    stream++;
+    match = Math.min(match, index);
+    next = index + 1;
+    flights.clear();
+    flightBytes = 0;
+  }
+
+  private void send(List<Entry> entries) {
+    Position previous = log.positionAt(next - 1);
+    Append.Builder append =
+        Append.newBuilder()
+            .setStream(stream)
+            .setPrevious(previous)
+            .setPreviousTermId(raft.termIdAt(previous))
+            .setCommit(log.commit());
+    entries.forEach(entry -> append.addEntries(entry.bytes));
+    raft.send(follower, raft.message().setAppend(append));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.flotilla.raft.core;
+
+import java.time.Duration;
+
+/**
+ * The protocol's clocks, on which no answer's safety rests. Time-outs are in ticks, which a stalled
+ * node does not count, so it never blames its own pause on its peers.
+ */
+public final class Timing {
+  /** A leader sends a heartbeat on every tick. */
+  public static final Duration TICK = Duration.ofMillis(100);
+
+  /**
+   * A member supports no candidate for this long after a heartbeat, or its own start. So one that
+   * alone has lost touch with the leader does not depose it.
+   */
+  static final long VOTE_HOLD_NANOS = Duration.ofMillis(240).toNanos();
+
+  static final int MIN_ELECTION_TICKS = 7;
+  static final int MAX_ELECTION_TICKS = 8;
+
+  /** After a leader's death, the other followers give its first successor this head start. */
+  public static final long HEAD_START_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** A leader gives up on a follower, or on its quorum, after this much silence. */
+  static final int SILENCE_TICKS = 15;
+
+  /** The preferred leader takes over once it has been fit for this long. */
+  static final int STABLE_TICKS = 100;
+
+  /** Shards wait up to this much longer, so that a cold node is given its work by degrees. */
+  static final int SPREAD_TICKS = 50;
+
+  /** A member that would rather not lead is asked again after this long. */
+  static final int RELUCTANT_TICKS = 3_000;
+
+  /**
+   * A leader whose disk hangs waits this long before it hands over. By then a follower whose disk
+   * stalled at the same moment knows it, and is not chosen.
+   */
+  static final int HUNG_TICKS = 20;
+
+  /** A hand-over holds back new proposals for at most this long. */
+  static final int HANDOVER_TICKS = 5;
+
+  /** A leader that is being stopped prepares its hand-over for this long at most. */
+  public static final int LEAVING_TICKS = 35;
+
+  /** A lone voter that may have an old disk listens this long for members that it does not know. */
+  static final int LONE_TICKS = 30;
+
+  /** A backup that is in order has an entry after this long. Nothing waits longer for one. */
+  public static final int BACKUP_TICKS = 100;
+
+  /** A wait is reported to the operator once it has lasted this long. */
+  static final int STUCK_TICKS = 30;
+
+  private Timing() {}
+}

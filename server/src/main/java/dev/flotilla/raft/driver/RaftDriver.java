@@ -1,0 +1,224 @@
+package dev.flotilla.raft.driver;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.raft.core.Follower;
+import dev.flotilla.raft.core.Leader;
+import dev.flotilla.raft.core.Raft;
+import dev.flotilla.raft.core.Tuning;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Batch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out what the cores have decided, once for each turn of the loop: one sync for all shards,
+ * one envelope for each peer, and then a slice of applying.
+ */
+public final class RaftDriver {
+  /** Queries wait for a slice of applying, spilling or checkpointing, so it ends after this. */
+  static final long SLICE_NANOS = Duration.ofNanos(500_000).toNanos();
+
+  /**
+   * A backlog gets as many slices in a turn as the loop's other work took, up to this. After a
+   * restart that work is mostly queries which wait for the backlog, and it would starve it.
+   */
+  private static final int MAX_SLICES = 200;
+
+  private record Written(Member member, long term, long index) {}
+
+  final Rounds rounds = new Rounds();
+
+  private final NodeContext context;
+  private final int applyBytes;
+  private final long startNanos;
+  private final Runnable turn = this::run;
+  private final Outbox early = new Outbox();
+  private List<Member> awake = new ArrayList<>();
+  private List<Member> running = new ArrayList<>();
+
+  private final List<Member> nextRound = new ArrayList<>();
+  private boolean isTurnComing;
+  private int slicesInNextTurn = 1;
+  private long yieldedNanos;
+  private Loop.@Nullable Timer roundTimer;
+
+  /** Members with work left over. They wait until the loop has looked at its sockets. */
+  private final Set<Member> unfinished = new LinkedHashSet<>();
+
+  public RaftDriver(NodeContext context, Tuning tuning) {
+    this.context = context;
+    this.applyBytes = tuning.applyBytes();
+    this.startNanos = context.loop().nanoTime();
+  }
+
+  /** The cores' time. It starts at 0, so it can be compared without fear of overflow. */
+  public long now() {
+    return context.loop().nanoTime() - startNanos;
+  }
+
+  public void wake(Member member) {
+    if (!member.isAwake) {
+      member.isAwake = true;
+      awake.add(member);
+      turnSoon();
+    }
+  }
+
+  /** The member has proposals to append. */
+  void joinRound(Member member) {
+    if (!member.isInRound) {
+      member.isInRound = true;
+      nextRound.add(member);
+    }
+    if (isTurnComing) {
+      return;
+    }
+    long delayNanos = rounds.delayNanos(now(), /* syncsAnyway= */ false);
+    if (delayNanos == 0) {
+      turnSoon();
+    } else {
+      turnAfter(delayNanos);
+    }
+  }
+
+  /** Completes once the members that are awake now have been written and synced. */
+  public CompletableFuture<Void> nextSync() {
+    return CompletableFuture.supplyAsync(context.store()::sync, context.loop())
+        .thenCompose(synced -> synced);
+  }
+
+  /** Logs now, and not in the next turn, all that the cores have decided. */
+  void writeNow() {
+    writeAndSend(awake);
+  }
+
+  private void turnSoon() {
+    if (!isTurnComing) {
+      isTurnComing = true;
+      context.loop().execute(turn);
+    }
+  }
+
+  private void turnAfter(long nanos) {
+    if (roundTimer == null) {
+      roundTimer =
+          context
+              .loop()
+              .schedule(
+                  Duration.ofNanos(nanos),
+                  () -> {
+                    roundTimer = null;
+                    turnSoon();
+                  });
+    }
+  }
+
+  private void startRoundIfDue() {
+    boolean syncsAnyway = false;
+    for (Member member : awake) {
+      syncsAnyway |= member.raft.log.hasUnwritten();
+    }
+    long now = now();
+    long delayNanos = rounds.delayNanos(now, syncsAnyway);
+    if (delayNanos > 0) {
+      turnAfter(rounds.delayNanos(now, /* syncsAnyway= */ false));
+      return;
+    }
+    if (roundTimer != null) {
+      roundTimer.cancel();
+      roundTimer = null;
+    }
+    rounds.onRound(now);
+    for (Member member : nextRound) {
+      member.isInRound = false;
+      member.appendProposals();
+      wake(member);
+    }
+    nextRound.clear();
+  }
+
+  private void run() {
+    if (!nextRound.isEmpty()) {
+      startRoundIfDue();
+    }
+    isTurnComing = false;
+    List<Member> members = awake;
+    awake = running;
+    running = members;
+    for (Member member : members) {
+      member.isAwake = false;
+    }
+    writeAndSend(members);
+    applySlice(members);
+    members.clear();
+  }
+
+  private void writeAndSend(List<Member> members) {
+    Batch batch = new Batch();
+    Outbox late = new Outbox();
+    List<Written> written = new ArrayList<>();
+    for (Member member : members) {
+      Raft raft = member.raft;
+      if (raft.drain(batch, early, late) && !(raft.role() instanceof Follower)) {
+        written.add(new Written(member, raft.term(), raft.log.lastIndex()));
+      }
+    }
+    // A leader's entries travel while its own disk works.
+    early.send(context.network());
+    context.store().write(batch);
+    if (!written.isEmpty() || !late.isEmpty()) {
+      Futures.on(context.loop(), context.store().sync(), _ -> onSynced(written, late));
+    }
+  }
+
+  private void onSynced(List<Written> written, Outbox late) {
+    late.send(context.network());
+    for (Written each : written) {
+      each.member.raft.onSynced(each.term, each.index, now());
+      each.member.settle();
+    }
+  }
+
+  /** Each member gets a share of the slice, so a long backlog does not hold up a short one. */
+  private void applySlice(List<Member> members) {
+    int busy = 0;
+    for (Member member : members) {
+      busy += member.hasBacklog() ? 1 : 0;
+    }
+    int shares = Math.max(1, busy);
+    int bytes = Math.max(1, applyBytes / shares);
+    for (Member member : members) {
+      boolean hadBacklog = member.hasBacklog();
+      member.apply(bytes, SLICE_NANOS / shares, slicesInNextTurn);
+      if (member.hasBacklog()
+          || member.raft.log.shouldSpill()
+          || (member.raft.role() instanceof Leader leader
+              && (leader.canSendMore() || (hadBacklog && leader.isHandingOver())))) {
+        continueLater(member);
+      }
+    }
+    slicesInNextTurn = 1;
+    yieldedNanos = now();
+  }
+
+  private void continueLater(Member member) {
+    if (unfinished.isEmpty()) {
+      context
+          .loop()
+          .schedule(
+              Duration.ZERO,
+              () -> {
+                slicesInNextTurn = Math.clamp((now() - yieldedNanos) / SLICE_NANOS, 1, MAX_SLICES);
+                unfinished.forEach(this::wake);
+                unfinished.clear();
+              });
+    }
+    unfinished.add(member);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.flotilla.raft.driver;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.raft.Stamp;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */
+public interface Replica {
+  /** Hears how a proposal ended, exactly once. */
+  interface Outcome {
+    /** The command has just been applied. */
+    void onApplied();
+
+    /**
+     * {@code NOT_LEADER} if the command never entered the log, and {@code OUTCOME_UNKNOWN} if
+     * leadership was lost after it did. It may be called from within {@link #propose}.
+     */
+    void onFailed(Failure failure);
+  }
+
+  int shard();
+
+  /** True from {@link StateMachine#onLeading} until {@link StateMachine#onDeposed}. */
+  boolean isLeading();
+
+  /** It rises whenever an override or a restore may have cost the log committed entries. */
+  long era();
+
+  /**
+   * The era that the last override or restore began. A healing gives nothing up, so it does not
+   * count.
+   */
+  default long wholeSinceEra() {
+    return era();
+  }
+
+  /** Names the last entry that this member has applied, which is therefore committed. */
+  Stamp appliedStamp();
+
+  /**
+   * Whether this member's state has come through the entry that a stamp names. It needs no log. It
+   * is false for an entry that is still to be applied here, and for any of an era before {@link
+   * #wholeSinceEra}, since an override or a restore may have given that entry up.
+   */
+  boolean hasApplied(Stamp stamp);
+
+  /** The names of the voting members. */
+  List<String> members();
+
+  /** The members that stay behind for lack of room on their disks. Only a leader knows of any. */
+  List<String> membersWithoutRoom();
+
+  /**
+   * Whether the shard has a backup that has not taken up this leader's log yet. That backup may
+   * have a later history than the shard.
+   */
+  boolean awaitsBackup();
+
+  /** A {@code NOT_LEADER} failure that hints at the leader, if this member knows one. */
+  Failure notLeader();
+
+  /**
+   * Appends a command. While this member leads, commands are applied in the order proposed. Once
+   * one proposal has failed, all later ones fail until the next {@link StateMachine#onLeading}. The
+   * caller bounds what it has in flight. The command is copied, so it may be a view of a buffer
+   * that the caller uses again. One of over 1 MiB would delay the other shards' entries, so callers
+   * split them.
+   */
+  void propose(ByteString command, Outcome outcome);
+
+  /** The same, with the outcome as a future. */
+  default CompletableFuture<Void> propose(ByteString command) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    propose(
+        command,
+        new Outcome() {
+          @Override
+          public void onApplied() {
+            result.complete(null);
+          }
+
+          @Override
+          public void onFailed(Failure failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  /**
+   * Completes once it is certain that no other member had led a later term at the time of this
+   * call: after a round that a quorum has answered. Call it after the read that it is to vouch for.
+   * It fails with {@code NOT_LEADER}.
+   */
+  CompletableFuture<Void> confirmLeadership();
+
+  /**
+   * Whether this member leads as the only voter, so that reads that have run need not wait for
+   * {@link #confirmLeadership}. Any thread may ask, and it allocates nothing.
+   */
+  boolean leadsAlone();
+
+  /**
+   * For the next minutes, leaves leading to any other member that is fit for it and has not asked
+   * the same.
+   */
+  void avoidLeading();
+}

@@ -1,0 +1,156 @@
+package dev.flotilla.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.catalog.CatalogPositions;
+import dev.flotilla.catalog.Quorums;
+import dev.flotilla.catalog.feed.FeedReader;
+import dev.flotilla.catalog.feed.QuorumPoll;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.wire.feed.FeedStatus;
+import dev.flotilla.wire.feed.Position;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Catch-up rounds: a replica asks its peers where they stand, and takes the best of their logs. */
+final class CatchUpRounds {
+  /** The pause between rounds grows with the fleet, to keep a replica's calls at this rate. */
+  private static final Duration PAUSE_PER_PEER = Duration.ofMillis(1);
+
+  /** A replica that needs longer to catch up gives what it has, and reads on. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private static final Duration FEED_LAG = Duration.ofMillis(50);
+
+  private record Round(QuorumPoll poll, boolean complete) {}
+
+  private final NodeContext context;
+  private final CatalogLog log;
+  private final Voter voter;
+  private final FeedReader reader;
+  private final SharedRun<Round> runs;
+  private final Counter started;
+
+  CatchUpRounds(NodeContext context, CatalogLog log, Voter voter, FeedReader reader) {
+    this.context = context;
+    this.log = log;
+    this.voter = voter;
+    this.reader = reader;
+    this.runs = new SharedRun<>(context.loop(), this::pause, this::run);
+    this.started = context.metrics().counter("flotilla.routing.rounds");
+  }
+
+  /**
+   * Waits for a round that starts after this call. The result is true if the log then holds every
+   * entry that had been published before the call.
+   */
+  CompletableFuture<Boolean> join() {
+    return runs.join().thenApply(Round::complete);
+  }
+
+  /**
+   * As {@link #join}, but the result is true only if the log also knows to be published every entry
+   * that the sequencer had announced.
+   */
+  CompletableFuture<Boolean> joinToLearnPublished() {
+    return runs.join()
+        .thenCompose(round ->
+            readUnless(knowsPublished(round.poll()), round.poll())
+                .thenApply(_ -> round.complete() && knowsPublished(round.poll())));
+  }
+
+  /** The refusal for an answer that needed a complete round. */
+  static Failure tooFewSites() {
+    return Code.UNAVAILABLE.because("too few sites are within reach to be sure of the answer");
+  }
+
+  /** The other replicas, by this one's log. */
+  List<Node> peers() {
+    return quorums().replicas(context.topology()).stream()
+        .filter(node -> !node.name().equals(context.name()))
+        .toList();
+  }
+
+  /** Only voters' answers count, but a replica that is not fed may not know who votes by now. */
+  private List<Node> peersToAsk() {
+    Quorums quorums = quorums();
+    return voter.isFed()
+        ? peers().stream().filter(peer -> quorums.isVoter(peer.name())).toList()
+        : peers();
+  }
+
+  private Duration pause() {
+    return PAUSE_PER_PEER.multipliedBy(peersToAsk().size());
+  }
+
+  private CompletableFuture<Round> run() {
+    started.increment();
+    Quorums before = quorums();
+    Position own = log.last();
+    String counted = voter.counts() ? context.name() : "";
+    boolean alone = before.canRead(counted::equals) && voter.isFed();
+    return QuorumPoll.take(
+            context,
+            alone ? List.of() : peersToAsk(),
+            /* fence= */ 0,
+            poll -> isEnough(before, poll, counted),
+            this::offerUnlessFedSoon)
+        .thenCompose(poll -> {
+          Position best = CatalogPositions.later(own, poll.best());
+          return readUnless(hasReached(best), poll)
+              .thenCompose(_ -> {
+                // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
+                boolean reached = best.getEpoch() > 0 && hasReached(best);
+                boolean enough = isEnough(quorums(), poll, counted);
+                return reached && !enough && !quorums().equals(before)
+                    ? run()
+                    : completedFuture(new Round(poll, reached && enough));
+              });
+        });
+  }
+
+  /** While entries flow some peer is always a little ahead, and reading from it would be waste. */
+  private void offerUnlessFedSoon(Node peer, FeedStatus status) {
+    if (!voter.isFed()) {
+      reader.offer(peer, status);
+    } else if (!hasReached(status.getLast())) {
+      context.loop().schedule(FEED_LAG, () -> reader.offer(peer, status));
+    }
+  }
+
+  private static boolean isEnough(Quorums quorums, QuorumPoll poll, String counted) {
+    return quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted));
+  }
+
+  private Quorums quorums() {
+    return log.map().fleet().quorums();
+  }
+
+  private CompletableFuture<Void> readUnless(boolean needless, QuorumPoll poll) {
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    if (needless) {
+      reached.complete(null);
+    } else {
+      poll.statuses().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
+      Loop.Timer timer = context.loop().schedule(PATIENCE, () -> reached.complete(null));
+      reader.drained().thenRun(() -> reached.complete(null)).thenRun(timer::cancel);
+    }
+    return reached;
+  }
+
+  boolean knowsPublished(QuorumPoll poll) {
+    return log.published().getSequence() >= poll.published();
+  }
+
+  boolean hasReached(Position best) {
+    return log.isWhole() && !CatalogPositions.isAfter(best, log.last());
+  }
+}

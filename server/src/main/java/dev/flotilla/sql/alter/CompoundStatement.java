@@ -1,0 +1,42 @@
+package dev.flotilla.sql.alter;
+
+import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.Runner;
+import dev.flotilla.sql.resource.SqlFailure;
+
+/** A statement of the tenant's that takes several of SQLite's, under a savepoint. */
+public interface CompoundStatement {
+  String SAVEPOINT = "\"flotilla: statement\"";
+
+  /** False if the write lock is busy, and nothing was done. */
+  boolean runParts(Runner runner, OwnStatements sql);
+
+  /** Makes the change whole or not at all. False if the write lock is busy: run it again later. */
+  default boolean run(Runner runner, PipelineTerms terms) {
+    terms.beforeLongWork();
+    OwnStatements sql = new OwnStatements(runner, terms);
+    boolean outermost = !runner.inTransaction();
+    sql.run("SAVEPOINT " + SAVEPOINT);
+    try {
+      boolean locked = runParts(runner, sql);
+      sql.run("RELEASE " + SAVEPOINT);
+      return locked;
+    } catch (SqlFailure failure) {
+      if (outermost) {
+        runner.rollBack();
+      } else {
+        undo(runner, sql, failure);
+      }
+      throw failure;
+    }
+  }
+
+  private static void undo(Runner runner, OwnStatements sql, SqlFailure cause) {
+    try {
+      sql.run("ROLLBACK TO " + SAVEPOINT);
+      sql.run("RELEASE " + SAVEPOINT);
+    } catch (SqlFailure _) {
+      runner.lose(cause);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.flotilla.sql.alter;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.sql.connection.AnswerWriter;
+import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.Runner;
+import dev.flotilla.sql.connection.StatementRequest;
+import dev.flotilla.sql.connection.StoredSql;
+import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.schema.UpkeepSql;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StmtResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs statements of ours on a stream, under its rules, and keeps them out of its answer. */
+final class OwnStatements {
+  /** Making and dropping it raises the schema's version, and leaves nothing else. */
+  private static final String MARK = "main.\"flotilla: the schema has changed\"";
+
+  private final Runner runner;
+  private final AnswerWriter answer;
+  private final StatementRequest request = new StatementRequest(new StoredSql(0));
+
+  OwnStatements(Runner runner, PipelineTerms terms) {
+    this.runner = runner;
+    this.answer = terms.answer();
+  }
+
+  /** False if the write lock is busy, and nothing was done. */
+  boolean tryRun(String sql) {
+    return attempt(sql) != null;
+  }
+
+  /** For a statement that needs no lock but those that are held. */
+  void run(String sql) {
+    requireNonNull(attempt(sql));
+  }
+
+  /** The first column of a query's rows, which must be text. */
+  List<String> column(String sql) {
+    return requireNonNull(attempt(sql)).getRowsList().stream()
+        .map(row -> row.getValues(0).getText().toStringUtf8())
+        .toList();
+  }
+
+  UpkeepSql upkeep() {
+    return new UpkeepSql(
+        this::column,
+        runner::runUnchecked,
+        runner::updateUnchecked,
+        runner::withShortReals,
+        error -> error instanceof SqlFailure failure && failure.isAboutData(),
+        error -> error instanceof SqlFailure failure && failure.isCorruption());
+  }
+
+  /** Fails if a statement does not compile. */
+  void check(String sql) {
+    runner.describe(requestFor(sql));
+  }
+
+  /** Takes the write lock to do so. False if that is busy. */
+  boolean tryRaiseSchemaVersion() {
+    return tryRun("CREATE VIEW " + MARK + " AS SELECT 1") && tryRun("DROP VIEW " + MARK);
+  }
+
+  private StatementRequest requestFor(String sql) {
+    request.read(new WireReader().open(Buffer.of(Stmt.newBuilder().setSql(sql).build())));
+    return request;
+  }
+
+  private @Nullable StmtResult attempt(String sql) {
+    Buffer out = answer.out();
+    int start = out.size();
+    long chargedBytes = answer.chargedBytes();
+    runner.start(requestFor(sql));
+    try {
+      if (!runner.advance()) {
+        runner.dropStatement();
+        return null;
+      }
+      return StmtResult.parser().parseFrom(out.array(), start, out.size() - start);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    } finally {
+      out.truncate(start);
+      answer.refundTo(chargedBytes);
+    }
+  }
+}

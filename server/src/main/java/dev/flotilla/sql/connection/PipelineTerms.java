@@ -1,0 +1,236 @@
+package dev.flotilla.sql.connection;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_BUSY;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_INTERRUPT;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.sql.resource.Allowance;
+import dev.flotilla.sql.resource.NeedsWorker;
+import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one pipeline may do and for how long, and what it has used. */
+public final class PipelineTerms {
+  /** Reading this many pages takes about as long as SQLite runs between its own checks. */
+  private static final int PAGES_PER_CHECK = 8;
+
+  /** Noting a slow statement costs about a hundredth of this. */
+  private static final long SLOW_NANOS = 2_000_000;
+
+  private final long requestMillis;
+  private final LongSupplier nanoClock;
+  private final Backing backing;
+  private final AnswerWriter answer;
+  private final Allowance.Debt committedPages;
+  private boolean readOnly;
+  private boolean brief;
+  private boolean upkeep;
+  private @Nullable List<String> unlistedIndexes;
+  private long deadlineNanos;
+  private long checkedNanos;
+  private int pagesRead;
+  private volatile @Nullable String interruption;
+  private long rowsRead;
+
+  public PipelineTerms(SessionResources shared, Backing backing) {
+    this.backing = backing;
+    this.requestMillis = shared.limits().requestMillis();
+    this.nanoClock = shared.nanoClock();
+    this.answer = new AnswerWriter(shared.limits().answerBytes(), shared.answers(), this);
+    this.committedPages = new Allowance.Debt(shared.stagedPages());
+  }
+
+  public void start(Buffer out, boolean onlyReads, long deadline) {
+    readOnly = onlyReads;
+    deadlineNanos = deadline;
+    pagesRead = 0;
+    rowsRead = 0;
+    if (interruption != null) {
+      interruption = null;
+    }
+    answer.start(out);
+    committedPages.open();
+  }
+
+  /** For any thread. */
+  public void release() {
+    answer.release();
+    committedPages.close();
+  }
+
+  public void setBrief(boolean briefTurn) {
+    brief = briefTurn;
+  }
+
+  boolean isBrief() {
+    return brief;
+  }
+
+  /** Call it before anything that could sleep, or run for long with no check. */
+  public void beforeLongWork() {
+    if (brief) {
+      throw NeedsWorker.INSTANCE;
+    }
+  }
+
+  /** See {@link Backing#isAwaited}. */
+  boolean isAwaited() {
+    return backing.isAwaited();
+  }
+
+  @Nullable WriteKey writeKey() {
+    return backing.writeKey();
+  }
+
+  public long account() {
+    return backing.account();
+  }
+
+  boolean isReadOnly() {
+    return readOnly;
+  }
+
+  /** Whether the statements are ours for now. They may always write, and count for nothing. */
+  boolean isUpkeep() {
+    return upkeep;
+  }
+
+  public void setUpkeep(boolean upkeep) {
+    this.upkeep = upkeep;
+  }
+
+  /** Whether the stream has run a statement ahead of an {@code IndexUpgrade} that is still due. */
+  public boolean isUpgradeDeferred() {
+    return unlistedIndexes != null;
+  }
+
+  /** The indexes that such an upgrade could neither rebuild nor note in the {@code IndexLists}. */
+  public List<String> unlistedIndexes() {
+    return unlistedIndexes == null ? List.of() : unlistedIndexes;
+  }
+
+  public void deferUpgrade(List<String> indexes) {
+    unlistedIndexes = indexes;
+  }
+
+  public void endDeferral() {
+    unlistedIndexes = null;
+  }
+
+  public AnswerWriter answer() {
+    return answer;
+  }
+
+  /** A commit's pages stay on the heap until they have been replicated. */
+  Allowance.Debt committedPages() {
+    return committedPages;
+  }
+
+  public long nowNanos() {
+    return nanoClock.getAsLong();
+  }
+
+  /** For any thread. */
+  public void interrupt(String reason) {
+    interruption = reason;
+  }
+
+  public long requestNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(requestMillis);
+  }
+
+  /** For work after which the request goes on, even if it runs out of time. */
+  public boolean inHalfTheTimeLeft(BooleanSupplier work) {
+    long deadline = deadlineNanos;
+    deadlineNanos -= (deadline - nowNanos()) / 2;
+    try {
+      return work.getAsBoolean();
+    } finally {
+      deadlineNanos = deadline;
+    }
+  }
+
+  public boolean isOutOfTime() {
+    return nowNanos() - deadlineNanos >= 0;
+  }
+
+  /** Throws if the pipeline has to stop. It may also wait, to give others the core. */
+  void checkProgress() {
+    backing.onProgress();
+    check(nowNanos());
+  }
+
+  public void checkBeforeStatement() {
+    backing.onProgress();
+    checkedNanos = nowNanos();
+    check(checkedNanos);
+  }
+
+  /** When the current statement started, or last went on after a wait. */
+  long checkedNanos() {
+    return checkedNanos;
+  }
+
+  void checkBeforeRead() {
+    if (++pagesRead % PAGES_PER_CHECK == 0) {
+      checkProgress();
+    }
+  }
+
+  private void check(long nanos) {
+    checkInterrupt();
+    if (nanos - deadlineNanos >= 0) {
+      throw backing.wasKeptWaiting()
+          ? lockedOut()
+          : SQLITE_INTERRUPT.because(
+              "interrupted: out of time; the limit on a request's running time is %s ms"
+                  .formatted(requestMillis));
+    }
+  }
+
+  static SqlFailure lockedOut() {
+    return SQLITE_BUSY.because(
+        "database is locked: another stream held the write lock until this request ran out of"
+            + " time");
+  }
+
+  private void checkInterrupt() {
+    String reason = interruption;
+    if (reason != null) {
+      throw SQLITE_INTERRUPT.because(reason);
+    }
+  }
+
+  void awaitRation(long answerBytes) {
+    while (!backing.takeRation(answerBytes)) {
+      if (isOutOfTime()) {
+        throw SQLITE_INTERRUPT.because(
+            ("interrupted: out of time behind the account's other large answers; the limit on a"
+                    + " request's running time is %s ms")
+                .formatted(requestMillis));
+      }
+      checkInterrupt();
+    }
+  }
+
+  /** For a statement that has ended, well or badly. */
+  void onRan(Prepared statement, long nanos, long rows) {
+    if (nanos >= SLOW_NANOS && !upkeep) {
+      backing.onSlow(SqlTokens.withoutLiterals(statement.statement().sql()), nanos, rows);
+    }
+  }
+
+  void addRowsRead(long rows) {
+    rowsRead += upkeep ? 0 : rows;
+  }
+
+  public long rowsRead() {
+    return rowsRead;
+  }
+}

@@ -1,0 +1,646 @@
+package dev.flotilla.sql.connection;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.TRANSACTION_LOST;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.sql.connection.ConnectionPool.Bucket;
+import dev.flotilla.sql.resource.NeedsWorker;
+import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.Traits.Kind;
+import dev.flotilla.sql.sandbox.TransactionTally;
+import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Connection.Limit;
+import dev.flotilla.sqlite.Footprint;
+import dev.flotilla.sqlite.ResultCode;
+import dev.flotilla.sqlite.Script;
+import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.wire.hrana.DescribeResult;
+import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs statements on one open connection, one at a time, and keeps track of their transaction.
+ * Errors for the client are {@link SqlFailure}s.
+ *
+ * <p>When a limit or a fault rolls an explicit transaction back, it is <em>lost</em>: the client
+ * may already have sent its next statements, which must not run in autocommit. They fail until the
+ * client's own ROLLBACK.
+ */
+public final class Runner {
+  // An idle connection drops its cached pages once it has more than this many.
+  private static final int IDLE_PAGES = 6;
+  private static final int IDLE_PAGES_WITH_ROOM = 256;
+
+  private static final int OWN_HEAP_BYTES = 2048;
+
+  private final ConnectionPool pool;
+  private final ConnectionPool.Entry poolEntry = new ConnectionPool.Entry();
+  private final Limits limits;
+  private final Sandbox sandbox;
+  private final DatabaseFile file;
+  private final Connection connection;
+  private final StatementCache statements = new StatementCache();
+  private final Compiler compiler;
+  private final Freshness freshness;
+  private final Definitions definitions;
+  private final TransactionTally tally = new TransactionTally();
+  private final Execution execution;
+  private @Nullable SqlFailure lost;
+
+  /** Whether the statement that compiles is in a transaction that has yet to read or write. */
+  private boolean compilesUnpinned;
+
+  private long changesBeforeCompiling;
+
+  private Runner(SessionResources shared, Sandbox sandbox, Bucket bucket) {
+    this.pool = shared.connections();
+    this.limits = shared.limits();
+    this.sandbox = sandbox;
+    this.file = sandbox.database();
+    try {
+      sandbox.enforce(null);
+      this.connection = shared.library().open(sandbox);
+    } catch (SqliteException e) {
+      sandbox.trim();
+      throw SqlFailure.of(e, limits);
+    } finally {
+      sandbox.relax();
+    }
+    connection.setLimit(Limit.VALUE_BYTES, limits.valueBytes());
+    connection.setLimit(Limit.STATEMENT_BYTES, limits.statementBytes());
+    connection.setLimit(Limit.COLUMNS, limits.columns());
+    connection.setLimit(Limit.PARAMETERS, limits.parameters());
+    this.freshness = new Freshness(connection, sandbox, statements, bucket);
+    this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
+    this.definitions = new Definitions(connection, file, freshness);
+    this.execution =
+        new Execution(
+            connection, file, tally, new StoredColumnCheck(sandbox, freshness, definitions));
+  }
+
+  /** A connection for a new stream, from the pool if that has one for the database's schema. */
+  public static Runner borrow(SessionResources shared, Backing backing, PipelineTerms terms) {
+    SchemaMemo memo;
+    Bucket bucket;
+    int pageCount;
+    backing.beginRead();
+    try {
+      memo = backing.schema();
+      bucket = DatabaseFile.bucketOf(backing, shared);
+      pageCount = backing.pageCount();
+    } finally {
+      backing.endRead();
+    }
+    Runner runner = shared.connections().take(bucket);
+    if (runner == null) {
+      Sandbox sandbox = new Sandbox(shared, backing, terms, memo);
+      if (pageCount == 0) {
+        // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
+        sandbox.guard().spend();
+      }
+      return new Runner(shared, sandbox, bucket);
+    }
+    runner.sandbox.attach(backing, terms, memo);
+    return runner;
+  }
+
+  /** Ends the stream. The connection goes to the pool only if it is sound, and holds nothing. */
+  public void giveBack(boolean sound) {
+    Bucket bucket = null;
+    try {
+      bucket = sound ? detach() : null;
+    } finally {
+      if (bucket == null) {
+        pool.close(this);
+      }
+    }
+    if (bucket != null) {
+      pool.give(this, bucket);
+    }
+  }
+
+  private @Nullable Bucket detach() {
+    if (sandbox.guard().isSpent() || connection.hasTemporaryDatabase()) {
+      return null;
+    }
+    dropStatement();
+    rollBack();
+    connection.forgetHistory();
+    sandbox.guard().setForeignKeysOn(true);
+    Bucket bucket = freshness.detach();
+    shed(pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : IDLE_PAGES);
+    sandbox.trim();
+    return bucket;
+  }
+
+  /** Gives up a statement that has not finished, if there is one. */
+  public void dropStatement() {
+    if (execution.isUnderWay()) {
+      endStatement(/* succeeded= */ false);
+    }
+  }
+
+  /**
+   * Gives up the statement that waits for the write lock if it was compiled for an earlier schema.
+   * The caller then starts it again.
+   */
+  public boolean dropIfOutdated() {
+    if (!execution.isUnderWay() || sandbox.terms().isOutOfTime() || file.isSchemaAsSeen()) {
+      return false;
+    }
+    keepingHistory(this::dropStatement);
+    return true;
+  }
+
+  /** Gives up a statement that has done nothing, as if it had never been started. */
+  public void dropUnstarted() {
+    keepingHistory(started()::release);
+    execution.end();
+  }
+
+  /** Resetting a write zeroes {@code changes()}. */
+  private void keepingHistory(Runnable reset) {
+    Connection.History history = connection.history();
+    reset.run();
+    connection.setHistory(history);
+  }
+
+  /** The statement that is ready for {@link #advance}. */
+  public Prepared started() {
+    return execution.prepared();
+  }
+
+  public void checkPlanOfStarted(Consumer<Footprint> check) {
+    execution.checkPlanWith(check);
+  }
+
+  public boolean mayHaveIndexLists() {
+    return freshness.schema().hasBacklog();
+  }
+
+  /** Those of the main database, with the open transaction's changes. */
+  public List<Definition> definitions() {
+    return whileCompiling(() -> {
+      definitions.refresh(/* needsMain= */ true);
+      return definitions.main();
+    });
+  }
+
+  /** Takes full note of a change of the schema that this stream has committed. */
+  public void reloadSchema() {
+    freshness.onCutShort();
+    var _ =
+        whileCompiling(() -> {
+          freshness.beforeStatement();
+          return true;
+        });
+  }
+
+  private <T> T whileCompiling(Supplier<T> work) {
+    boolean wasInTransaction = beginCompiling();
+    try {
+      return work.get();
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      endCompiling();
+    }
+  }
+
+  public SchemaMemo schema() {
+    return file.seenSchema();
+  }
+
+  /** Gets a statement ready for {@link #advance}. */
+  public void start(StatementRequest request) {
+    boolean wasInTransaction = beginCompiling();
+    Prepared prepared;
+    try {
+      freshness.beforeStatement();
+      int hash = request.textHash();
+      prepared = lost == null ? statements.get(request, hash) : null;
+      if (prepared == null) {
+        // Once the time is up, only a ROLLBACK is worth compiling.
+        if (!inTransaction()) {
+          sandbox.checkProgress();
+        }
+        prepared = lost == null ? compiler.single(request, hash) : compiler.inspect(request);
+      }
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      endCompiling();
+    }
+    admit(prepared, request);
+  }
+
+  /** Gets a script's next statement ready for {@link #advance}. False at the script's end. */
+  public boolean startNext(Script script) {
+    boolean wasInTransaction = beginCompiling();
+    Prepared prepared;
+    try {
+      freshness.beforeStatement();
+      prepared = compiler.next(script, lost == null);
+    } catch (SqliteException e) {
+      throw failCompiling(e, wasInTransaction);
+    } finally {
+      endCompiling();
+    }
+    if (prepared != null) {
+      admit(prepared, null);
+    }
+    return prepared != null;
+  }
+
+  public DescribeResult describe(StatementRequest request) {
+    sandbox.terms().checkBeforeStatement();
+    Prepared prepared =
+        whileCompiling(() -> {
+          freshness.beforeStatement();
+          return compiler.inspect(request);
+        });
+    try {
+      DescribeResult description = prepared.describe();
+      sandbox.terms().answer().charge(description.getSerializedSize());
+      return description;
+    } finally {
+      prepared.release();
+    }
+  }
+
+  /**
+   * Runs a write of ours that may edit the schema's table, fires no trigger and counts no row. The
+   * open transaction must have the write lock, and must have raised the schema's version.
+   */
+  public void runUnchecked(String sql) {
+    writeUnchecked(() -> connection.executeUnchecked(sql));
+  }
+
+  /** The same for a write of an ordinary table, which is cheaper in a large schema. */
+  public void updateUnchecked(String sql) {
+    writeUnchecked(() -> connection.updateUnchecked(sql));
+  }
+
+  private void writeUnchecked(Runnable write) {
+    beginCompiling();
+    try {
+      freshness.onDefining(/* inMain= */ true);
+      write.run();
+    } catch (SqliteException e) {
+      throw failCompiling(e, /* wasInTransaction= */ true);
+    } finally {
+      sandbox.relax();
+    }
+  }
+
+  public void withShortReals(Runnable work) {
+    connection.withShortReals(work);
+  }
+
+  /** Returns whether a transaction is open. */
+  private boolean beginCompiling() {
+    boolean inTransaction = !connection.isAutocommit();
+    if (!inTransaction) {
+      freshness.endTransaction();
+    }
+    changesBeforeCompiling = inTransaction ? connection.totalChanges() : 0;
+    compilesUnpinned = inTransaction && !file.holdsSnapshot() && !freshness.hasWritten();
+    connection.setBrief(sandbox.terms().isBrief());
+    sandbox.enforce(null);
+    return inTransaction;
+  }
+
+  private void endCompiling() {
+    sandbox.relax();
+    if (connection.isAutocommit()) {
+      return;
+    }
+    // Before a reload, full-text tables store their new rows. Temporary ones must not count.
+    long stored = connection.totalChanges() - changesBeforeCompiling;
+    if (stored > 0 && !sandbox.guard().tiesStream()) {
+      tally.add(
+          new TransactionTally.Effect(
+              stored, TransactionTally.Change.NONE, TransactionTally.Change.NONE));
+    }
+    unpinSnapshot();
+  }
+
+  /**
+   * Connecting a virtual table reads the database, and SQLite keeps that snapshot for the rest of
+   * the transaction. The client has read nothing, so its transaction starts anew without it.
+   */
+  private void unpinSnapshot() {
+    if (compilesUnpinned && file.holdsSnapshot()) {
+      boolean defers = sandbox.guard().tiesStream() && connection.defersForeignKeys();
+      connection.execute("COMMIT");
+      tally.openingStatements().forEach(connection::execute);
+      if (defers) {
+        connection.execute("PRAGMA defer_foreign_keys = ON");
+      }
+    }
+  }
+
+  private SqlFailure failCompiling(SqliteException error, boolean wasInTransaction) {
+    if (error.getCause() != null) {
+      freshness.onCutShort();
+    }
+    SqlFailure failure = SqlFailure.of(error, limits);
+    // Compiling runs statements of SQLite's own, whose failure can roll a transaction back.
+    if (wasInTransaction && connection.isAutocommit()) {
+      lose(failure);
+    }
+    return lost == null || wasInTransaction ? failure : lost;
+  }
+
+  private void admit(Prepared asked, @Nullable StatementRequest request) {
+    Prepared prepared = asked;
+    try {
+      if (prepared.kind() != Kind.ROLLBACK) {
+        if (lost != null) {
+          throw lost;
+        }
+        sandbox.terms().checkBeforeStatement();
+      }
+      if (prepared.needsWorker() || (prepared.isSlow() && !sandbox.terms().isAwaited())) {
+        sandbox.terms().beforeLongWork();
+      }
+      if (prepared.readsDataVersion()) {
+        // It is a counter of the connection.
+        sandbox.guard().tieStream();
+      }
+      if (connection.isAutocommit()) {
+        sandbox.setReadOnlyTransaction(prepared.beginsReadOnly());
+      }
+      file.setKeepsWriterMark(sandbox.terms().isUpgradeDeferred() && !sandbox.terms().isUpkeep());
+      SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal() : null;
+      if (refusal != null) {
+        if (prepared.kind() != Kind.BEGIN) {
+          throw refusal;
+        }
+        // Clients begin with IMMEDIATE by habit, and a reader must not hold the write lock.
+        prepared = compiler.own("BEGIN");
+        asked.release();
+      }
+      if (request == null) {
+        Arguments.bindNone(prepared);
+      } else {
+        request.bind(prepared);
+      }
+      execution.begin(prepared, request != null && request.wantsRows());
+    } catch (RuntimeException e) {
+      prepared.release();
+      throw e instanceof SqliteException error ? SqlFailure.of(error, limits) : e;
+    }
+  }
+
+  /** Runs the statement to its end, or else to a busy write lock, and then returns false. */
+  public boolean advance() {
+    Prepared prepared = execution.prepared();
+    if (lost != null) {
+      lost = null;
+      prepared.release();
+      execution.end();
+      return true;
+    }
+    PipelineTerms terms = sandbox.terms();
+    boolean wasInTransaction = !connection.isAutocommit();
+    boolean finished;
+    try {
+      connection.setBrief(terms.isBrief());
+      if (prepared.kind() == Kind.ROLLBACK) {
+        file.onRollingBack();
+      } else {
+        sandbox.enforce(execution);
+      }
+      finished = execution.advance(terms);
+    } catch (SqliteException e) {
+      if (e.getCause() != null) {
+        freshness.onCutShort();
+      }
+      if (e.getCause() instanceof NeedsWorker) {
+        throw giveUp(prepared, terms);
+      }
+      throw fail(SqlFailure.of(e, limits), e.code(), wasInTransaction, e.mayStopHalfway());
+    } catch (NeedsWorker _) {
+      throw giveUp(prepared, terms);
+    } catch (SqlFailure e) {
+      throw fail(e, ResultCode.ERROR, wasInTransaction, /* mayStopHalfway= */ false);
+    } finally {
+      sandbox.relax();
+    }
+    if (finished) {
+      keepEffect(/* mayHaveUncountedRows= */ false);
+      tally.follow(prepared.traits());
+      endStatement(/* succeeded= */ true);
+    }
+    try {
+      settle();
+    } catch (SqlFailure refusal) {
+      // A large commit needs room on disk after SQLite has made it.
+      if (wasInTransaction) {
+        lose(refusal);
+      }
+      throw refusal;
+    }
+    return finished;
+  }
+
+  /** SQLite does not count the rows of a trigger's statement that stopped halfway. */
+  private void keepEffect(boolean mayHaveUncountedRows) {
+    TransactionTally.Effect effect = execution.effect();
+    tally.add(effect);
+    WriteKey key = sandbox.terms().writeKey();
+    if (key != null
+        && !sandbox.terms().isUpkeep()
+        && effect.own() != TransactionTally.Change.NONE
+        && (effect.rowsWritten() > 0
+            || mayHaveUncountedRows
+            || !execution.prepared().kind().changesRows())) {
+      tally.onWrite(key);
+    }
+  }
+
+  public List<WriteKey> writeKeys() {
+    return tally.keys();
+  }
+
+  /** The stream ends next, and {@link #detach} clears up after the statement. */
+  private NeedsWorker giveUp(Prepared prepared, PipelineTerms terms) {
+    prepared.onGaveUp(terms.nowNanos() - terms.checkedNanos());
+    return NeedsWorker.INSTANCE;
+  }
+
+  private void endStatement(boolean succeeded) {
+    Prepared prepared = execution.prepared();
+    execution.end();
+    if (!succeeded) {
+      // Or they would be counted for its next run, which may be another database's.
+      var _ = prepared.statement().takeRowsVisited();
+    }
+    prepared.release();
+    if (prepared.kind().changesRows()) {
+      connection.onRowsChanged();
+    }
+    freshness.afterStatement(prepared, succeeded);
+  }
+
+  private SqlFailure fail(
+      SqlFailure failure, int code, boolean wasInTransaction, boolean mayStopHalfway) {
+    sandbox.relax();
+    PipelineTerms terms = sandbox.terms();
+    terms.onRan(execution.prepared(), terms.nowNanos() - terms.checkedNanos(), 0);
+    // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
+    boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
+    execution.prepared().statement().reset();
+    boolean mayLackUndo = mayStopHalfway || (code == ResultCode.ERROR && execution.wasReplacing());
+    boolean mayBeHalfDone =
+        (mayLackUndo && execution.mayHaveLeftRows()) || connection.rowUpdate().wasRefused();
+    if (execution.keptChanges()) {
+      keepEffect(execution.hasSeenRows());
+    } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {
+      tally.add(TransactionTally.Effect.FAILED);
+    }
+    endStatement(/* succeeded= */ false);
+    settle();
+    // OR ROLLBACK is the client's own wish, and leaves the stream in autocommit as in SQLite.
+    boolean rolledBack = wasInTransaction && code != ResultCode.CONSTRAINT;
+    if (connection.isAutocommit() ? rolledBack : mayHaveFinished || mayBeHalfDone) {
+      lose(failure);
+    }
+    return failure;
+  }
+
+  private void settle() {
+    long rowsWritten = sandbox.terms().isUpkeep() ? Backing.UPKEEP : tally.total().rowsWritten();
+    boolean hasEnded = connection.isAutocommit();
+    try {
+      file.settle(rowsWritten);
+    } catch (RuntimeException e) {
+      // SQLite takes the commit for made.
+      freshness.onRolledBack();
+      throw e;
+    } finally {
+      if (hasEnded) {
+        tally.reset();
+      }
+    }
+  }
+
+  /** Rolls the transaction back, and tells its later statements why. */
+  public void lose(SqlFailure cause) {
+    sandbox.relax();
+    freshness.onRolledBack();
+    rollBack();
+    lost =
+        TRANSACTION_LOST.because(
+            "the transaction was rolled back (%s); send ROLLBACK to carry on"
+                .formatted(cause.getMessage()));
+  }
+
+  /** Whether the client has a transaction to end, which may be a lost one. */
+  public boolean inTransaction() {
+    return lost != null || !connection.isAutocommit();
+  }
+
+  public void rollBack() {
+    lost = null;
+    if (!connection.isAutocommit()) {
+      freshness.onRolledBack();
+      file.onRollingBack();
+      try {
+        connection.execute("ROLLBACK");
+      } catch (SqliteException e) {
+        // SQLite ends the transaction even if it cannot read a page on its way out.
+        if (!connection.isAutocommit()) {
+          throw e;
+        }
+        freshness.onCutShort();
+        sandbox.guard().spend();
+      }
+    }
+    // A commit that is still sealed belongs to a turn that gave up.
+    file.dropSealed();
+    settle();
+  }
+
+  /** Sheds what a stream need not hold between its turns. The Backing has the pages cached. */
+  public void rest(boolean finished) {
+    if (finished && connection.isAutocommit()) {
+      freshness.endTransaction();
+      shed(IDLE_PAGES);
+    }
+    sandbox.trim();
+  }
+
+  private void shed(int allowedPages) {
+    if (file.pagesCached() > allowedPages) {
+      connection.releaseMemory();
+      file.onCacheDropped();
+    }
+  }
+
+  /** False if the stream has more on the connection than can be packed. */
+  public boolean pack(StreamState.Builder state) {
+    if (inTransaction() || isTied()) {
+      return false;
+    }
+    state.mergeFrom(numbers());
+    return true;
+  }
+
+  public StreamState numbers() {
+    Connection.History history = connection.history();
+    return StreamState.newBuilder()
+        .setForeignKeysOff(!history.foreignKeys())
+        .setLastInsertRowid(history.lastInsertRowid())
+        .setChanges(history.changes())
+        .setTotalChanges(history.totalChanges())
+        .build();
+  }
+
+  public boolean isTied() {
+    return sandbox.guard().tiesStream();
+  }
+
+  public void unpack(StreamState state) {
+    sandbox.guard().setForeignKeysOn(!state.getForeignKeysOff());
+    connection.setHistory(
+        new Connection.History(
+            !state.getForeignKeysOff(),
+            state.getLastInsertRowid(),
+            state.getChanges(),
+            state.getTotalChanges()));
+  }
+
+  /** For any thread. */
+  public void abandon() {
+    connection.abandon();
+  }
+
+  public long memoryBytes() {
+    return OWN_HEAP_BYTES + sandbox.memoryBytes() + statements.heapBytes();
+  }
+
+  ConnectionPool.Entry poolEntry() {
+    return poolEntry;
+  }
+
+  void close() {
+    file.onRollingBack();
+    try {
+      if (execution.isUnderWay()) {
+        execution.prepared().release();
+      }
+      statements.clear();
+      connection.close();
+    } finally {
+      file.close();
+      sandbox.trim();
+    }
+  }
+}

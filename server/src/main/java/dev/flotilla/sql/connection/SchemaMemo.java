@@ -1,0 +1,99 @@
+package dev.flotilla.sql.connection;
+
+import dev.flotilla.pages.Header;
+import dev.flotilla.sql.resource.OlderSqliteException;
+import dev.flotilla.sql.schema.Schema;
+import dev.flotilla.sql.schema.UpgradeNeed;
+import dev.flotilla.sqlite.WriterMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has been worked out about a database's schema. All snapshots of an awake database between
+ * two changes of its schema share one, so a warm request reads and hashes nothing to find a
+ * connection. Thread-safe.
+ */
+public final class SchemaMemo {
+  private volatile ConnectionPool.@Nullable Bucket bucket;
+  private volatile UpgradeNeed upgradeNeed = UpgradeNeed.NONE;
+  private volatile boolean hasUpgradeFailed;
+  private volatile boolean hasBacklog;
+  private volatile @Nullable Long backlogResumesNanos;
+
+  /** Whether any stream has used the schema yet. */
+  public boolean isKnown() {
+    return bucket != null;
+  }
+
+  /** {@code backing} must hold a snapshot that has this memo. */
+  ConnectionPool.Bucket bucket(Backing backing, SessionResources shared) {
+    ConnectionPool.Bucket known = bucket;
+    if (known == null) {
+      Schema schema = SchemaReader.read(backing);
+      upgradeNeed = upgradeNeedOf(backing, schema, WriterMark.of(shared.library()));
+      known = shared.connections().bucket(backing.account(), schema);
+      hasBacklog = known.schema.hasBacklog();
+      bucket = known;
+    }
+    return known;
+  }
+
+  /**
+   * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
+   * replicas, branches and other shards. {@code backing} must hold a snapshot.
+   */
+  private static UpgradeNeed upgradeNeedOf(Backing backing, Schema schema, WriterMark own) {
+    WriterMark writer =
+        backing.pageCount() == 0 ? own : new WriterMark(Header.writerVersion(backing.header()));
+    if (writer.version() > own.version()) {
+      throw new OlderSqliteException(writer.version(), own.version());
+    }
+    if (writer.version() < own.version()) {
+      return UpgradeNeed.OLDER_SQLITE;
+    }
+    if (writer.isOfRelease03()) {
+      return schema.mayStorePatterns() ? UpgradeNeed.PATTERNS : UpgradeNeed.NONE;
+    }
+    return writer.equals(own) ? UpgradeNeed.NONE : UpgradeNeed.SECOND_LOOK;
+  }
+
+  /** Whether an {@code IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
+  public boolean indexesMayBeStale() {
+    return upgradeNeed != UpgradeNeed.NONE;
+  }
+
+  public UpgradeNeed upgradeNeed() {
+    return upgradeNeed;
+  }
+
+  public void onUpgradeFailed() {
+    hasUpgradeFailed = true;
+  }
+
+  /** If so, its work has yet to be noted down as an {@code IndexBacklog}. */
+  public boolean hasUpgradeFailed() {
+    return hasUpgradeFailed;
+  }
+
+  /** Whether an {@code IndexBacklog} is to be worked on. */
+  public boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  public void pauseBacklogUntil(long nanos) {
+    backlogResumesNanos = nanos;
+  }
+
+  public boolean isBacklogPaused(long nowNanos) {
+    Long resumesNanos = backlogResumesNanos;
+    return resumesNanos != null && nowNanos - resumesNanos < 0;
+  }
+
+  /** All indexes that are still listed are left to the database's owner. */
+  public void onBacklogDone() {
+    hasBacklog = false;
+  }
+
+  public void onNoIndexToUpgrade() {
+    upgradeNeed = UpgradeNeed.NONE;
+  }
+}

@@ -1,0 +1,242 @@
+package dev.flotilla.sql.connection;
+
+import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.flotilla.pages.Header;
+import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sql.schema.IndexLists;
+import dev.flotilla.sql.schema.Schema;
+import dev.flotilla.sql.schema.Unindexing;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Reads a {@link Schema} straight from the b-trees of SQLite's file format, with no connection. */
+final class SchemaReader {
+  private static final byte INDEX_INTERIOR = 2;
+  private static final byte TABLE_INTERIOR = 5;
+  private static final byte TABLE_LEAF = 13;
+  private static final int MAX_DEPTH = 20;
+  private static final int MAX_PAGES = 4096;
+  private static final Pattern PATTERN_OPERATOR = Pattern.compile("(?:LIKE|GLOB)\\b");
+
+  private final Backing backing;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private final Set<Integer> pagesRead = new HashSet<>();
+
+  /** By the table's name in lower case. That of a virtual table is 0. */
+  private final Map<String, Integer> rootPages = new HashMap<>();
+
+  private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
+  private final List<String> withStored = new ArrayList<>();
+  private int usableBytes;
+  private boolean mayHavePartialIndex;
+  private boolean mayJoinByName;
+  private boolean mayStorePatterns;
+  private boolean mayIgnoreCase;
+  private boolean hasBacklog;
+
+  private SchemaReader(Backing backing) {
+    this.backing = backing;
+  }
+
+  /** Of the snapshot that {@code backing} holds. */
+  static Schema read(Backing backing) {
+    try {
+      return new SchemaReader(backing).read();
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException _) {
+      return Schema.UNKNOWN;
+    }
+  }
+
+  /** The rows of that snapshot's schema, which must not be {@link Schema#UNKNOWN}. */
+  static List<Definition> definitions(Backing backing) {
+    List<Definition> definitions = new ArrayList<>();
+    new SchemaReader(backing).walkSchema(definitions::add);
+    return definitions;
+  }
+
+  private void walkSchema(Consumer<Definition> definitions) {
+    if (backing.pageCount() > 0) {
+      byte[] header = backing.header();
+      usableBytes = Header.usableBytes(header);
+      hasher.putBytes(Header.settings(header).asReadOnlyByteBuffer());
+      Charset charset =
+          switch (Header.textEncoding(header)) {
+            case 2 -> UTF_16LE;
+            case 3 -> UTF_16BE;
+            default -> UTF_8;
+          };
+      walk(1, 0, row -> definitions.accept(readSchemaRow(row, charset)));
+    }
+  }
+
+  private Schema read() {
+    walkSchema(this::note);
+    pagesRead.clear();
+    ImmutableSet.Builder<String> found = ImmutableSet.builder();
+    rootPages.forEach((name, root) -> {
+      if (root == 0) {
+        found.add(name);
+      } else if (isRemembered(name)) {
+        walk(root, 0, _ -> {});
+      }
+    });
+    ImmutableSet<String> virtualTables = found.build();
+    boolean plain = virtualTables.isEmpty() && pagesRead.isEmpty();
+    return new Schema(
+        plain ? hasher.hash() : null,
+        virtualTables,
+        unindexings.build(),
+        ImmutableSet.copyOf(pagesRead)::contains,
+        mayHavePartialIndex,
+        mayJoinByName,
+        mayStorePatterns,
+        mayIgnoreCase,
+        ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
+        hasBacklog);
+  }
+
+  /** Of the modules that a connection has, FTS5 alone keeps settings that change its answers. */
+  private boolean isRemembered(String table) {
+    return table.startsWith("sqlite_stat")
+        || (table.endsWith("_config")
+            && rootPages.getOrDefault(table.substring(0, table.lastIndexOf('_')), -1) == 0);
+  }
+
+  /** A row starts with its type, name, table and root page, and ends with its SQL. */
+  private Definition readSchemaRow(ByteBuffer row, Charset charset) {
+    hasher.putInt(row.remaining()).putBytes(row.duplicate());
+    int type = (int) varint(row);
+    int name = type + textBytes(varint(row));
+    int table = name + textBytes(varint(row));
+    int root = table + textBytes(varint(row));
+    long rootBytes = varint(row);
+    int sql = root + (rootBytes <= Integer.BYTES ? (int) rootBytes : 0);
+    int rootPage = 0;
+    // Serial types 1 to 4 are integers of that many bytes, and 0 and 8 stand for NULL and zero.
+    for (int at = root; at < sql; at++) {
+      rootPage = rootPage << 8 | (row.get(at) & 0xff);
+    }
+    return new Definition(
+        charset.decode(row.slice(type, name - type)).toString(),
+        charset.decode(row.slice(name, table - name)).toString(),
+        charset.decode(row.slice(table, root - table)).toString(),
+        rootPage,
+        charset.decode(row.slice(sql, row.limit() - sql)).toString());
+  }
+
+  private void note(Definition definition) {
+    String kind = definition.type();
+    String text = Ascii.toUpperCase(definition.sql());
+    mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
+    mayJoinByName |= UnreportedReads.mayJoinByName(text);
+    mayStorePatterns |= (kind.equals("table") || kind.equals("index")) && hasPattern(text);
+    mayIgnoreCase |= text.contains("NOCASE");
+    hasBacklog |= kind.equals("view") && IndexLists.isList(text);
+    if (kind.equals("trigger") && text.contains("'DELETE'")) {
+      unindexings.addAll(Unindexing.in(Ascii.toLowerCase(definition.name()), text));
+    }
+    if (kind.equals("table")) {
+      rootPages.put(Ascii.toLowerCase(definition.name()), definition.rootPage());
+      if (text.contains("STORED")) {
+        withStored.add(definition.name());
+      }
+    }
+  }
+
+  private static boolean hasPattern(String sql) {
+    // Every database that wakes comes here, and the plain searches are many times faster.
+    return (sql.contains("LIKE") || sql.contains("GLOB")) && PATTERN_OPERATOR.matcher(sql).find();
+  }
+
+  private void walk(int number, int depth, Consumer<ByteBuffer> rows) {
+    if (depth > MAX_DEPTH) {
+      throw new IndexOutOfBoundsException(depth);
+    }
+    ByteBuffer page = page(number);
+    int start = number == 1 ? Header.END : 0;
+    byte kind = page.get(start);
+    boolean interior = kind == INDEX_INTERIOR || kind == TABLE_INTERIOR;
+    for (int cell = 0, cells = page.getChar(start + 3); cell < cells; cell++) {
+      page.position(page.getChar(start + (interior ? 12 : 8) + 2 * cell));
+      if (interior) {
+        walk(page.getInt(), depth + 1, rows);
+      }
+      if (kind != TABLE_INTERIOR) {
+        rows.accept(row(page, kind == TABLE_LEAF));
+      }
+    }
+    if (interior) {
+      walk(page.getInt(start + 8), depth + 1, rows);
+    }
+  }
+
+  private ByteBuffer row(ByteBuffer cell, boolean hasRowid) {
+    long length = varint(cell);
+    if (hasRowid) {
+      varint(cell);
+    }
+    // How a long row is divided between its cell and overflow pages.
+    int maxLocal = hasRowid ? usableBytes - 35 : (usableBytes - 12) * 64 / 255 - 23;
+    int minLocal = (usableBytes - 12) * 32 / 255 - 23;
+    if (length <= maxLocal) {
+      return cell.slice(cell.position(), (int) length);
+    }
+    if (length > (long) MAX_PAGES * PAGE_BYTES) {
+      throw new IndexOutOfBoundsException(length);
+    }
+    int local = minLocal + (int) ((length - minLocal) % (usableBytes - Integer.BYTES));
+    local = local <= maxLocal ? local : minLocal;
+    ByteBuffer row = ByteBuffer.allocate((int) length).put(cell.slice(cell.position(), local));
+    for (int next = cell.getInt(cell.position() + local); row.hasRemaining(); ) {
+      ByteBuffer overflow = page(next);
+      next = overflow.getInt();
+      row.put(overflow.limit(Math.min(usableBytes, Integer.BYTES + row.remaining())));
+    }
+    return row.flip();
+  }
+
+  private ByteBuffer page(int number) {
+    if (number < 1
+        || number > backing.pageCount()
+        || !pagesRead.add(number)
+        || pagesRead.size() > MAX_PAGES) {
+      throw new IndexOutOfBoundsException(number);
+    }
+    backing.onProgress();
+    return ByteBuffer.wrap(backing.read(number));
+  }
+
+  private static int textBytes(long serialType) {
+    return (int) (serialType - 12) / 2;
+  }
+
+  private static long varint(ByteBuffer in) {
+    long value = 0;
+    for (int index = 0; index < 8; index++) {
+      byte next = in.get();
+      value = value << 7 | (next & 0x7f);
+      if (next >= 0) {
+        return value;
+      }
+    }
+    return value << 8 | (in.get() & 0xff);
+  }
+}

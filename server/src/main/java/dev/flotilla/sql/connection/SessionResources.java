@@ -1,0 +1,21 @@
+package dev.flotilla.sql.connection;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.sql.resource.Allowance;
+import dev.flotilla.sql.resource.Scratch;
+import dev.flotilla.sqlite.Sqlite;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/** What the sessions of one node have in common. */
+public record SessionResources(
+    Sqlite library,
+    Limits limits,
+    LongSupplier nanoClock,
+    Path tempDir,
+    Scratch scratch,
+    Allowance.Pool memory,
+    Allowance.Pool stagedPages,
+    Allowance.Pool temporaryFiles,
+    Allowance.Pool answers,
+    ConnectionPool connections) {}

@@ -1,0 +1,317 @@
+package dev.flotilla.sql.pipeline;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.runtime.WireWriter;
+import dev.flotilla.sql.alter.AlterColumn;
+import dev.flotilla.sql.alter.CompoundStatement;
+import dev.flotilla.sql.alter.IndexBacklog;
+import dev.flotilla.sql.alter.StaleIndexes;
+import dev.flotilla.sql.connection.AnswerWriter;
+import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.StatementRequest;
+import dev.flotilla.sql.connection.StoredSql;
+import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sqlite.Script;
+import dev.flotilla.wire.hrana.Autocommit;
+import dev.flotilla.wire.hrana.BatchRan;
+import dev.flotilla.wire.hrana.BatchResult;
+import dev.flotilla.wire.hrana.DescribeResult;
+import dev.flotilla.wire.hrana.Described;
+import dev.flotilla.wire.hrana.Execute;
+import dev.flotilla.wire.hrana.Executed;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.RunBatch;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works through a pipeline's requests where they lie, and writes their results. A method that
+ * returns false has met a busy write lock, and carries on from there when it is called again.
+ */
+final class Pipeline {
+  /** The field of an answer that holds its results. */
+  private static final int RESULTS = 2;
+
+  private static final int MAP_KEY = 1;
+  private static final int MAP_VALUE = 2;
+  private static final int MAX_BRIEF_BYTES = 32 << 10;
+  private static final int NOWHERE = -1;
+
+  private final SqlSession session;
+  private final StoredSql storedSql;
+  private final PipelineTerms terms;
+  private final AnswerWriter answer;
+  private final WireReader requests = new WireReader();
+  private final WireReader request = new WireReader();
+  private final StatementRequest statement;
+  private final BatchSteps batch = new BatchSteps();
+  private int requestBytes;
+  private boolean closedStream;
+  private boolean hasSeenToBacklog;
+
+  // The current request: its type, where its result and the fields within that start, and its work.
+  private int type;
+  private int resultAt = NOWHERE;
+  private int responseAt;
+  private int bodyAt;
+  private int batchAt = NOWHERE;
+  private @Nullable Script script;
+  private @Nullable CompoundStatement compound;
+  private boolean waiting;
+
+  private final Runnable startAgain = this::startAgain;
+
+  Pipeline(SqlSession session, StoredSql storedSql, PipelineTerms terms) {
+    this.session = session;
+    this.storedSql = storedSql;
+    this.terms = terms;
+    this.answer = terms.answer();
+    this.statement = new StatementRequest(storedSql);
+  }
+
+  void start(Buffer encoded) {
+    requests.open(encoded);
+    requestBytes = encoded.size();
+    closedStream = false;
+    hasSeenToBacklog = false;
+  }
+
+  boolean advance() {
+    if (requestBytes > MAX_BRIEF_BYTES) {
+      terms.beforeLongWork();
+    }
+    Buffer out = answer.out();
+    while (resultAt != NOWHERE || nextRequest(out)) {
+      try {
+        if (!respond(out)) {
+          return false;
+        }
+        WireWriter.end(out, bodyAt);
+        WireWriter.end(out, responseAt);
+      } catch (SqlFailure failure) {
+        out.truncate(resultAt);
+        answer.writeError(StreamResult.ERROR_FIELD_NUMBER, failure);
+      }
+      WireWriter.end(out, resultAt);
+      leaveRequest();
+    }
+    drop();
+    return true;
+  }
+
+  /** A response has the same field number as its request. */
+  private boolean nextRequest(Buffer out) {
+    if (!requests.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
+      return false;
+    }
+    type = request.enter(requests).next() ? request.field() : 0;
+    resultAt = WireWriter.begin(out, RESULTS);
+    responseAt = WireWriter.begin(out, StreamResult.OK_FIELD_NUMBER);
+    bodyAt = WireWriter.begin(out, type);
+    if (type != 0) {
+      request.enter(request);
+    }
+    return true;
+  }
+
+  private boolean respond(Buffer out) {
+    if (closedStream) {
+      throw PROTOCOL_ERROR.because("the stream is closed");
+    }
+    switch (type) {
+      case StreamRequest.EXECUTE_FIELD_NUMBER -> {
+        return isReady()
+            && execute(request, Execute.STMT_FIELD_NUMBER, Executed.RESULT_FIELD_NUMBER);
+      }
+      case StreamRequest.BATCH_FIELD_NUMBER -> {
+        return isReady() && runBatch(out);
+      }
+      case StreamRequest.SEQUENCE_FIELD_NUMBER -> {
+        terms.beforeLongWork();
+        return isReady() && runSequence();
+      }
+      case StreamRequest.DESCRIBE_FIELD_NUMBER -> {
+        statement.read(request);
+        WireWriter.message(out, Described.RESULT_FIELD_NUMBER, describe());
+      }
+      case StreamRequest.STORE_SQL_FIELD_NUMBER -> storedSql.store(request);
+      case StreamRequest.CLOSE_SQL_FIELD_NUMBER -> storedSql.close(request);
+      case StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER -> {
+        if (!session.inTransaction()) {
+          WireWriter.number(out, Autocommit.IS_AUTOCOMMIT_FIELD_NUMBER, 1);
+        }
+      }
+      case StreamRequest.CLOSE_FIELD_NUMBER -> {
+        session.endStream();
+        closedStream = true;
+      }
+      default -> throw PROTOCOL_ERROR.because("the request has no known type");
+    }
+    return true;
+  }
+
+  private DescribeResult describe() {
+    try {
+      return session.runner().describe(statement);
+    } catch (SqlFailure failure) {
+      var _ = AlterColumn.inPlaceOf(failure, statement);
+      // A write with no parameters and no columns.
+      return DescribeResult.getDefaultInstance();
+    }
+  }
+
+  private boolean isReady() {
+    if (!waiting && !session.upgradeIndexes()) {
+      return false;
+    }
+    if (!hasSeenToBacklog && !waiting && session.runner().schema().hasBacklog()) {
+      new IndexBacklog(session.runner(), terms).work();
+    }
+    hasSeenToBacklog = true;
+    return true;
+  }
+
+  /** Runs the statement in one field of {@code parent}, and writes its result as another. */
+  private boolean execute(WireReader parent, int stmtField, int resultField) {
+    if (!waiting) {
+      statement.read(parent, stmtField);
+    }
+    if (!keepsWaiting()) {
+      try {
+        session.runner().start(statement);
+        compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
+      } catch (SqlFailure failure) {
+        compound = AlterColumn.inPlaceOf(failure, statement);
+      }
+    }
+    return run(resultField);
+  }
+
+  private void startAgain() {
+    if (script == null) {
+      session.runner().start(statement);
+    } else {
+      script.stepBack();
+      var _ = session.runner().startNext(script);
+    }
+  }
+
+  /** Whether a statement waits for the lock, and need not be compiled again for a new schema. */
+  private boolean keepsWaiting() {
+    if (waiting && session.runner().dropIfOutdated()) {
+      waiting = false;
+      if (script != null) {
+        script.stepBack();
+      }
+    }
+    return waiting;
+  }
+
+  private boolean run(int resultField) {
+    waiting = false;
+    Buffer out = answer.out();
+    int before = out.size();
+    int at = WireWriter.begin(out, resultField);
+    CompoundStatement running = compound;
+    compound = null;
+    if (running != null ? running.run(session.runner(), terms) : session.runner().advance()) {
+      WireWriter.end(out, at);
+    } else {
+      out.truncate(before);
+      compound = running;
+      waiting = true;
+    }
+    return !waiting;
+  }
+
+  private boolean runBatch(Buffer out) {
+    if (batchAt == NOWHERE) {
+      batch.open(request, RunBatch.BATCH_FIELD_NUMBER);
+      batchAt = WireWriter.begin(out, BatchRan.RESULT_FIELD_NUMBER);
+    }
+    while (waiting || batch.nextStep(!session.inTransaction())) {
+      int before = out.size();
+      int entry = beginEntry(out, BatchResult.STEP_RESULTS_FIELD_NUMBER);
+      try {
+        if (!execute(batch.step(), BatchSteps.STMT_FIELD, MAP_VALUE)) {
+          out.truncate(before);
+          return false;
+        }
+        batch.succeeded();
+      } catch (SqlFailure failure) {
+        out.truncate(before);
+        entry = beginEntry(out, BatchResult.STEP_ERRORS_FIELD_NUMBER);
+        answer.writeError(MAP_VALUE, failure);
+        batch.failed();
+      }
+      WireWriter.end(out, entry);
+    }
+    WireWriter.end(out, batchAt);
+    return true;
+  }
+
+  private int beginEntry(Buffer out, int map) {
+    int entry = WireWriter.begin(out, map);
+    WireWriter.number(out, MAP_KEY, batch.index());
+    return entry;
+  }
+
+  private boolean runSequence() {
+    if (script == null) {
+      statement.read(request);
+      script = statement.script();
+    }
+    long chargedBytes = answer.chargedBytes();
+    while (keepsWaiting() || startNext(script)) {
+      if (!run(Executed.RESULT_FIELD_NUMBER)) {
+        return false;
+      }
+      answer.out().truncate(bodyAt);
+      answer.refundTo(chargedBytes);
+    }
+    return true;
+  }
+
+  private boolean startNext(Script text) {
+    try {
+      if (!session.runner().startNext(text)) {
+        return false;
+      }
+      compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
+    } catch (SqlFailure failure) {
+      compound = AlterColumn.inPlaceOf(failure, text);
+    }
+    return true;
+  }
+
+  private void leaveRequest() {
+    resultAt = NOWHERE;
+    batchAt = NOWHERE;
+    compound = null;
+    waiting = false;
+    if (script != null) {
+      script.close();
+      script = null;
+    }
+  }
+
+  /** Lets go of the requests, which may be large. */
+  void drop() {
+    leaveRequest();
+    if (requestBytes > 0) {
+      requestBytes = 0;
+      requests.close();
+      request.close();
+      statement.close();
+      batch.close();
+    }
+  }
+
+  boolean closedStream() {
+    return closedStream;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.flotilla.sql.pipeline;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_NOMEM;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.connection.ConnectionPool;
+import dev.flotilla.sql.connection.SessionResources;
+import dev.flotilla.sql.resource.Allowance;
+import dev.flotilla.sql.resource.Scratch;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.sqlite.WriterMark;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/**
+ * Opens a node's sessions, and holds what they share. Threads that run untrusted SQL need a stack
+ * of {@link dev.flotilla.runtime.SqlThread#STACK_BYTES}.
+ */
+public final class Sessions implements Session.Factory {
+  private static final long MIB = 1 << 20;
+  private static final long DEFAULT_IDLE_BYTES = 192 * MIB;
+
+  /** All transactions' changed pages on the heap. One that finds no room there spills. */
+  private static final long STAGED_BYTES = 256 * MIB;
+
+  private final SessionResources shared;
+
+  public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
+    this(library, limits, nanoClock, tempDir, DEFAULT_IDLE_BYTES);
+  }
+
+  public Sessions(
+      Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir, long idleBytes) {
+    this(
+        library,
+        limits,
+        nanoClock,
+        tempDir,
+        Scratch.in(tempDir),
+        idleBytes,
+        new FairPool(2 * limits.queryMemoryBytes()));
+  }
+
+  /**
+   * Makes a node's sessions.
+   *
+   * @param tempDir for large sorts and temporary tables; it is made when first needed
+   * @param idleBytes the memory for connections that no stream is using
+   * @param sqlMemory what large statements draw on
+   */
+  public Sessions(
+      Sqlite library,
+      Limits limits,
+      LongSupplier nanoClock,
+      Path tempDir,
+      Scratch scratch,
+      long idleBytes,
+      FairPool sqlMemory) {
+    long memoryBytes = limits.queryMemoryBytes();
+    long temporaryBytes = 2 * memoryBytes;
+    shared =
+        new SessionResources(
+            library,
+            limits,
+            nanoClock,
+            tempDir,
+            scratch,
+            new Allowance.Pool("a stream's memory", SQLITE_NOMEM, 8 * MIB, memoryBytes, sqlMemory),
+            new Allowance.Pool(
+                "changed pages in memory",
+                SQLITE_FULL,
+                MIB,
+                scratch.memoryShareBytes(),
+                STAGED_BYTES),
+            new Allowance.Pool(
+                "a stream's temporary files",
+                SQLITE_FULL,
+                Scratch.MODEST_TEMPORARY_BYTES,
+                temporaryBytes,
+                4 * temporaryBytes),
+            new Allowance.Pool(
+                "answers", SQLITE_NOMEM, 32 << 10, limits.answerBytes(), 5L * limits.answerBytes()),
+            new ConnectionPool(idleBytes));
+  }
+
+  /** Costs almost nothing: the connection is borrowed by the first statement. */
+  @Override
+  public Session open(Backing backing) {
+    return new SqlSession(shared, backing);
+  }
+
+  @Override
+  public WriterMark writerMark() {
+    return WriterMark.of(shared.library());
+  }
+
+  /** Roughly the memory of the connections that are kept for later streams. */
+  public long idleBytes() {
+    return shared.connections().bytes();
+  }
+
+  public void closeIdle() {
+    shared.connections().closeIdle();
+  }
+}

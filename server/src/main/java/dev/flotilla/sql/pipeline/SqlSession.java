@@ -1,0 +1,229 @@
+package dev.flotilla.sql.pipeline;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.sql.alter.IndexUpgrade;
+import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.Runner;
+import dev.flotilla.sql.connection.SessionResources;
+import dev.flotilla.sql.connection.StoredSql;
+import dev.flotilla.sql.resource.NeedsWorker;
+import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.WriteKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A stream's life. Everything in it is used again, so that a warm read allocates nothing. */
+final class SqlSession implements Session {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlSession.class);
+  private static final long OWN_HEAP_BYTES = 1024;
+  private static final long WRITE_KEY_BYTES = 160;
+
+  private enum State {
+    IDLE,
+    UNFINISHED,
+    GAVE_UP,
+    /** Still so after an exception, when the state of the connection is anyone's guess. */
+    RUNNING
+  }
+
+  private final SessionResources shared;
+  private final Backing backing;
+  private final StoredSql storedSql;
+  private final PipelineTerms terms;
+  private final Pipeline pipeline;
+  private State state = State.IDLE;
+
+  /** What was unpacked, until a statement needs the connection. */
+  private @Nullable StreamState carried;
+
+  // Changed under the session's lock, so that abandoning never reaches another stream's connection.
+  private @Nullable Runner runner;
+  private boolean abandoned;
+
+  SqlSession(SessionResources shared, Backing backing) {
+    this.shared = shared;
+    this.backing = backing;
+    this.storedSql = new StoredSql(shared.limits().requestBytes());
+    this.terms = new PipelineTerms(shared, backing);
+    this.pipeline = new Pipeline(this, storedSql, terms);
+  }
+
+  @Override
+  public void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos) {
+    checkState(state == State.IDLE, "the last pipeline has not finished");
+    state = State.UNFINISHED;
+    terms.start(answer, readOnly, deadlineNanos);
+    pipeline.start(requests);
+  }
+
+  @Override
+  public Progress advance(boolean brief) {
+    checkState(state == State.UNFINISHED, "no pipeline can go on");
+    state = State.RUNNING;
+    terms.setBrief(brief);
+    boolean finished;
+    try {
+      finished = pipeline.advance();
+    } catch (NeedsWorker _) {
+      checkState(brief, "only a brief turn may give up");
+      state = State.GAVE_UP;
+      return Progress.NEEDS_WORKER;
+    }
+    if (runner != null && !pipeline.closedStream()) {
+      runner.rest(finished);
+    }
+    state = finished ? State.IDLE : State.UNFINISHED;
+    return finished ? Progress.FINISHED : Progress.NEEDS_LOCK;
+  }
+
+  /** The stream's connection, which this borrows if need be. */
+  Runner runner() {
+    Runner open = runner;
+    if (open == null) {
+      open = Runner.borrow(shared, backing, terms);
+      synchronized (this) {
+        runner = open;
+      }
+      if (carried != null) {
+        open.unpack(carried);
+        carried = null;
+      }
+    }
+    return open;
+  }
+
+  /** Must come before a request's statements. False if it waits for the write lock. */
+  boolean upgradeIndexes() {
+    if (!runner().schema().indexesMayBeStale() && !terms.isUpgradeDeferred()) {
+      return true;
+    }
+    return new IndexUpgrade(runner(), terms).run();
+  }
+
+  void endStream() {
+    carried = null;
+    storedSql.clear();
+    if (runner != null && runner.inTransaction()) {
+      runner.rollBack();
+    }
+  }
+
+  @Override
+  public boolean closedStream() {
+    return pipeline.closedStream();
+  }
+
+  @Override
+  public boolean inTransaction() {
+    return runner != null && runner.inTransaction();
+  }
+
+  @Override
+  public List<WriteKey> writeKeys() {
+    return runner == null ? List.of() : runner.writeKeys();
+  }
+
+  @Override
+  public long rowsRead() {
+    return terms.rowsRead();
+  }
+
+  @Override
+  public long memoryBytes() {
+    return OWN_HEAP_BYTES
+        + storedSql.bytes()
+        + WRITE_KEY_BYTES * writeKeys().size()
+        + (runner == null ? 0 : runner.memoryBytes());
+  }
+
+  @Override
+  public long storedSqlBytes() {
+    return storedSql.bytes();
+  }
+
+  @Override
+  public @Nullable StreamState pack() {
+    StreamState.Builder packed = StreamState.newBuilder();
+    if (runner != null && !runner.pack(packed)) {
+      return null;
+    }
+    if (carried != null) {
+      packed.mergeFrom(carried).clearStoredSql();
+    }
+    return packed.putAllStoredSql(storedSql.texts()).build();
+  }
+
+  @Override
+  public StreamState numbers() {
+    return runner == null ? StreamState.getDefaultInstance() : runner.numbers();
+  }
+
+  @Override
+  public boolean isTied() {
+    return runner != null && runner.isTied();
+  }
+
+  @Override
+  public void unpack(StreamState packed) {
+    checkState(runner == null, "the session has a stream");
+    storedSql.restore(packed.getStoredSqlMap());
+    carried = packed;
+  }
+
+  @Override
+  public void reset() {
+    end(/* reuse= */ state != State.RUNNING);
+  }
+
+  @Override
+  public void close() {
+    end(/* reuse= */ false);
+  }
+
+  private void end(boolean reuse) {
+    Runner open;
+    boolean sound;
+    synchronized (this) {
+      open = runner;
+      sound = reuse && !abandoned;
+      runner = null;
+      abandoned = false;
+    }
+    state = State.IDLE;
+    terms.endDeferral();
+    carried = null;
+    storedSql.clear();
+    pipeline.drop();
+    if (open != null) {
+      try {
+        open.giveBack(sound);
+      } catch (RuntimeException e) {
+        LOG.error("A SQLite connection failed as its stream ended, and is not used again", e);
+      }
+    }
+  }
+
+  @Override
+  public void interrupt(String reason) {
+    terms.interrupt(reason);
+  }
+
+  @Override
+  public synchronized void abandon() {
+    interrupt();
+    abandoned = true;
+    if (runner != null) {
+      runner.abandon();
+    }
+  }
+
+  @Override
+  public void release() {
+    terms.release();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.flotilla.sql.resource;
+
+import dev.flotilla.runtime.Undoing;
+import dev.flotilla.sqlite.MemoryFile;
+import dev.flotilla.sqlite.VfsFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+
+/** What SQLite undoes a transaction or a statement from: in memory, until it outgrows that. */
+public final class Journal implements VfsFile {
+  private final Scratch.Disk disk;
+  private final long memoryBytes;
+  private VfsFile file = new MemoryFile();
+
+  public Journal(Scratch.Disk disk, long memoryBytes) {
+    this.disk = disk;
+    this.memoryBytes = memoryBytes;
+  }
+
+  @Override
+  public int read(MemorySegment into, long offset) throws IOException {
+    Undoing.note();
+    return file.read(into, offset);
+  }
+
+  @Override
+  public void write(MemorySegment from, long offset) throws IOException {
+    if (offset + from.byteSize() > memoryBytes && file instanceof MemoryFile small) {
+      VfsFile large = disk.create();
+      try {
+        large.write(small.contents(), 0);
+      } catch (IOException | RuntimeException e) {
+        large.close();
+        throw e;
+      }
+      file = large;
+    }
+    file.write(from, offset);
+  }
+
+  @Override
+  public void truncate(long bytes) throws IOException {
+    file.truncate(bytes);
+  }
+
+  @Override
+  public long size() throws IOException {
+    return file.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.flotilla.sql.resource;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.BLOCKED;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
+
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.VfsFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Where a node's transactions keep what is too large for memory, and what its streams' temporary
+ * files take of the same disk. An account may hold twice what it leaves free above the disk's
+ * reserve, so the statement that fails is one of the account that has taken the room. Thread-safe.
+ */
+public final class Scratch {
+  /** A stream gets this much of temporary files whatever others hold, if the disk has room. */
+  public static final long MODEST_TEMPORARY_BYTES = 16 << 20;
+
+  /** Makes empty files, which vanish when they are closed or the process ends. */
+  public interface Disk {
+    VfsFile create() throws IOException;
+  }
+
+  private static final long MEMORY_SHARE_BYTES = 8 << 20;
+
+  /** An account gets this much however full the disk is, so that it can still delete. */
+  private static final long MODEST_BYTES = 64 << 20;
+
+  private final Disk disk;
+  private final long memoryShareBytes;
+  private final Map<Long, Long> heldBytes = new HashMap<>();
+  private final Map<Long, Long> temporaryBytes = new HashMap<>();
+
+  /** A transaction keeps up to {@code memoryShareBytes} of changed pages in memory. */
+  public Scratch(Disk disk, long memoryShareBytes) {
+    this.disk = disk;
+    this.memoryShareBytes = memoryShareBytes;
+  }
+
+  public static Scratch in(Path directory) {
+    return new Scratch(() -> new DiskFile(directory, _ -> {}), MEMORY_SHARE_BYTES);
+  }
+
+  /** What all accounts hold. */
+  public synchronized long heldBytes() {
+    return Stream.concat(heldBytes.values().stream(), temporaryBytes.values().stream())
+        .mapToLong(bytes -> bytes)
+        .sum();
+  }
+
+  public long memoryShareBytes() {
+    return memoryShareBytes;
+  }
+
+  public ScratchFile create(DiskUser user, BooleanSupplier onlyDeletes) throws IOException {
+    return new ScratchFile(this, disk.create(), user, onlyDeletes);
+  }
+
+  /** What to throw for a file that could not be made or written. */
+  public static RuntimeException failureToWrite(IOException cause, DiskUser user) {
+    return user.spareDiskBytes() < -user.diskReserveBytes() / 2
+        ? BLOCKED.because(
+            "the host's disk is full, so a transaction cannot outgrow memory; change fewer rows at"
+                + " a time, or wait until there is room again")
+        : new UncheckedIOException(cause);
+  }
+
+  synchronized void draw(long account, long bytes, DiskUser user, boolean onlyDeletes) {
+    long held = heldBytes.getOrDefault(account, 0L) + bytes;
+    if (held > MODEST_BYTES
+        && held / 2 > user.spareDiskBytes()
+        && !(onlyDeletes && leavesAsMuch(held, user))) {
+      throw SQLITE_FULL.because(
+          "the account's large transactions have taken their part of the free room on the host's"
+              + " disk; change fewer rows at a time");
+    }
+    heldBytes.put(account, held);
+  }
+
+  /**
+   * Throws unless the disk has room for this much more of an account's temporary files. So that
+   * reads work on a full disk, files that end with their statement may take half of the reserve,
+   * and an account's first few megabytes another quarter.
+   */
+  public void checkTemporary(DiskUser user, long bytes, boolean lasting) {
+    long held = heldTemporaryBytes(user.account()) + bytes;
+    if (!lasting && leavesAsMuch(held, user)) {
+      return;
+    }
+    long spareBytes = user.spareDiskBytes();
+    long reserveBytes = user.diskReserveBytes();
+    if (spareBytes < -reserveBytes / 4 * 3) {
+      throw SQLITE_FULL.because("the host's disk is too full for temporary files");
+    }
+    if (held > MODEST_TEMPORARY_BYTES && spareBytes < (lasting ? held / 2 : -reserveBytes / 2)) {
+      throw SQLITE_FULL.because(
+          "the host's disk is almost full, or the account's temporary files have taken their part"
+              + " of it, which is at least "
+              + SqlFailure.size(MODEST_TEMPORARY_BYTES));
+    }
+  }
+
+  /** Reads and deletes may take as much as they leave free, however full the disk is. */
+  private static boolean leavesAsMuch(long heldBytes, DiskUser user) {
+    return heldBytes - user.diskReserveBytes() <= user.spareDiskBytes();
+  }
+
+  private synchronized long heldTemporaryBytes(long account) {
+    return temporaryBytes.getOrDefault(account, 0L);
+  }
+
+  /** Records use, or its end if negative. */
+  public synchronized void addTemporary(long account, long bytes) {
+    temporaryBytes.merge(account, bytes, (held, more) -> held + more == 0 ? null : held + more);
+  }
+
+  synchronized void giveBack(long account, long bytes) {
+    heldBytes.computeIfPresent(account, (_, held) -> held == bytes ? null : held - bytes);
+  }
+}

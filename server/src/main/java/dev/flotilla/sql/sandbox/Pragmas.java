@@ -1,0 +1,86 @@
+package dev.flotilla.sql.sandbox;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import org.jspecify.annotations.Nullable;
+
+/** What a tenant may do with each PRAGMA. */
+final class Pragmas {
+  enum Rule {
+    /** It inspects or changes the database, and leaves nothing on the connection. */
+    OPEN(
+        """
+        application_id collation_list compile_options data_version database_list foreign_key_check
+        foreign_key_list freelist_count function_list incremental_vacuum index_info index_list
+        index_xinfo integrity_check module_list optimize page_count pragma_list quick_check
+        shrink_memory table_info table_list table_xinfo user_version wal_checkpoint
+        """),
+    /** A setting that lasts for the stream. */
+    STREAM(
+        """
+        analysis_limit auto_vacuum automatic_index case_sensitive_like cell_size_check
+        count_changes defer_foreign_keys empty_result_callbacks foreign_keys full_column_names
+        ignore_check_constraints legacy_alter_table query_only read_uncommitted recursive_triggers
+        reverse_unordered_selects secure_delete short_column_names trusted_schema
+        """),
+    /** Tuning that is the host's business. Setting it does nothing. */
+    FIXED(
+        """
+        cache_size cache_spill checkpoint_fullfsync default_cache_size encoding fullfsync page_size
+        synchronous temp_store
+        """),
+    /** As {@link #FIXED}, but SQLite answers a change with the value that is now in force. */
+    FIXED_AND_ECHOED(
+        """
+        busy_timeout journal_mode journal_size_limit locking_mode max_page_count mmap_size threads
+        wal_autocheckpoint
+        """),
+    /** Setting it could corrupt the database. */
+    READ_ONLY("schema_version writable_schema"),
+    /** It concerns the whole process. */
+    REFUSED("data_store_directory hard_heap_limit soft_heap_limit temp_store_directory"),
+    /** It does nothing, as in SQLite, even if a later library knows it. */
+    UNKNOWN("");
+
+    private final ImmutableSet<String> names;
+
+    Rule(String names) {
+      this.names = ImmutableSet.copyOf(Splitter.onPattern("\\s").omitEmptyStrings().split(names));
+    }
+  }
+
+  private static final ImmutableMap<String, Rule> RULES = index();
+
+  private Pragmas() {}
+
+  private static ImmutableMap<String, Rule> index() {
+    ImmutableMap.Builder<String, Rule> rules = ImmutableMap.builder();
+    for (Rule rule : Rule.values()) {
+      rule.names.forEach(name -> rules.put(name, rule));
+    }
+    return rules.buildOrThrow();
+  }
+
+  static Rule rule(String name) {
+    return RULES.getOrDefault(name, Rule.UNKNOWN);
+  }
+
+  static boolean checksIntegrity(String name) {
+    return name.equals("integrity_check") || name.equals("quick_check");
+  }
+
+  /** Whether it sets a number in its database's header. */
+  static boolean isInHeader(String name) {
+    return name.equals("user_version") || name.equals("application_id");
+  }
+
+  /** The SQL that answers in place of a {@link Rule#FIXED_AND_ECHOED} pragma, if any does. */
+  static @Nullable String echo(String name, boolean sets) {
+    if (name.equals("journal_mode")) {
+      // Readers have snapshots and never block the writer, which is what an app asks WAL for.
+      return "SELECT 'wal' AS journal_mode";
+    }
+    return sets ? "PRAGMA " + name : null;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.flotilla.sql.schema;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.hash.HashCode;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a connection remembers of a database between transactions, cached pages aside.
+ *
+ * <p>A <em>plain</em> schema is the header's settings and the schema table's rows. With virtual
+ * tables or the statistics of {@code ANALYZE}, a connection also remembers the rows of some other
+ * tables, and SQLite does not notice when those change.
+ *
+ * @param hash null unless the schema is plain
+ * @param virtualTables their names, in lower case
+ * @param unindexings of its triggers
+ * @param isRemembered whether a page belongs to one of those other tables
+ * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
+ * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
+ * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
+ * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
+ * @param withStored the tables whose text says {@code STORED}, in any case
+ * @param hasBacklog whether it has a view of the {@link IndexLists}
+ */
+public record Schema(
+    @Nullable HashCode hash,
+    ImmutableSet<String> virtualTables,
+    ImmutableSet<Unindexing> unindexings,
+    IntPredicate isRemembered,
+    boolean mayHavePartialIndex,
+    boolean mayJoinByName,
+    boolean mayStorePatterns,
+    boolean mayIgnoreCase,
+    ImmutableSortedSet<String> withStored,
+    boolean hasBacklog) {
+  /** One that is malformed or too large to read, so that any page may matter. */
+  public static final Schema UNKNOWN =
+      new Schema(
+          null,
+          ImmutableSet.of(),
+          ImmutableSet.of(),
+          _ -> true,
+          true,
+          true,
+          true,
+          true,
+          ImmutableSortedSet.of(),
+          true);
+
+  @SuppressWarnings("ReferenceEquality")
+  public // There is one instance.
+  boolean isUnknown() {
+    return this == UNKNOWN;
+  }
+
+  public boolean mayStoreColumns() {
+    return isUnknown() || !withStored.isEmpty();
+  }
+
+  public boolean mayStoreColumnsIn(String table) {
+    return isUnknown() || withStored.contains(table);
+  }
+
+  public boolean isPlain() {
+    return hash != null;
+  }
+}

@@ -1,0 +1,14 @@
+package dev.flotilla.sql.schema;
+
+/** Why a database's indexes are due for an upgrade. */
+public enum UpgradeNeed {
+  NONE,
+  /**
+   * Release 0.2.0 wrote the database with this very SQLite, and may have missed indexes from an
+   * older one.
+   */
+  SECOND_LOOK,
+  /** Release 0.3.0 wrote it with this very SQLite, so only {@link PatternIndexes} are in doubt. */
+  PATTERNS,
+  OLDER_SQLITE
+}

@@ -1,0 +1,154 @@
+package dev.flotilla.sql.text;
+
+import com.google.common.base.Ascii;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Steps through the tokens of SQL text: for the little of libSQL's syntax that SQLite lacks, and to
+ * show a statement without its data.
+ */
+public final class SqlTokens {
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          """
+          (?<skipped> [\\s\\uFEFF]++ | --[^\\n]*+ | /\\*.*?(?:\\*/|\\z) )
+          | (?:'[^']*+')++ | (?:"[^"]*+")++ | (?:`[^`]*+`)++ | \\[[^]]*+]
+          | [\\w$\\P{ASCII}]++ | .\
+          """,
+          Pattern.COMMENTS | Pattern.DOTALL);
+
+  /**
+   * A string, which may have been cut short, a blob or a number. Names and comments may hold those.
+   */
+  private static final Pattern LITERAL =
+      Pattern.compile(
+          """
+          (?<skipped> (?: [\\s\\uFEFF]++ | --[^\\n]*+ | /\\*.*?(?:\\*/|\\z) )++ )
+          | [xX]?(?:'[^']*+'?)++ | \\.?\\d(?:[eE][-+]|[\\w.])*+
+          | (?<kept> "[^"]*+"? | `[^`]*+`? | \\[[^]]*+]? | [?\\w$\\P{ASCII}]++ )\
+          """,
+          Pattern.COMMENTS | Pattern.DOTALL);
+
+  private static final int SHOWN_CHARS = 500;
+
+  private final Matcher matcher;
+  private String token = "";
+  private int start;
+  private int end;
+  private int previousEnd;
+
+  public SqlTokens(String sql) {
+    this.matcher = TOKEN.matcher(sql);
+    next();
+  }
+
+  /** Starts past the empty statements that may come first. */
+  public static SqlTokens ofStatement(String sql) {
+    SqlTokens tokens = new SqlTokens(sql);
+    while (tokens.isAt(";")) {
+      tokens.next();
+    }
+    return tokens;
+  }
+
+  /**
+   * The start of a statement, on one line, with no comment and a question mark for each literal.
+   */
+  public static String withoutLiterals(String sql) {
+    boolean cut = sql.length() > SHOWN_CHARS;
+    String shown =
+        LITERAL
+            .matcher(cut ? sql.substring(0, SHOWN_CHARS) : sql)
+            .replaceAll(it -> it.start("skipped") >= 0 ? " " : it.start("kept") >= 0 ? "$0" : "?");
+    return shown.strip() + (cut ? "..." : "");
+  }
+
+  /** Moves on, and gives the token that it leaves. Past the last, tokens are empty. */
+  public String next() {
+    String left = token;
+    previousEnd = end;
+    token = "";
+    start = end;
+    while (token.isEmpty() && end < matcher.regionEnd() && matcher.find()) {
+      start = matcher.start();
+      end = matcher.end();
+      token = matcher.start("skipped") < 0 ? matcher.group() : "";
+    }
+    return left;
+  }
+
+  public boolean isAt(String word) {
+    return Ascii.equalsIgnoreCase(token, word);
+  }
+
+  public boolean isAtAny(String... words) {
+    return Arrays.stream(words).anyMatch(this::isAt);
+  }
+
+  boolean isAtString() {
+    return token.startsWith("'");
+  }
+
+  /** Moves past a name, and gives it unquoted and in lower case. */
+  public String nextName() {
+    return Ascii.toLowerCase(unquote(next()));
+  }
+
+  boolean isAt(Pattern pattern) {
+    return pattern.matcher(token).matches();
+  }
+
+  /** Moves past these keywords or signs, as far as they are there, and says if all were. */
+  public boolean skip(String... words) {
+    for (String word : words) {
+      if (!isAt(word)) {
+        return false;
+      }
+      next();
+    }
+    return true;
+  }
+
+  /** Moves to the next comma, semicolon or closing bracket that no bracket on the way encloses. */
+  public void skipItem() {
+    for (int depth = 0;
+        !isAt("") && !isAt(";") && (depth > 0 || !(isAt(",") || isAt(")")));
+        next()) {
+      if (isAt("(")) {
+        depth++;
+      } else if (isAt(")")) {
+        depth--;
+      }
+    }
+  }
+
+  public int start() {
+    return start;
+  }
+
+  public int previousEnd() {
+    return previousEnd;
+  }
+
+  /** Every token of a text, unquoted and in lower case. */
+  public static Set<String> words(String sql) {
+    Set<String> words = new HashSet<>();
+    for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
+      words.add(tokens.nextName());
+    }
+    return words;
+  }
+
+  /** A name as it is meant, whichever way it was quoted. */
+  public static String unquote(String name) {
+    if (name.length() < 2 || "'\"`[".indexOf(name.charAt(0)) < 0) {
+      return name;
+    }
+    String quote = name.substring(name.length() - 1);
+    return name.substring(1, name.length() - 1).replace(quote + quote, quote);
+  }
+}

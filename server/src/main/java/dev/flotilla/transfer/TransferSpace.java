@@ -1,0 +1,152 @@
+package dev.flotilla.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Sqlite;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one transfer works with. Closing it closes all that it was given. One thread at a time. */
+final class TransferSpace implements Closeable {
+  /** A transfer leaves this much of the disk free, because the node's store may share it. */
+  private static final long SPARE_DISK_BYTES = 1L << 30;
+
+  private static final long BYTES_PER_DISK_CHECK = 32 << 20;
+
+  /** Room for a dump in hexadecimal, the database that it makes, and the sort for an index. */
+  private static final int DATABASES_OF_DISK = 5;
+
+  private final Sqlite library;
+  private final Limits limits;
+  private final LongSupplier nanoClock;
+  private final Path directory;
+  private final FairPool sqlMemory;
+  private final Deque<Closeable> owned = new ArrayDeque<>();
+  private @Nullable DiskFile input;
+  private volatile @Nullable LocalDatabase watched;
+  private long usedBytes;
+  private long checkedBytes;
+
+  TransferSpace(
+      Sqlite library, Limits limits, LongSupplier nanoClock, Path directory, FairPool sqlMemory) {
+    this.sqlMemory = sqlMemory;
+    this.nanoClock = nanoClock;
+    this.library = library;
+    this.limits = limits;
+    this.directory = directory;
+  }
+
+  Sqlite library() {
+    return library;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  TransferMemory newMemory() {
+    return new TransferMemory(sqlMemory, limits.queryMemoryBytes() / 2);
+  }
+
+  long nowNanos() {
+    return nanoClock.getAsLong();
+  }
+
+  /** What the transfer starts from: an upload, or a snapshot to dump. */
+  DiskFile input() throws IOException {
+    if (input == null) {
+      input = newFile();
+    }
+    return input;
+  }
+
+  DiskFile appendToInput(byte[] bytes) throws IOException {
+    DiskFile file = input();
+    file.write(MemorySegment.ofArray(bytes), file.size());
+    return file;
+  }
+
+  /** False if the disk takes no more. The input is then given up. */
+  boolean tryAppendToInput(byte[] bytes) throws IOException {
+    try {
+      appendToInput(bytes);
+      return true;
+    } catch (IOException | Failure _) {
+      if (input != null) {
+        owned.remove(input);
+        input.close();
+        input = null;
+      }
+      return false;
+    }
+  }
+
+  /** A file that lasts as long as the transfer. */
+  DiskFile newFile() throws IOException {
+    return own(newUnownedFile());
+  }
+
+  DiskFile newUnownedFile() throws IOException {
+    return new DiskFile(directory, this::charge);
+  }
+
+  /** Opens a file of which the SQL is a stranger's, so that {@link #stopIfOverdue} applies. */
+  LocalDatabase openWatched(DiskFile file, long inputBytes) {
+    LocalDatabase database = new LocalDatabase(this, file, inputBytes);
+    watched = database;
+    return database;
+  }
+
+  /** Opens a file again, within the time that the last connection had left. */
+  LocalDatabase reopenWatched(DiskFile file, long inputBytes) {
+    LocalDatabase last = requireNonNull(watched);
+    LocalDatabase database = openWatched(file, inputBytes);
+    database.takeClockOf(last);
+    return database;
+  }
+
+  /** For any thread. */
+  void stopIfOverdue() {
+    LocalDatabase database = watched;
+    if (database != null) {
+      database.stopIfOverdue();
+    }
+  }
+
+  <T extends Closeable> T own(T resource) {
+    owned.push(resource);
+    return resource;
+  }
+
+  private void charge(long bytes) {
+    if (bytes > 0
+        && usedBytes + bytes > DATABASES_OF_DISK * limits.databaseBytes() + BYTES_PER_DISK_CHECK) {
+      throw DatabaseCheck.tooLarge(limits);
+    }
+    if (usedBytes + bytes > checkedBytes + BYTES_PER_DISK_CHECK) {
+      if (directory.toFile().getUsableSpace() < SPARE_DISK_BYTES) {
+        throw Code.UNAVAILABLE.because("this edge has too little free disk for the transfer");
+      }
+      checkedBytes = usedBytes + bytes;
+    }
+    usedBytes += bytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    while (!owned.isEmpty()) {
+      owned.pop().close();
+    }
+  }
+}

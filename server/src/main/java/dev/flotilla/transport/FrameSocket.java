@@ -1,0 +1,251 @@
+package dev.flotilla.transport;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure.Code;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/**
+ * Frames over one socket.
+ *
+ * <pre>
+ * | body length: 4 | kind: 1 | tag: 8 | method: 2 | body: a protobuf message |
+ * </pre>
+ *
+ * The tag pairs an answer with its call, and is negative if the acceptor made that. Fields that a
+ * kind does not use are 0. A large call or answer may come as {@link #PART} frames, which {@link
+ * Parts} reads, and then a frame of its own kind with the rest.
+ */
+final class FrameSocket extends ByteToMessageDecoder {
+  static final byte HELLO = 1;
+  static final byte WELCOME = 2;
+  static final byte PROOF = 3;
+  static final byte PING = 4;
+  static final byte ALIVE = 5;
+  static final byte MESSAGE = 6;
+  static final byte CALL = 7;
+  static final byte ANSWER = 8;
+  static final byte FAILED = 9;
+  static final byte PART = 10;
+
+  static final int HEADER_BYTES = 15;
+  private static final int MAX_HANDSHAKE_BYTES = 1024;
+
+  /** By then the kernel waits over a second between tries, and a new dial would be quicker. */
+  private static final int MAX_UNANSWERED_RESENDS = 3;
+
+  /** One end of the protocol. */
+  interface Owner {
+    /** Bytes have arrived, though perhaps not yet a whole frame. */
+    void onBytes();
+
+    /** The bytes so far end in the middle of a frame. */
+    default void onPartOfFrame() {}
+
+    /**
+     * Throws if the peer has broken the protocol, which closes the connection. The buffer is used
+     * again once this returns.
+     */
+    void onFrame(byte kind, long tag, int method, Buffer body) throws IOException;
+
+    /** The connection has ended for any reason but {@link FrameSocket#abort}. */
+    void onClosed(String reason);
+  }
+
+  private final LocalEnd endpoint;
+  private final Channel channel;
+  private final Owner owner;
+  private final FrameWriter writer;
+  private final Parts parts;
+
+  private boolean trusted;
+  private boolean closed;
+
+  FrameSocket(LocalEnd endpoint, Channel channel, Owner owner) {
+    this.endpoint = endpoint;
+    this.channel = channel;
+    this.owner = owner;
+    this.parts = new Parts(endpoint);
+    this.writer = new FrameWriter(endpoint.loop(), channel);
+  }
+
+  /** Throws if the connection has TLS, and the other end's certificate is not that node's. */
+  void checkCertificate(String node) throws IOException {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null
+        && !tls.engine().getSession().getPeerPrincipal().equals(Identity.subject(node))) {
+      throw new IOException("its certificate is another node's");
+    }
+  }
+
+  /** Lifts the tiny limit that holds until the peer has proved who it is. */
+  void trust() {
+    trusted = true;
+  }
+
+  /** Sends as the lane asks. */
+  void suit(Method.Lane lane) {
+    writer.suit(lane);
+  }
+
+  void signal(byte kind) {
+    write(kind, 0, 0, Empty.getDefaultInstance());
+  }
+
+  void write(byte kind, long tag, int method, MessageLite message) {
+    write(kind, tag, method, Network.NOBODY, Messages.write(message, endpoint.outgoing()));
+    endpoint.outgoing().clear();
+  }
+
+  void write(long tag, Call call) {
+    call.writeRequest(endpoint.outgoing());
+    write(CALL, tag, call.method().number(), call.account(), endpoint.outgoing());
+    endpoint.outgoing().clear();
+  }
+
+  /** It may {@link Buffer#take} the body. */
+  void write(byte kind, long tag, int method, long account, Buffer body) {
+    if (!closed) {
+      writer.write(kind, tag, method, account, body);
+    }
+  }
+
+  /** Whether a message may join those that wait for room in the socket. */
+  boolean hasRoom(long account, int bytes, long capacityBytes) {
+    return writer.hasRoom(account, bytes, capacityBytes);
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  /** Whether the kernel keeps resending, and the peer's kernel acknowledges nothing. */
+  boolean isCutOff() {
+    if (!channel.isOpen()) {
+      return true;
+    }
+    EpollTcpInfo tcp = ((EpollSocketChannel) channel).tcpInfo();
+    return tcp.retransmits() + tcp.probes() >= MAX_UNANSWERED_RESENDS;
+  }
+
+  /** Closes with a reset, so that the kernel stops resending what the peer never took. */
+  void abort() {
+    closed = true;
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    endpoint
+        .loop()
+        .runOrHalt(() -> {
+          try {
+            readFrames(in);
+          } catch (IOException e) {
+            end(String.valueOf(e.getMessage()));
+          }
+        });
+    if (closed) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  private void readFrames(ByteBuf in) throws IOException {
+    if (!closed) {
+      owner.onBytes();
+    }
+    while (!closed && in.readableBytes() >= HEADER_BYTES) {
+      int length = in.getInt(in.readerIndex());
+      if (length < 0 || length > (trusted ? endpoint.maxMessageBytes() : MAX_HANDSHAKE_BYTES)) {
+        throw new IOException("it sent a frame that is too long, or differs on node_tls");
+      }
+      int missing = HEADER_BYTES + length - in.readableBytes();
+      if (missing > 0) {
+        in.ensureWritable(missing); // Grow once, not once for each piece of a large frame.
+        owner.onPartOfFrame();
+        return;
+      }
+      byte kind = in.skipBytes(Integer.BYTES).readByte();
+      long tag = in.readLong();
+      int method = in.readUnsignedShort();
+      if (kind == PART && trusted) {
+        parts.add(tag, in.readSlice(length));
+        owner.onPartOfFrame();
+        continue;
+      }
+      Parts.Begun begun = parts.end(tag);
+      Buffer body = begun == null ? endpoint.incoming() : begun.body();
+      if (body == null) {
+        in.skipBytes(length);
+        onNoRoom(kind, tag);
+        continue;
+      }
+      try {
+        owner.onFrame(kind, tag, method, append(body, in, length));
+      } finally {
+        body.clear();
+      }
+    }
+  }
+
+  private void onNoRoom(byte kind, long tag) throws IOException {
+    String reason = "the account has its share of the large messages that are arriving at a node";
+    if (kind == CALL) {
+      write(FAILED, tag, 0, Failures.encode(Code.OVERLOADED.because(reason)));
+    } else {
+      owner.onFrame(
+          FAILED, tag, 0, Buffer.of(Failures.encode(Code.OUTCOME_UNKNOWN.because(reason))));
+    }
+  }
+
+  static Buffer append(Buffer body, ByteBuf in, int length) {
+    int at = body.extend(length);
+    in.readBytes(body.array(), at, length);
+    return body;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    parts.clear();
+    end("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    end(explain(cause));
+  }
+
+  /** Netty puts the name of a system call before the kernel's own words. */
+  static String explain(Throwable failure) {
+    String words = String.valueOf(Throwables.getRootCause(failure).getMessage());
+    boolean tls =
+        Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance);
+    return tls ? "TLS failed (" + words + ")" : words.replaceFirst(".*\\): ", "");
+  }
+
+  private void end(String reason) {
+    if (!closed) {
+      closed = true;
+      writer.flush();
+      channel.close();
+      // Later, because a failed write lands here from inside the owner's own call.
+      endpoint.loop().execute(() -> owner.onClosed(reason));
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.flotilla.transport;
+
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.NettyLoop;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all the connections of one node share.
+ *
+ * @param addedRoundTrips by the name of each peer whose distance is imitated
+ * @param arriving the memory for accounts' messages that have come in part
+ * @param incoming holds the body of the frame that is being read
+ * @param outgoing holds the body of the frame that is being written
+ */
+record LocalEnd(
+    NettyLoop loop,
+    Identity.@Nullable Tls tls,
+    Handshake handshake,
+    Handlers handlers,
+    Map<String, Duration> addedRoundTrips,
+    int maxMessageBytes,
+    FairPool arriving,
+    Buffer incoming,
+    Buffer outgoing) {
+  /** A connection with more than this waiting for its socket turns messages away. */
+  static final long MAX_BACKLOG_BYTES = 64 << 20;
+}

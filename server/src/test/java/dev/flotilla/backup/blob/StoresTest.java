@@ -1,0 +1,181 @@
+package dev.flotilla.backup.blob;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.BackupSettings;
+import dev.flotilla.backup.archive.Point;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** The two kinds of store, when what is behind them misbehaves. */
+class StoresTest {
+  private HttpServer server;
+
+  @BeforeEach
+  void listen() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void twoServersOnOneHostAreTwoPlaces() {
+    assertThat(placeAt("http://store:9000")).isNotEqualTo(placeAt("http://store:9001"));
+  }
+
+  private static String placeAt(String endpoint) {
+    var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), "id", "secret");
+    return new BackupSettings(null, bucket, 60L).place();
+  }
+
+  @Test
+  void nothingIsWrittenToTheMountPointOfAnAbsentDisk(@TempDir Path machine) throws IOException {
+    Path root = Files.createDirectory(machine.resolve("backup"));
+    BackupSettings settings = BackupSettings.inFolder(root, null);
+    Path note = machine.resolve("note");
+    Point point = new Point(Point.position(1, 1), 1);
+    Archive host = settings.openForNode("fleet", null).shard(1000);
+    settings.openForNode("fleet", note).catalog().mark(point);
+    host.mark(point);
+
+    Files.move(root, machine.resolve("disk"));
+    Files.createDirectory(root);
+    Archive restarted = settings.openForNode("fleet", note).catalog();
+
+    assertThatThrownBy(() -> host.mark(point)).hasMessageContaining("mount its disk");
+    assertThatThrownBy(() -> restarted.mark(point)).hasMessageContaining("mount its disk");
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a loop of links", "a link to nothing", "a file"})
+  void folderThatCannotBeReadIsNotEmpty(String obstacle, @TempDir Path root) throws IOException {
+    BlobStore store = BackupSettings.inFolder(root, null).open("fleet").store();
+    assertThat(store.list("shard/log", "")).isEmpty();
+    assertThat(store.has("shard/log", "a")).isFalse();
+
+    Path shard = root.resolve("shard");
+    switch (obstacle) {
+      case "a loop of links" -> Files.createSymbolicLink(shard, shard);
+      case "a link to nothing" -> Files.createSymbolicLink(shard, root.resolve("unmounted"));
+      default -> Files.createFile(shard);
+    }
+
+    for (String folder : List.of("shard", "shard/log")) {
+      assertThatThrownBy(() -> store.list(folder, "")).hasMessageContaining("folder failed");
+      assertThatThrownBy(() -> store.has(folder, "a")).hasMessageContaining("folder failed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<html><body>Back soon</body></html>"})
+  void answerThatIsNoListIsNotAnEmptyOne(String body) {
+    S3Store store = bucket(exchange -> answer(exchange, body));
+
+    assertThatThrownBy(() -> store.list("log", "")).hasMessageContaining("no list of objects");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void putThatTheBucketStopsReadingIsMadeAgainWithItsChecksum() {
+    byte[] content = new byte[32 << 20];
+    List<String> checksums = new CopyOnWriteArrayList<>();
+    S3Store store =
+        bucket(exchange -> {
+          checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+          if (checksums.size() > 1) {
+            exchange.getRequestBody().readAllBytes();
+            answer(exchange, "");
+          }
+        });
+
+    store.put("log", "name", content);
+
+    assertThat(checksums).hasSizeGreaterThan(1).containsOnly(Md5Utils.md5AsBase64(content));
+  }
+
+  @Test
+  void listIsInOrderWhateverTheBucketSends() {
+    S3Store store = bucket(exchange -> answer(exchange, page(false, "c", "a", "b")));
+
+    assertThat(store.list("log", "a").map(BlobStore.Listed::name)).containsExactly("b", "c");
+  }
+
+  @Test
+  void listThatIsCutShortFails() {
+    S3Store store = bucket(exchange -> answer(exchange, page(true, "a")));
+
+    assertThatThrownBy(() -> store.list("log", "").toList()).hasMessageContaining("cut a list");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void answerThatBreaksOffIsAskedForAgain(int bytesSent) {
+    String body = page(false, "a");
+    AtomicInteger requests = new AtomicInteger();
+    S3Store store =
+        bucket(exchange -> {
+          if (requests.incrementAndGet() % 3 == 0) {
+            answer(exchange, body);
+            return;
+          }
+          exchange.sendResponseHeaders(200, body.length());
+          exchange.getResponseBody().write(body.getBytes(UTF_8), 0, bytesSent);
+          exchange.getResponseBody().flush();
+          throw new IOException("the server hangs up");
+        });
+
+    assertThat(store.get("log", "a")).asString(UTF_8).isEqualTo(body);
+    assertThat(store.list("log", "").map(BlobStore.Listed::name)).containsExactly("a");
+  }
+
+  private S3Store bucket(HttpHandler handler) {
+    server.createContext("/", handler);
+    URI endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
+    return new S3Store(
+        new S3Bucket("backups", "", "here", endpoint, "id", "secret"), _ -> Duration.ofSeconds(4));
+  }
+
+  private static String page(boolean isTruncated, String... names) {
+    String object =
+        "<Contents><Key>log/%s</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>";
+    return "<ListBucketResult><IsTruncated>%s</IsTruncated>%s</ListBucketResult>"
+        .formatted(
+            isTruncated, Stream.of(names).map(object::formatted).collect(Collectors.joining()));
+  }
+
+  private static void answer(HttpExchange exchange, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, body.isEmpty() ? -1 : body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}

@@ -1,0 +1,410 @@
+package dev.flotilla.backup.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.backup.ArchivedLog;
+import dev.flotilla.backup.MemoryBlobs;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.CatalogHistory;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.TermHistory;
+import dev.flotilla.backup.archive.Verifier;
+import dev.flotilla.backup.restore.CatalogCut;
+import dev.flotilla.backup.restore.CatalogRestore;
+import dev.flotilla.backup.restore.DatabaseRestore;
+import dev.flotilla.backup.restore.WithinCatalog;
+import dev.flotilla.catalog.Generations;
+import dev.flotilla.catalog.TokenLists;
+import dev.flotilla.control.store.JdbcCatalogStore;
+import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.MoveEnded;
+import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.pages.Commit;
+import dev.flotilla.wire.pages.Garbage;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.shard.Command;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What restores make of archives that are laid out by hand. A state is known by its time. */
+class RestoreTest {
+  private static final long NEXT_ERA = 1L << 32;
+  private static final Entry ACCOUNT =
+      entry(1).setAccount(Account.newBuilder().setId(1).setSlug("acme")).build();
+  private static final Database APP = database(2);
+
+  private final MemoryBlobs store = new MemoryBlobs();
+  private final Backup backup = new Backup(store, "fleet", Duration.ofDays(1));
+  private final ArchivedLog catalog = new ArchivedLog(backup.catalog());
+  private final ArchivedLog shard = new ArchivedLog(backup.shard(1000));
+  private Path folder;
+
+  @BeforeEach
+  void begin(@TempDir Path folder) {
+    this.folder = folder;
+    catalog.snapshot(0);
+    catalog.add(1_000, ACCOUNT.toByteString(), created(APP).toByteString());
+    shard.snapshot(0);
+    shard.add(1_000, follow(created(APP)), commit(1, 900));
+  }
+
+  @Test
+  void segmentThatDeposedLeaderOfTheFirstReleaseDatedTooLateHidesNoWrite() throws IOException {
+    shard.add(9_000, commit(2, 1_500));
+    shard.term++;
+    shard.add(4_000, commit(3, 2_500));
+    shard.add(8_000, commit(4, 7_000));
+
+    assertThat(stateAt(2_000)).isEqualTo(1_500);
+    assertThat(stateAt(3_000)).isEqualTo(2_500);
+    assertThat(stateAt(7_500)).isEqualTo(7_000);
+    assertThat(stateAt(60_000)).isEqualTo(7_000);
+  }
+
+  @Test
+  void fastClockOfTheFirstReleaseThatWasPutRightHidesNoWrite() throws IOException {
+    shard.add(62_000, LogEntry.newBuilder().setTerm(1).build().toByteString());
+    shard.add(7_000, commit(2, 4_000));
+    shard.add(30_000, commit(3, 28_000));
+    shard.add(40_000, commit(4, 38_000));
+
+    assertThat(stateAt(5_000)).isEqualTo(4_000);
+  }
+
+  @Test
+  void timeThatAWrongClockLeavesInDoubtIsRefused() throws IOException {
+    shard.add(9_000, commit(2, 60_000, 3_000));
+    catalog.mark(9_000);
+
+    assertThat(stateAt(2_000)).isEqualTo(900);
+    assertThat(lastState()).isEqualTo(60_000);
+    assertThatThrownBy(() -> stateAt(5_000)).hasMessageContaining("a clock jumped");
+  }
+
+  @Test
+  void timeBeforeTheBackupBeganIsRefusedWithItsStart() {
+    Backup late = new Backup(store, "late", Duration.ofDays(1));
+    new ArchivedLog(late.catalog()).snapshot(5_000);
+
+    assertThatThrownBy(() -> new CatalogHistory(late.catalog()).find("acme", "app", 1_000))
+        .hasMessageEndingWith("at that time; it starts at 1970-01-01T00:00:05Z");
+  }
+
+  @Test
+  void timeAfterTheLastMarkIsRefused() throws IOException {
+    shard.mark(5_000);
+    catalog.mark(9_000);
+
+    assertThat(stateAt(5_000)).isEqualTo(900);
+    assertThat(lastState()).isEqualTo(900);
+    assertThatThrownBy(() -> stateAt(6_000)).hasMessageContaining("shard 1000 reaches only to");
+  }
+
+  @Test
+  void missingSegmentRefusesAllAfterIt() throws IOException {
+    shard.add(5_000, commit(2, 4_000));
+    store.objects.remove(store.names("1000/log/").getLast());
+    shard.add(9_000, commit(3, 8_000));
+
+    assertThat(stateAt(950)).isEqualTo(900);
+    assertThatThrownBy(() -> stateAt(8_500)).hasMessageContaining("has a gap after");
+    assertThatThrownBy(this::lastState).hasMessageContaining("has a gap after");
+  }
+
+  @Test
+  void markShowsThatTheLastSegmentOfTheCatalogIsMissing() {
+    catalog.add(5_000, entry(3).setDatabaseDeleted(APP).build().toByteString());
+    catalog.mark(9_000);
+    store.objects.remove(store.names("catalog/log/").getLast());
+
+    assertThatThrownBy(() -> new CatalogRestore(backup)).hasMessageContaining("has a gap after");
+    assertThat(Verifier.verify(backup).getFirst().faults())
+        .singleElement()
+        .asString()
+        .contains("gap");
+  }
+
+  @Test
+  void gapInTheCatalogIsNamedAndRefused() {
+    catalog.index = 9;
+    catalog.snapshot(80_000, ACCOUNT, created(database(9)));
+    shard.add(30_000, follow(entry(3).setPreviousInShard(2).setDatabaseDeleted(APP).build()));
+
+    assertThatThrownBy(() -> stateAt(40_000)).hasMessageContaining("the catalog has a gap after");
+    assertThat(Verifier.verify(backup).getFirst().gaps()).hasSize(1);
+  }
+
+  @Test
+  void shardVouchesForItsDatabaseDuringCentralOutage() throws IOException {
+    catalog.mark(2_000);
+    shard.add(5_000, commit(2, 4_000));
+    shard.mark(9_000);
+
+    assertThat(stateAt(8_000)).isEqualTo(4_000);
+  }
+
+  @Test
+  void writesPastTheCatalogAreKeptAndSoAreThePagesOfDatabaseThatStays() {
+    ByteString garbage =
+        Restoration.commandOf(
+            logged(
+                Command.newBuilder()
+                    .setOwn(
+                        DataCommand.newBuilder()
+                            .setGarbage(Garbage.getDefaultInstance())
+                            .build()
+                            .toByteString())));
+    ByteString write = Restoration.commandOf(commit(2, 4_000));
+    ByteString create = Restoration.commandOf(follow(created(database(3))));
+    ByteString delete = Restoration.commandOf(follow(entry(4).setDatabaseDeleted(APP).build()));
+
+    assertThat(
+            Stream.of(ByteString.EMPTY, create, write, garbage, delete, garbage, write)
+                .map(new WithinCatalog(new CatalogCut(2, List.of())))
+                .filter(it -> !it.isEmpty()))
+        .containsExactly(write, garbage, write);
+  }
+
+  @Test
+  void hostUploadsThePublishedEntriesThatTheSequencerHasLeft() {
+    CatalogTail tail = tailOf(3, _ -> OptionalLong.of(catalog.termId));
+    tail.step();
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(2);
+
+    for (int step = 0; step < 3; step++) {
+      tail.step();
+    }
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(3);
+    assertThat(new CatalogRestore(backup).asOf().toEpochMilli()).isEqualTo(1_000);
+  }
+
+  @Test
+  void hostUploadsNothingOfACatalogThatWasSetBack() {
+    CatalogTail tail = tailOf(4, _ -> OptionalLong.of(catalog.termId + 1));
+    for (int step = 0; step < 10; step++) {
+      tail.step();
+    }
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void hostGivesItsSegmentTheIdOfTheLastEntrysEpoch() {
+    TermHistory history = it -> OptionalLong.of(it.getIndex() < 4 ? catalog.termId : 44);
+    CatalogTail tail = tailOf(4, history);
+    for (int step = 0; step < 4; step++) {
+      tail.step();
+    }
+    assertThat(catalog.archive.termId(catalog.archive.latest().segments().getLast())).isEqualTo(44);
+  }
+
+  /** Its routing replica has entries 3 and 4. */
+  private CatalogTail tailOf(long published, TermHistory history) {
+    List<Entry> log = List.of(created(database(3)), created(database(4)));
+    return new CatalogTail(
+        backup.catalog(),
+        history,
+        after ->
+            dev.flotilla.wire.feed.Segment.newBuilder()
+                .setPublished(published)
+                .addAllEntries(log.subList((int) after.getIndex() - 2, 2))
+                .build());
+  }
+
+  @Test
+  void hostBringsTheLogUpToSnapshotThatWasAheadOfIt() {
+    catalog.index = 3;
+    catalog.snapshot(3_000, ACCOUNT, created(APP), created(database(3)));
+    CatalogTail tail = tailOf(4, _ -> OptionalLong.of(catalog.termId));
+    for (int step = 0; step < 4; step++) {
+      tail.step();
+    }
+
+    Point first = catalog.archive.snapshots().getFirst();
+    assertThat(catalog.archive.chainFrom(first).end().index()).isEqualTo(4);
+    assertThat(new CatalogRestore(backup).sequence()).isEqualTo(4);
+    assertThat(new CatalogRestore(backup).asOf().toEpochMilli()).isEqualTo(3_000);
+  }
+
+  @Test
+  void databaseThatItsShardLostHasItsLastStateFromTheEraBefore() throws IOException {
+    shard.add(5_000, commit(2, 4_000));
+    foundAnew(shard, 60_000);
+    shard.add(61_000, follow(created(APP)));
+
+    assertThat(lastState()).isEqualTo(4_000);
+    assertThatThrownBy(() -> stateAt(60_500)).hasMessageContaining("had lost the database");
+  }
+
+  @Test
+  void earlierStayNeverStandsInForOneThatWasLost() {
+    Route there = APP.getRoute().toBuilder().setShard(1001).setSequence(3).build();
+    Entry started =
+        entry(3).setShard(1001).setMoveStarted(APP.toBuilder().setMovingTo(there)).build();
+    MoveEnded.Builder ended =
+        MoveEnded.newBuilder()
+            .setDatabase(APP.toBuilder().setRoute(there))
+            .setVacated(APP.getRoute());
+    catalog.add(5_000, started.toByteString(), entry(4).setMoveEnded(ended).build().toByteString());
+    ArchivedLog target = new ArchivedLog(backup.shard(1001));
+    foundAnew(target, 60_000);
+    target.add(61_000, follow(started));
+
+    assertThatThrownBy(this::lastState).hasMessageContaining("shard 1001 had lost the database");
+  }
+
+  @Test
+  void branchThatFailedDoesNotHideTheDeletedDatabaseOfItsName() throws IOException {
+    catalog.add(
+        5_000,
+        entry(3).setDatabaseDeleted(APP).build().toByteString(),
+        created(database(4)).toByteString(),
+        entry(5).setDatabaseDeleted(database(4)).setUnborn(true).build().toByteString());
+
+    assertThat(lastState()).isEqualTo(900);
+  }
+
+  @Test
+  void catalogIsWrittenAgainOverAnAttemptOfTheSameFleetOnly() {
+    String url = "jdbc:sqlite:" + folder.resolve("catalog.db");
+    try (JdbcCatalogStore own = new JdbcCatalogStore(url, "new");
+        JdbcCatalogStore other = new JdbcCatalogStore(url, "other")) {
+      new CatalogRestore(backup).writeTo(own, List.of());
+      List<Entry> first = own.read(0).join();
+      new CatalogRestore(backup).writeTo(own, List.of());
+
+      assertThatThrownBy(() -> new CatalogRestore(backup).writeTo(other, List.of()))
+          .hasMessageContaining("another fleet's");
+      assertThat(own.read(0).join()).hasSameSizeAs(first).hasSizeGreaterThan(2);
+    }
+  }
+
+  @Test
+  void restoredCatalogGivesOutNoNumberOfTheLostSecondsAgain() {
+    List<Entry> restored = restoreCatalog(List.of());
+
+    assertThat(TokenLists.isRevoked(restored.getFirst().getAccount().getApiTokens(), 0)).isTrue();
+    int lost = Generations.after(1_000, catalog.index + (1 << 24));
+    assertThat(Generations.after(0, restored.getLast().getSequence() + 1)).isGreaterThan(lost);
+  }
+
+  @Test
+  void restoredCatalogHasTheNodesThatTheNewFleetAdds() {
+    Entry last =
+        restoreCatalog(List.of(NodeRecord.newBuilder().setName("added").build())).getLast();
+
+    assertThat(last.getNode().getName()).isEqualTo("added");
+    assertThat(last.getNode().getSequence()).isEqualTo(last.getSequence());
+  }
+
+  @Test
+  void andThoseThatTheLostFleetHadForgotten() {
+    NodeRecord node = NodeRecord.newBuilder().setName("again").build();
+    var forgotten = node.toBuilder().setSequence(3).setState(NodeRecord.State.REMOVED);
+    catalog.add(2_000, entry(3).clearShard().setNode(forgotten).build().toByteString());
+
+    Entry last = restoreCatalog(List.of(node)).getLast();
+
+    assertThat(last.getNode()).isEqualTo(node.toBuilder().setSequence(last.getSequence()).build());
+    assertThat(last.getReplacesList()).containsExactly(3L);
+  }
+
+  private List<Entry> restoreCatalog(List<NodeRecord> nodes) {
+    try (var central = new JdbcCatalogStore("jdbc:sqlite:" + folder.resolve("catalog.db"), "new")) {
+      new CatalogRestore(backup).writeTo(central, nodes);
+      return central.read(0).join();
+    }
+  }
+
+  private static void foundAnew(ArchivedLog log, long timeMillis) {
+    log.term = NEXT_ERA;
+    log.index += 1_000;
+    log.snapshot(timeMillis);
+    ByteString first = DataCommand.newBuilder().setLostThrough(10).build().toByteString();
+    log.add(timeMillis, logged(Command.newBuilder().setOwn(first)));
+  }
+
+  private long stateAt(long timeMillis) throws IOException {
+    return state(Optional.of(Instant.ofEpochMilli(timeMillis)));
+  }
+
+  private long lastState() throws IOException {
+    return state(Optional.empty());
+  }
+
+  private long state(Optional<Instant> at) throws IOException {
+    return DatabaseRestore.toFile(backup, "acme", "app", at, folder.resolve("app.db"))
+        .lastCommit()
+        .toEpochMilli();
+  }
+
+  private static Database database(long sequence) {
+    return Database.newBuilder()
+        .setAccount(1)
+        .setName("app")
+        .setRoute(
+            Route.newBuilder()
+                .setId(new UUID(0, sequence).toString())
+                .setShard(1000)
+                .setSequence(sequence))
+        .build();
+  }
+
+  private static Entry.Builder entry(long sequence) {
+    return Entry.newBuilder().setSequence(sequence).setEpoch(1).setShard(1000);
+  }
+
+  private static Entry created(Database database) {
+    return entry(database.getRoute().getSequence()).setDatabaseCreated(database).build();
+  }
+
+  private static ByteString follow(Entry entry) {
+    return logged(Command.newBuilder().setEntry(entry));
+  }
+
+  private static ByteString commit(long version, long timeMillis) {
+    return commit(version, timeMillis, 0);
+  }
+
+  private static ByteString commit(long version, long timeMillis, long clockMillis) {
+    Revision.Builder revision = Revision.newBuilder().setVersion(version).setTimeMillis(timeMillis);
+    Commit commit =
+        Commit.newBuilder()
+            .setLayer(2)
+            .setFamily(2)
+            .setRevision(revision)
+            .setClockMillis(clockMillis)
+            .build();
+    return LogEntry.newBuilder()
+        .setTerm(1)
+        .setCommand(CommitWriter.convert(commit).command())
+        .build()
+        .toByteString();
+  }
+
+  private static ByteString logged(Command.Builder command) {
+    return LogEntry.newBuilder()
+        .setTerm(1)
+        .setCommand(command.build().toByteString())
+        .build()
+        .toByteString();
+  }
+}
