@@ -577,7 +577,11 @@ public final class DatabaseObject {
       streams().suspend(request.stream);
       if (request.stream.holdsLock && request.call.endsWithEdge) {
         request.stream.edgeWatch =
-            new EdgeWatch(node.resources.context, request.call, engine, request.stream.expire);
+            new EdgeWatch(
+                node.resources.context,
+                request.call,
+                engine::waitingWriters,
+                request.stream.expire);
       }
     }
     database.activity.onAnswer(request.rowsRead);

@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.wire.shard.Attempt;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 
 /**
  * Ends a WebSocket's idle write transaction if its edge has died, since nobody else has its baton.
@@ -25,7 +26,7 @@ final class EdgeWatch {
   private final NodeContext context;
   private final String edgeNode;
   private final Attempt attempt;
-  private final Engine engine;
+  private final IntSupplier waitingWriters;
   private final Runnable endTransaction;
 
   private Loop.Timer timer;
@@ -36,11 +37,12 @@ final class EdgeWatch {
   private int unansweredTicks;
 
   /** {@code call} is the request that has left the transaction idle. */
-  EdgeWatch(NodeContext context, QueryCall call, Engine engine, Runnable endTransaction) {
+  EdgeWatch(
+      NodeContext context, QueryCall call, IntSupplier waitingWriters, Runnable endTransaction) {
     this.context = context;
     this.edgeNode = call.edgeNode;
     this.attempt = call.toAttempt();
-    this.engine = engine;
+    this.waitingWriters = waitingWriters;
     this.endTransaction = endTransaction;
     this.timer = context.loop().schedule(TICK, this::tick);
   }
@@ -53,7 +55,7 @@ final class EdgeWatch {
 
   private void tick() {
     timer = context.loop().schedule(TICK, this::tick);
-    unansweredTicks = engine.waitingWriters() > 0 ? unansweredTicks + 1 : 0;
+    unansweredTicks = waitingWriters.getAsInt() > 0 ? unansweredTicks + 1 : 0;
     if (unansweredTicks > 0 && !isAsking) {
       ask();
     }
