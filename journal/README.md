@@ -60,6 +60,10 @@ Each file gives the state of things when it was written, under the names that th
 - [Never running a database on an older SQLite](sqlite-versions.md)
 - [What we assumed of our libraries](outside-assumptions.md)
 - [Transactions larger than memory](large-transactions.md)
+- [Checking stored columns at the write](stored-columns.md)
+- [Learning what a statement really opens](what-a-statement-opens.md)
+- [LIKE and GLOB on blobs, and SQLite's compile options](patterns-on-blobs.md)
+- [Vector search](vectors.md)
 
 ### Replication and storage
 
@@ -73,6 +77,10 @@ Each file gives the state of things when it was written, under the names that th
 - [The hosts' state](hosts-state.md)
 - [Full disks](full-disks.md)
 - [Backups](backups.md)
+- [Who decides an override](overrides.md)
+- [An identity for each history](history-identity.md)
+- [A witness outside the shard](witness.md)
+- [The age of history](age-of-history.md)
 
 ### The catalog and the fleet
 
@@ -88,6 +96,9 @@ Each file gives the state of things when it was written, under the names that th
 - [Moving a database to its users](following-the-users.md)
 - [What grew with the fleet](large-fleets.md)
 - [Usage: versioned totals, and a waiting call for limits](usage-ledger.md)
+- [The catalog's quorums over regions](catalog-quorums.md)
+- [The round trips of a create](create-round-trips.md)
+- [Copies over a long link](long-copies.md)
 
 ### The API
 
@@ -99,6 +110,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Expiry, and usage by period](expiry-and-periods.md)
 - [Seeing the fleet](seeing-the-fleet.md)
 - [A create during a brief stall](brief-stalls.md)
+- [The audit list in the ledger](audit-in-the-ledger.md)
 
 ### Measuring, checking and the code
 
@@ -106,6 +118,7 @@ Each file gives the state of things when it was written, under the names that th
 - [An honest comparison](comparison.md)
 - [A load generator that checks every answer](load-generator.md)
 - [Loading a fleet of many machines](many-machines.md)
+- [Distance and large fleets on one machine](imitating-distance.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
 - [Where the manual disagreed with itself](manual-disagreements.md)

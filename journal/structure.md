@@ -26,3 +26,17 @@ files, twelve classes of `host` were one cycle, and the load generator and the c
 
 The cycles of `host` and `object` hung on few edges: one method of `ShardPort` that named the object, and helpers that took `DataShard`
 and `Leadership` where `ShardLeader` would do. The architecture test now keeps both free of them.
+
+## The second division
+
+Two releases later, `session` had 76 flat files, `consensus` 47 and `backup` 37, and 61 class names had two or more meanings across the program.
+They became `sql` in seven layers, `raft` in five and `backup` in four. `host`, `edge` and `edge.api` were divided too. The architecture test holds each order, and that no name repeats.
+
+- A script did the move, and the compiler's own name resolution said which declarations had to become public: about 1,000, tests included. That is the price. For Raft's roles, the architecture test keeps other packages out.
+- `consensus`, `host` and `edge` parted with no change at all. `session` and `backup` needed four shared types in files of their own.
+- The review proposed `sql.file` below `sql.connection`. That failed: a database's `SchemaMemo` holds its bucket of pooled connections, so the file, the memo, the pool and the runner are one cycle. It is `sql.connection`.
+
+## The tests' lanes
+
+The full run took 38 minutes, with its stages in turn. They now run in four lanes, each on cores of its own, with no assertion, seed or time-out changed.
+The lanes are pinned because nodes that another test starves take each other for dead. The lint has an output folder of its own, since it deletes classes that other stages are running.
