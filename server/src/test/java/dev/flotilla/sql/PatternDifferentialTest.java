@@ -27,6 +27,10 @@ class PatternDifferentialTest extends SessionFixture {
       CREATE %1$s TABLE t (id INTEGER, g, h, v %2$s, %3$s;
       CREATE %1$s TABLE log (n);
       CREATE %1$s VIEW renamed AS SELECT id, v AS w FROM t;
+      CREATE %1$s VIEW whole AS SELECT * FROM t;
+      CREATE %1$s VIEW filtered AS SELECT * FROM t WHERE v LIKE 'a%%';
+      CREATE %1$s VIEW joined AS
+        SELECT y.id, x.g, y.v FROM t x LEFT JOIN t y ON y.id = x.id + 1 AND y.v GLOB 'a*';
       CREATE %1$s VIEW matching AS SELECT id FROM t WHERE v LIKE 'a%%' OR v GLOB 'b*';
       CREATE %1$s TRIGGER counts AFTER INSERT ON t BEGIN
         INSERT INTO log SELECT count(*) FROM t WHERE v GLOB 'a*';
@@ -116,7 +120,7 @@ class PatternDifferentialTest extends SessionFixture {
   }
 
   private String statement(int id) {
-    return switch (random.nextInt(21)) {
+    return switch (random.nextInt(24)) {
       case 0, 1, 2, 3, 4, 5 ->
           "INSERT INTO t VALUES (%s, %s, %s, %s)".formatted(id, group(), group(), value());
       case 6 -> "DELETE FROM t WHERE typeof(v) = 'blob'";
@@ -142,22 +146,42 @@ class PatternDifferentialTest extends SessionFixture {
                       "h = 'x' COLLATE NOCASE",
                       "id % 50 IN (1, 2, 3, 47, 48, 49)"),
                   condition("v"));
-      case 17 -> outerJoin();
+      case 17, 18, 19, 20 -> outerJoin();
       default ->
           "SELECT id FROM t WHERE %s %s"
               .formatted(condition("v"), pick("", "ORDER BY v DESC", "ORDER BY v NULLS LAST"));
     };
   }
 
+  /** The parts are made in the order of their text, which is that of their arguments. */
   private String outerJoin() {
-    String first = "%s JOIN t b ON %s".formatted(joinKind(), joinCondition("b", "a"));
+    String with =
+        "WITH common AS %s (SELECT * FROM t WHERE %s)"
+            .formatted(pick("", "MATERIALIZED", "NOT MATERIALIZED"), condition("v"));
+    String first =
+        "%s a %s JOIN %s b ON %s".formatted(side(), joinKind(), side(), joinCondition("b", "a"));
     String second =
         random.nextBoolean()
             ? ""
-            : "%s JOIN t c ON c.id = b.id + 1 AND %s"
-                .formatted(joinKind(), joinCondition("c", "b"));
+            : "%s JOIN %s c ON c.id = b.id + 1 AND %s"
+                .formatted(joinKind(), side(), joinCondition("c", "b"));
     String where = random.nextBoolean() ? "" : "WHERE " + condition(pick("a.v", "b.v"));
-    return "SELECT count(*) FROM t a %s %s %s".formatted(first, second, where);
+    return "%s SELECT count(*) * 1000000 + count(b.id) FROM %s %s %s"
+        .formatted(with, first, second, where);
+  }
+
+  private String side() {
+    return switch (random.nextInt(10)) {
+      case 0, 1 -> pick("whole", "filtered", "joined", "common", "(SELECT * FROM t)");
+      case 2, 3 -> "(SELECT %s * FROM t WHERE %s)".formatted(pick("", "DISTINCT"), condition("v"));
+      case 4 ->
+          "(SELECT * FROM t WHERE %s UNION ALL SELECT * FROM t WHERE %s)"
+              .formatted(condition("v"), condition("v"));
+      case 5 ->
+          "(SELECT y.* FROM t x %s JOIN t y ON y.id = x.id + 1 AND %s)"
+              .formatted(joinKind(), condition(pick("x.v", "y.v")));
+      default -> "t";
+    };
   }
 
   private String joinKind() {
