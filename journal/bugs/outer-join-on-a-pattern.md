@@ -14,6 +14,10 @@ The differential test had patterns only in `WHERE`.
 **Fix.** A plan is given up if an outer join may set the cursor of a pattern's search to nulls. The differential test now joins up to three tables in every
 way. Eight of its 60 seeds failed before the fix, and 400 pass with it.
 
+**That fix missed Arm.** In `u RIGHT JOIN t`, SQLite 3.54 sets the cursor of `t`'s index to nulls, but 3.51.2, which we bring for Arm, does not. There the join
+still lost its unmatched rows. Now any right or full join gives the plan up. The differential test also joins subqueries, views and common tables,
+which showed no further fault: 700 seeds pass on 3.54.1, and 300 on 3.51.2. On 3.49.1, SQLite itself refuses some of those joins with an error.
+
 **Set aside, on paper.** Showing the planner other wildcards would make it think that no range stands for a whole pattern. But `GLOB` uses all three places
 for wildcards, so the pattern `ab[` would then have matched like `ab*`. Giving up every plan that has an outer join would have made ordinary ORM queries scan.
 

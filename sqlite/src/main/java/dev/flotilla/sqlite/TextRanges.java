@@ -29,11 +29,13 @@ public final class TextRanges {
   private final Set<Tree> searchedAfterWriting = new HashSet<>();
   private final Set<Cursor> searching = new HashSet<>();
   private final Set<Cursor> setToNulls = new HashSet<>();
+  private boolean hasRightJoin;
 
   // The state of the walk through the program.
   private final Map<Integer, Tree> cursors = new HashMap<>();
   private int textRegister = NO_REGISTER;
   private int programs;
+  private int afterFilterAdd = -1;
   private byte[] text = {};
   private byte[] soughtText = {};
 
@@ -62,6 +64,9 @@ public final class TextRanges {
         text = instruction.p4Bytes();
       }
       case "NullRow" -> setToNulls.add(new Cursor(programs, instruction.p1()));
+      // A RIGHT or FULL join notes each row that has matched, and runs the rest as a subroutine.
+      case "FilterAdd" -> afterFilterAdd = instruction.address() + 1;
+      case "BeginSubrtn" -> hasRightJoin |= instruction.address() == afterFilterAdd;
       case "IdxGE", "IdxGT", "IdxLE", "IdxLT" -> noteEnd(instruction);
       case "IdxInsert" -> {
         Tree index = cursors.get(instruction.p1());
@@ -102,9 +107,12 @@ public final class TextRanges {
     return true;
   }
 
-  /** Whether an outer join may give a row that one of the searches did not find. */
+  /**
+   * Whether an outer join may give a row that one of the searches did not find. Some versions of
+   * SQLite, such as 3.51, set no cursor of a right join's own table to nulls.
+   */
   public boolean areInOuterJoin() {
-    return !Collections.disjoint(searching, setToNulls);
+    return hasRightJoin ? !searching.isEmpty() : !Collections.disjoint(searching, setToNulls);
   }
 
   public Set<Range> all() {
