@@ -60,9 +60,12 @@ final class Bodies {
 
   private record Field(String name, Method accessor, boolean isRequired) {
     static Field of(RecordComponent component) {
+      // Bodies are private to the classes that serve them.
+      Method accessor = component.getAccessor();
+      accessor.setAccessible(true);
       return new Field(
           NAMES.translate(component.getName()),
-          component.getAccessor(),
+          accessor,
           !component.getAnnotatedType().isAnnotationPresent(Nullable.class));
     }
   }
@@ -113,7 +116,7 @@ final class Bodies {
       try {
         value = field.accessor.invoke(body);
       } catch (ReflectiveOperationException e) {
-        throw new LinkageError("a body's record must be visible in this package", e);
+        throw new LinkageError("a body's field cannot be read", e);
       }
       if (value instanceof Record inner) {
         checkRequired(inner, prefix + field.name + ".");
