@@ -2,6 +2,7 @@ package dev.flotilla.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.flotilla.bench.hosts.SmallHosts;
 import dev.flotilla.bench.load.Audit;
 import dev.flotilla.bench.load.Load;
 import dev.flotilla.bench.load.Population;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     subcommands = {
+      SmallHosts.class,
       ColdCaches.class,
       MassRestart.class,
       BigTenant.class,

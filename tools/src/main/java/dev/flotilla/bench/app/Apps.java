@@ -5,6 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** The apps that the benchmark's databases belong to. */
 public final class Apps {
+  /** Four items that hold this fill a page. */
+  private static final String LONG_TEXT = "hex(randomblob(460))";
+
   /** Rowid tables. A write is a transaction of two statements. */
   static final App SHOP =
       new App(
@@ -29,6 +32,10 @@ public final class Apps {
               eachOwner("customers", "i, ?1 || ' owner ' || i, 'user' || i || '@example.com'"),
               eachItem("orders", "i, owner, ?1 || ' item ' || i, i * 9.5, 1, NULL"),
               eachItem("payments", "i, i, 1, ?1 || ' note 1'")),
+          List.of(
+              moreOwners("customers", "i, ?1 || ' owner ' || i, 'user' || i || '@example.com'"),
+              moreItems("orders", "i, owner, ?1 || ' item ' || i, i * 9.5, 1, " + LONG_TEXT),
+              moreItems("payments", "i, i, 1, ?1 || ' note 1'")),
           "SELECT title, payments FROM orders WHERE id = ?1",
           """
           SELECT o.id, o.title, c.name, o.payments
@@ -73,6 +80,11 @@ public final class Apps {
               eachItem(
                   "posts", "i, owner, 'post-' || i, ?1 || ' item ' || i, hex(randomblob(150)), 0"),
               eachItem("comments", "i, 1, ?1 || ' note 1'")),
+          List.of(
+              moreOwners("authors", "i, ?1 || ' owner ' || i"),
+              moreItems(
+                  "posts", "i, owner, 'post-' || i, ?1 || ' item ' || i, " + LONG_TEXT + ", 0"),
+              moreItems("comments", "i, 1, ?1 || ' note 1'")),
           "SELECT title, comments FROM posts WHERE slug = 'post-' || ?1",
           """
           SELECT p.id, p.title, a.name, p.comments
@@ -114,6 +126,14 @@ public final class Apps {
               eachOwner("projects", "i, ?1 || ' owner ' || i"),
               eachItem("tasks", "i, owner, json_object('title', ?1 || ' item ' || i, 'done', 0)"),
               eachItem("events", "i, 1, ?1 || ' note 1', unixepoch()")),
+          List.of(
+              moreOwners("projects", "i, ?1 || ' owner ' || i"),
+              moreItems(
+                  "tasks",
+                  "i, owner, json_object('title', ?1 || ' item ' || i, 'details', "
+                      + LONG_TEXT
+                      + ")"),
+              moreItems("events", "i, 1, ?1 || ' note 1', unixepoch()")),
           "SELECT title, events FROM board WHERE id = ?1",
           """
           SELECT b.id, b.title, p.name, b.events
@@ -156,6 +176,25 @@ public final class Apps {
     INSERT INTO %s SELECT %s FROM n\
     """
         .formatted(App.OWNERS, rows, table, values);
+  }
+
+  private static String moreOwners(String table, String values) {
+    return insertBlocks(App.OWNERS, table, values);
+  }
+
+  private static String moreItems(String table, String values) {
+    return insertBlocks(App.ITEMS, table, values);
+  }
+
+  /** Like {@link #insert}, for the blocks from ?2 to ?3, which have {@code rows} rows each. */
+  private static String insertBlocks(int rows, String table, String values) {
+    return """
+    WITH RECURSIVE s (i) AS (
+      VALUES (?2 * %1$s + 1) UNION ALL SELECT i + 1 FROM s WHERE i < (?3 + 1) * %1$s),
+    n (i, owner) AS (SELECT i, (i - 1) / %1$s * %2$s + (i - 1) %% %2$s + 1 FROM s)
+    INSERT INTO %3$s SELECT %4$s FROM n\
+    """
+        .formatted(rows, App.OWNERS, table, values);
   }
 
   private Apps() {}

@@ -17,7 +17,10 @@ public final class Database {
   /** When a request to it was last due. */
   public long usedNanos = System.nanoTime();
 
-  private final String token;
+  /** How many of the app's blocks it holds. */
+  public int blocks = 1;
+
+  public final String token;
 
   public Database(Account account, App app, String name, String id, String token, String awayAt) {
     this(account, app, name, id, token, awayAt, Model.exclusive());

@@ -1,8 +1,10 @@
 package dev.flotilla.bench.app;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * What the generator knows of one database: bounds on each item's number of entries. Writes only
@@ -26,8 +28,8 @@ public final class Model {
 
   private final boolean shared;
 
-  /** Indexed by id. Most databases are never written, and most items never are. */
-  private @Nullable Item @Nullable [] items;
+  /** By id. Most databases are never written, and most items never are. */
+  private final Map<Integer, Item> items = HashMap.newHashMap(0);
 
   private Model(boolean shared) {
     this.shared = shared;
@@ -42,12 +44,17 @@ public final class Model {
     return new Model(true);
   }
 
-  public boolean written() {
-    return items != null;
+  /** Every owner of each block that has been written to. */
+  public List<Integer> ownersToReadBack() {
+    return items.keySet().stream()
+        .map(item -> (item - 1) / App.ITEMS * App.OWNERS)
+        .distinct()
+        .flatMap(before -> IntStream.rangeClosed(before + 1, before + App.OWNERS).boxed())
+        .toList();
   }
 
   int least(int item) {
-    Item known = find(item);
+    Item known = items.get(item);
     return known == null ? SEEDED : known.least;
   }
 
@@ -55,7 +62,7 @@ public final class Model {
     if (shared) {
       return Integer.MAX_VALUE;
     }
-    Item known = find(item);
+    Item known = items.get(item);
     return known == null ? SEEDED : known.most;
   }
 
@@ -107,24 +114,10 @@ public final class Model {
   }
 
   private long sum(ToLongFunction<Item> count) {
-    return items == null
-        ? 0
-        : Arrays.stream(items).mapToLong(item -> item == null ? 0 : count.applyAsLong(item)).sum();
-  }
-
-  private @Nullable Item find(int id) {
-    return items == null ? null : items[id];
+    return items.values().stream().mapToLong(count).sum();
   }
 
   private Item item(int id) {
-    if (items == null) {
-      items = new Item[App.ITEMS + 1];
-    }
-    Item item = items[id];
-    if (item == null) {
-      item = new Item();
-      items[id] = item;
-    }
-    return item;
+    return items.computeIfAbsent(id, _ -> new Item());
   }
 }

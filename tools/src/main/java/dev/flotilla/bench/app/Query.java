@@ -27,18 +27,18 @@ public abstract sealed class Query {
   /** Half are look-ups by key; the rest are joins. */
   public static Query anyRead(Database database, RandomGenerator random) {
     return switch (random.nextInt(4)) {
-      case 0 -> new Listing(database, 1 + random.nextInt(App.OWNERS));
-      case 1 -> new History(database, anyItem(random));
-      default -> new LookUp(database, anyItem(random));
+      case 0 -> new Listing(database, 1 + random.nextInt(database.blocks * App.OWNERS));
+      case 1 -> new History(database, anyItem(database, random));
+      default -> new LookUp(database, anyItem(database, random));
     };
   }
 
   public static Query anyWrite(Database database, RandomGenerator random) {
-    return new Append(database, anyItem(random));
+    return new Append(database, anyItem(database, random));
   }
 
-  private static int anyItem(RandomGenerator random) {
-    return 1 + random.nextInt(App.ITEMS);
+  private static int anyItem(Database database, RandomGenerator random) {
+    return 1 + random.nextInt(database.blocks * App.ITEMS);
   }
 
   /** One transaction. The last statement gives the rows that are checked. */
@@ -122,7 +122,7 @@ public abstract sealed class Query {
     }
 
     private int itemIn(int row) {
-      return owner + row * App.OWNERS;
+      return App.itemOf(owner, row);
     }
 
     @Override

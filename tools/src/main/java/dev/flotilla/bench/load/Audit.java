@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.bench.app.Account;
-import dev.flotilla.bench.app.App;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Query;
 import dev.flotilla.bench.app.Verdict;
@@ -130,9 +129,8 @@ public final class Audit {
   private CompletableFuture<?> readBack(int index) {
     Database database = population.database(index);
     CompletableFuture<?> done = completedFuture(null);
-    for (int owner = 1; database.model.written() && owner <= App.OWNERS; owner++) {
-      int listed = owner;
-      done = done.thenCompose(_ -> readBack(index, listed));
+    for (int owner : database.model.ownersToReadBack()) {
+      done = done.thenCompose(_ -> readBack(index, owner));
     }
     return done;
   }

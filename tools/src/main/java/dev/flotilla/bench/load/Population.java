@@ -20,12 +20,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /**
  * The accounts and databases that a run queries. Database i is created at edge i mod n, its home,
  * and belongs to the thread of task i.
  */
 public final class Population {
+  private static final int BLOCKS_A_TRANSACTION = 40;
+  private static final Pattern EXISTS = Pattern.compile("already exists|UNIQUE constraint failed");
+
   private final Workers workers;
   private final Workload workload;
   private final List<Account> accounts = new ArrayList<>();
@@ -112,12 +116,32 @@ public final class Population {
         account, app, created.database().name(), created.database().id(), token, /* awayAt= */ "");
   }
 
-  /** It is one transaction, so a repeat that finds a table proves that an earlier try committed. */
   public static CompletableFuture<Void> setUp(
       Workers workers, int index, Database database, List<Sql> more, boolean triedBefore) {
     List<Sql> sql = new ArrayList<>(database.app.migration());
     sql.addAll(database.app.seed(database.name));
     sql.addAll(more);
+    return insert(workers, index, database, sql, triedBefore);
+  }
+
+  /** Adds blocks of rows to a database until it has this many. */
+  public CompletableFuture<Void> grow(int index, int blocks) {
+    Database database = databases[index];
+    if (database.blocks >= blocks) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int first = database.blocks;
+    database.blocks = Math.min(blocks, first + BLOCKS_A_TRANSACTION);
+    List<Sql> sql = database.app.grow(database.name, first, database.blocks - 1);
+    return insert(workers, index, database, sql, /* triedBefore= */ false)
+        .thenCompose(_ -> grow(index, blocks));
+  }
+
+  /**
+   * It is one transaction, so a repeat that finds its work proves that an earlier try committed.
+   */
+  private static CompletableFuture<Void> insert(
+      Workers workers, int index, Database database, List<Sql> sql, boolean triedBefore) {
     AtomicBoolean doubtful = new AtomicBoolean(triedBefore);
     Supplier<CompletableFuture<Verdict>> attempt =
         () ->
@@ -142,7 +166,7 @@ public final class Population {
 
   private static boolean alreadyExists(Reply<Answer> reply) {
     return reply.ok()
-        && reply.value().failure().filter(e -> e.message().contains("already exists")).isPresent();
+        && reply.value().failure().filter(e -> EXISTS.matcher(e.message()).find()).isPresent();
   }
 
   /** Deletes every database. The API has no way to delete the accounts. */

@@ -25,7 +25,7 @@ public record Rates(List<Stage> stages) {
     }
   }
 
-  static Rates steady(double queries, double lifecycles) {
+  public static Rates steady(double queries, double lifecycles) {
     return new Rates(List.of(new Stage(NEVER_SECONDS, queries, lifecycles)));
   }
 

@@ -86,7 +86,11 @@ public final class Workers implements AutoCloseable {
 
   /** Runs tasks 0 to {@code count - 1}, each on its thread, and waits. A failure ends them all. */
   public void forEach(int count, IntFunction<CompletableFuture<?>> task) {
-    int lanes = Math.max(1, IN_FLIGHT / count()) * count();
+    forEach(count, IN_FLIGHT, task);
+  }
+
+  public void forEach(int count, int inFlight, IntFunction<CompletableFuture<?>> task) {
+    int lanes = Math.max(1, inFlight / count()) * count();
     AtomicBoolean failed = new AtomicBoolean();
     List<CompletableFuture<Void>> done = new ArrayList<>();
     for (int first = 0; first < lanes; first++) {

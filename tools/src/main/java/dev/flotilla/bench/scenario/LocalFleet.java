@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The processes of a cluster on this machine, which scenarios kill, pause and start again. */
-final class LocalFleet implements AutoCloseable {
+public final class LocalFleet implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration CALL = Duration.ofSeconds(10);
@@ -30,12 +31,11 @@ final class LocalFleet implements AutoCloseable {
   private final ClusterFile cluster;
   private final Http http = new Http();
 
-  LocalFleet(ClusterFile cluster) {
+  public LocalFleet(ClusterFile cluster) {
     this.cluster = cluster;
-    cluster.nodes().forEach(LocalFleet::process);
   }
 
-  List<Node> withRole(String role) {
+  public List<Node> withRole(String role) {
     return cluster.nodes().stream().filter(node -> node.roles().contains(role)).toList();
   }
 
@@ -43,7 +43,7 @@ final class LocalFleet implements AutoCloseable {
     return cluster.nodes().stream().filter(n -> n.name().equals(name)).findFirst().orElseThrow();
   }
 
-  void kill(List<Node> nodes) throws InterruptedException {
+  public void kill(List<Node> nodes) throws InterruptedException {
     nodes.stream().map(LocalFleet::process).toList().forEach(ProcessHandle::destroyForcibly);
     // A dying process loses its arguments first, and holds its ports until its last thread ends.
     await("the nodes to die", () -> nodes.stream().allMatch(this::refusesConnections));
@@ -60,7 +60,7 @@ final class LocalFleet implements AutoCloseable {
   }
 
   /** Each gets a session of its own, so that it outlives this process and its Ctrl-C. */
-  void start(List<Node> nodes) throws IOException {
+  public void start(List<Node> nodes) throws IOException {
     for (Node node : nodes) {
       List<String> command = new ArrayList<>(List.of("setsid"));
       command.addAll(node.command());
@@ -85,12 +85,14 @@ final class LocalFleet implements AutoCloseable {
         new ProcessBuilder("sh", "-c", command).start().waitFor() == 0, "%s failed", command);
   }
 
-  /** A node is known by its arguments, because its pid is stale once it has been restarted. */
-  private static ProcessHandle process(Node node) {
-    Optional<List<String>> arguments =
-        Optional.of(node.command().subList(1, node.command().size()));
+  /** A node is known by its last arguments, because its pid is stale once it has been restarted. */
+  public static ProcessHandle process(Node node) {
+    List<String> own = node.command().subList(node.command().indexOf("-cp"), node.command().size());
     return ProcessHandle.allProcesses()
-        .filter(process -> process.info().arguments().map(List::of).equals(arguments))
+        .filter(process ->
+            Collections.indexOfSubList(
+                    List.of(process.info().arguments().orElse(new String[0])), own)
+                >= 0)
         .findFirst()
         .orElseThrow(
             () -> new IllegalStateException(node.name() + " does not run on this machine"));
@@ -146,7 +148,7 @@ final class LocalFleet implements AutoCloseable {
   }
 
   /** Waits for that, and until nothing at all is stuck. */
-  void awaitHealth() throws InterruptedException {
+  public void awaitHealth() throws InterruptedException {
     awaitStatus(
         "`flotilla status` to show a healthy fleet",
         status -> status.required("stuck").isEmpty() && shardsAreSettled(status));

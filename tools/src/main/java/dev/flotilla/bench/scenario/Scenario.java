@@ -32,6 +32,7 @@ abstract class Scenario implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException, SQLException {
     workload.validate();
     ClusterFile cluster = terminal.cluster();
+    cluster.nodes().forEach(LocalFleet::process);
     try (LocalFleet fleet = new LocalFleet(cluster);
         Workers workers = new Workers(cluster.edges(), workload.threads, workload.timeout())) {
       fleet.awaitHealth();

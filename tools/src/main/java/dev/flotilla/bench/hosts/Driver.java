@@ -1,0 +1,108 @@
+package dev.flotilla.bench.hosts;
+
+import dev.flotilla.bench.load.Doors;
+import dev.flotilla.bench.load.Load;
+import dev.flotilla.bench.load.Popularity;
+import dev.flotilla.bench.load.Population;
+import dev.flotilla.bench.load.Rates;
+import dev.flotilla.bench.load.Workers;
+import dev.flotilla.bench.load.Workload;
+import dev.flotilla.bench.measure.Sample;
+import dev.flotilla.bench.measure.Tally;
+import dev.flotilla.client.ClusterFile.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Offers one rate after another to a filled cluster. Each span draws new traffic. */
+final class Driver {
+  static final int CUSTOMER_RATE = 5_000;
+
+  private static final double LIFECYCLES_A_QUERY = 60.0 / CUSTOMER_RATE;
+  private static final Duration LATE = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final Workers workers;
+  private final Workload workload;
+  private final Population population;
+  private final List<Node> hosts;
+  private final Consumer<Sample> witness;
+  private final long startNanos = System.nanoTime();
+
+  /** The witness is given every sample. */
+  Driver(
+      Workers workers,
+      Workload workload,
+      Population population,
+      List<Node> hosts,
+      Consumer<Sample> witness) {
+    this.workers = workers;
+    this.workload = workload;
+    this.population = population;
+    this.hosts = hosts;
+    this.witness = witness;
+  }
+
+  Span offer(double rate, int seconds) throws IOException, InterruptedException {
+    return run(rate, rate * LIFECYCLES_A_QUERY, seconds, Double.POSITIVE_INFINITY);
+  }
+
+  /** Ends as soon as the rate can no longer be held. */
+  Span attempt(double rate, int seconds) throws IOException, InterruptedException {
+    return run(rate, rate * LIFECYCLES_A_QUERY, seconds, Span.allowance(rate, seconds));
+  }
+
+  Span lifecyclesAlone(double lifecycles, int seconds) throws IOException, InterruptedException {
+    return run(0, lifecycles, seconds, Double.POSITIVE_INFINITY);
+  }
+
+  private Span run(double rate, double lifecycles, int seconds, double mostLate)
+      throws IOException, InterruptedException {
+    Tally tally = new Tally(workload.timeout());
+    LongAdder late = new LongAdder();
+    HostsCpu before = HostsCpu.read(hosts);
+    tally.begin();
+    long beganNanos = System.nanoTime();
+    Load load =
+        start(
+            workers,
+            rate,
+            lifecycles,
+            tally,
+            sample -> {
+              if (sample.kind().isQuery()
+                  && sample.chargedNanos(workload.timeout()) > LATE.toNanos()) {
+                late.increment();
+              }
+            });
+    while (secondsSince(beganNanos) < seconds && late.sum() <= mostLate) {
+      Thread.sleep(POLL);
+    }
+    double offered = secondsSince(beganNanos);
+    load.stop();
+    return new Span(rate, offered, tally.summary(), late.sum(), HostsCpu.read(hosts).since(before));
+  }
+
+  private Load start(
+      Workers through, double rate, double lifecycles, Tally tally, Consumer<Sample> samples) {
+    workload.seed = System.nanoTime();
+    Popularity popularity =
+        new Popularity(population.databases().size(), workload.zipf, workload.drift);
+    double drifted = secondsSince(startNanos);
+    return new Load(
+        through,
+        workload,
+        population,
+        (random, seconds) -> popularity.draw(random, drifted + seconds),
+        Doors.everywhere(through.edges(), workload.remote),
+        Rates.steady(rate, lifecycles),
+        samples.andThen(tally).andThen(witness),
+        tally::sentLate);
+  }
+
+  private static double secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1e9;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.flotilla.bench.hosts;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+
+/** One thing to measure, as the command line names it. The number is a rate or a percentage. */
+record Step(Kind kind, int number, int seconds) {
+  private static final int MINUTE = 60;
+
+  static final Step CUSTOMER = new Step(Kind.RATE, Driver.CUSTOMER_RATE, MINUTE);
+
+  enum Kind {
+    RATE,
+    SHARE_OF_PEAK,
+    PEAK,
+    LIFECYCLES
+  }
+
+  static final class Parser implements ITypeConverter<Step> {
+    private static final Pattern STEP =
+        Pattern.compile(
+            "(?:(?<word>peak|lifecycles)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
+
+    @Override
+    public Step convert(String text) {
+      Matcher step = STEP.matcher(text);
+      checkArgument(step.matches(), "see --help for the steps");
+      int seconds =
+          step.group("seconds") == null ? MINUTE : Integer.parseInt(step.group("seconds"));
+      if (step.group("word") != null) {
+        return new Step(Kind.valueOf(step.group("word").toUpperCase(Locale.ROOT)), 0, seconds);
+      }
+      Kind kind = step.group("share") == null ? Kind.RATE : Kind.SHARE_OF_PEAK;
+      return new Step(kind, Integer.parseInt(step.group("number")), seconds);
+    }
+  }
+}

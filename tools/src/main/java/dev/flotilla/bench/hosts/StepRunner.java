@@ -1,0 +1,54 @@
+package dev.flotilla.bench.hosts;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.io.PrintStream;
+
+/** Takes the steps of a run, and prints their figures. */
+final class StepRunner {
+  private static final int LIFECYCLES_ALONE = 200;
+
+  private final Driver driver;
+  private final PrintStream out;
+
+  /** The search for the peak starts from the last rate that was offered. */
+  private double lastRate = Driver.CUSTOMER_RATE;
+
+  private double peak;
+
+  StepRunner(Driver driver, PrintStream out) {
+    this.driver = driver;
+    this.out = out;
+  }
+
+  void take(Step step) throws IOException, InterruptedException {
+    switch (step.kind()) {
+      case RATE -> {
+        lastRate = step.number();
+        print("rate", driver.offer(lastRate, step.seconds()));
+      }
+      case SHARE_OF_PEAK -> {
+        checkArgument(peak > 0, "a share of the peak needs a step that has found the peak");
+        print(step.number() + "%", driver.offer(peak * step.number() / 100, step.seconds()));
+      }
+      case PEAK -> {
+        peak = Peak.find(lastRate, step.seconds(), this::holds);
+        out.println("peak " + Math.round(peak) + "/s");
+      }
+      case LIFECYCLES ->
+          print("lifecycles", driver.lifecyclesAlone(LIFECYCLES_ALONE, step.seconds()));
+    }
+  }
+
+  private boolean holds(double rate, int seconds) throws IOException, InterruptedException {
+    Span span = driver.attempt(rate, seconds);
+    out.println((span.isHeld() ? "  held " : "  failed ") + span.figures());
+    return span.isHeld();
+  }
+
+  private void print(String label, Span span) {
+    out.println(label + " " + span.figures());
+    out.println(span.threads());
+  }
+}

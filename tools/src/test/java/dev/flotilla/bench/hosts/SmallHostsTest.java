@@ -1,0 +1,51 @@
+package dev.flotilla.bench.hosts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.bench.app.App;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SmallHostsTest {
+  @Test
+  void hostsTakeTheFirstCores() {
+    assertThat(Cores.parse("2-3,8,10-11", 3))
+        .isEqualTo(new Cores(List.of(2, 3, 8), List.of(10, 11)));
+    assertThatThrownBy(() -> Cores.parse("0-2", 3)).hasMessageContaining("needs 4 cores");
+  }
+
+  @Test
+  void peakIsHeldForTheWholeTime() throws Exception {
+    double peak = Peak.find(5_000, 60, (rate, seconds) -> rate <= (seconds < 60 ? 30_000 : 20_000));
+    assertThat(peak).isBetween(20_000 / 1.09, 20_000.0);
+  }
+
+  @Test
+  void peakMayLieBelowTheStart() throws Exception {
+    assertThat(Peak.find(5_000, 60, (rate, _) -> rate <= 3_000)).isBetween(3_000 / 1.09, 3_000.0);
+    assertThat(Peak.find(5_000, 60, (_, _) -> false)).isZero();
+  }
+
+  @Test
+  void fullLoadHasFiveGigabytes() {
+    LongSummaryStatistics bytes =
+        IntStream.range(0, LoadShape.FULL.databases)
+            .mapToLong(index -> (long) LoadShape.FULL.blocks(index) * App.BLOCK_BYTES)
+            .summaryStatistics();
+    assertThat(bytes.getSum()).isBetween(4_900_000_000L, 5_100_000_000L);
+    assertThat(bytes.getMin()).isBetween(950_000L, 1_000_000L);
+    assertThat(bytes.getMax()).isBetween(49_000_000L, 50_000_000L);
+  }
+
+  @Test
+  void readsSteps() {
+    Step.Parser parser = new Step.Parser();
+    assertThat(parser.convert("5000")).isEqualTo(Step.CUSTOMER);
+    assertThat(parser.convert("70%:20")).isEqualTo(new Step(Step.Kind.SHARE_OF_PEAK, 70, 20));
+    assertThat(parser.convert("peak:10")).isEqualTo(new Step(Step.Kind.PEAK, 0, 10));
+    assertThatThrownBy(() -> parser.convert("0")).isInstanceOf(IllegalArgumentException.class);
+  }
+}
