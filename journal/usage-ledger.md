@@ -45,3 +45,28 @@ ignore a deposed leader without the leader having to confirm its lease.
 
 A node can hear of a block at one relay and then move to another, which saw the block and its end in
 one answer. So a relay records every account that an answer names, also one that it sees no change in.
+
+## One slow site
+
+**Problem.** The outside checker slowed one site's links, and an account that had freed its space stayed `BLOCKED` at sound edges for 6 s. The promise is 5 s.
+The ledger shard's leader was in the slow site. `QuotaWatcherTest` now has that case in virtual time: a round trip of 1.2 s to the ledger, a commit of as long,
+another account that writes all the time, and 24 phases of the timers.
+
+**Cause.** Three loops each waited for their last answer before they sent again: a host's reports, a relay's questions and a node's questions.
+So news waited for up to a round trip that had nothing to do with it, twice. On a lossy link, one late packet held up every later total in the same way.
+
+| Design | Longest time to lift the block |
+|---|---|
+| Each loop waits for its answer | 6.1 s; 16 of the 24 phases took over 5 s |
+| None waits | Over 4 s. The test stopped there, so the longest is not known. |
+| A node also stays with a relay whose answers are late, and leaves only one that hears nothing | 3.7 s |
+
+The floor for that link is 2.4 s: the way there, the commit and the way back. The rest is the two pauses of 200 ms and the two periods of 400 ms.
+
+**A wrong guess.** With no loop waiting, 3.6 s was expected. But a relay called itself stale when its last answer had been *asked* for over 1.5 s ago, which a round trip of 1.2 s
+and a period of 0.4 s always reach. Its nodes then went to another relay, which was no nearer. A create still goes by the time of the question.
+
+**A failed try.** At first each report failed by itself. Behind a relay that was cut off from the ledger, the last one then timed out a second after the first, and
+`ReporterTest.anotherRelayStandsIn` failed. Now the first failure sends all that is under way again, by the next relay.
+
+**Cost.** Nothing where answers come within a period. Behind a slow link the calls keep their usual rate, where they used to slow down.

@@ -39,7 +39,7 @@ import java.util.function.IntConsumer;
  * </pre>
  */
 public final class QuotaWatcher implements Quotas {
-  /** How often a node asks its relay, and a relay asks the ledger. */
+  /** How often a node asks its relay, and a relay asks the ledger. Neither waits for its last answer, which would add a round trip to the news of a change. */
   static final Duration PERIOD = Duration.ofMillis(400);
 
   /** A copy that has had no word for this long is not relied on, if there is another way. */
@@ -119,10 +119,9 @@ public final class QuotaWatcher implements Quotas {
   private void askRelay() {
     long askedNanos = context.loop().nanoTime();
     relays
-        .call(RelayCalls.QUOTAS, known.build())
-        .thenAccept(news -> hear(news, askedNanos))
-        .whenComplete(
-            (_, _) -> context.loop().schedule(context.loop().untilTick(PERIOD), this::askRelay));
+        .call(RelayCalls.QUOTAS, known.build(), QuotaNews::getStale)
+        .thenAccept(news -> hear(news, askedNanos));
+    context.loop().schedule(context.loop().untilTick(PERIOD), this::askRelay);
   }
 
   private void hear(QuotaNews news, long askedNanos) {
@@ -138,10 +137,7 @@ public final class QuotaWatcher implements Quotas {
       if (!known.containsVersions(shard)) {
         apply(QuotaUpdate.newBuilder().setLedgerShard(shard).build());
       }
-      currentAtNanos.put(shard, askedNanos);
-    }
-    if (news.getStale()) {
-      relays.passOver();
+      currentAtNanos.merge(shard, askedNanos, Math::max);
     }
   }
 

@@ -95,7 +95,9 @@ public final class Relay {
       }
       if (now - line.currentAtNanos < QuotaWatcher.STALE.toNanos()) {
         news.addCurrent(shard);
-      } else if (hasHadItsChance) {
+      }
+      // Answers that are only late are no reason to leave: a detour would add to the same slow way.
+      if (hasHadItsChance && now - line.heardAtNanos >= QuotaWatcher.STALE.toNanos()) {
         news.setStale(true);
       }
     });
@@ -111,8 +113,9 @@ public final class Relay {
     /** When the last question that was answered was asked. */
     private long currentAtNanos = loop.nanoTime() - QuotaWatcher.STALE.toNanos();
 
+    private long heardAtNanos = currentAtNanos;
+
     private long era;
-    private boolean asking;
 
     /** A call to {@link #send} is scheduled. */
     private boolean busy;
@@ -123,26 +126,20 @@ public final class Relay {
     }
 
     void ask() {
-      if (asking) {
-        return;
-      }
-      asking = true;
       long askedNanos = loop.nanoTime();
       QuotaQuery query =
           QuotaQuery.newBuilder().setLedgerShard(shard).setVersion(overLimit.version()).build();
       shards
           .call(shard, LedgerCalls.QUOTAS, query, TIMEOUT)
-          .whenComplete((update, thrown) -> {
-            asking = false;
-            if (thrown == null) {
-              currentAtNanos = askedNanos;
+          .thenAccept(update -> {
+              currentAtNanos = Math.max(currentAtNanos, askedNanos);
+              heardAtNanos = loop.nanoTime();
               era = Math.max(era, update.getEra());
               overLimit.follow(update);
-            }
           });
     }
 
-    /** A host has one report in flight to each ledger shard, which bounds the queue. */
+    /** Whatever waits is sent within one pause, which bounds the queue. */
     CompletableFuture<Empty> add(Report report) {
       Waiting next = new Waiting(report, new CompletableFuture<>());
       waiting.add(next);

@@ -1,5 +1,6 @@
 package dev.flotilla.usage;
 
+import java.util.function.Predicate;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -42,15 +43,24 @@ final class RelayClient {
 
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       Method<Q, A> method, Q request) {
+    return call(method, request, _ -> false);
+  }
+
+  /** After a poor answer, too, the next call goes to another relay. */
+  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      Method<Q, A> method, Q request, Predicate<A> isPoor) {
     if (passedOver > 0 && context.loop().nanoTime() - detourEndNanos >= 0) {
       passedOver = 0;
     }
     List<Node> relays = nearestFirst();
-    return call(relays, relays.size(), method, request);
+    return call(relays, relays.size(), method, request, isPoor);
   }
 
-  /** Makes the next call go to another relay. */
-  void passOver() {
+  /** Several calls to one relay may be under way, and only the first to fail counts. */
+  private void passOver(int turn) {
+    if (turn != passedOver) {
+      return;
+    }
     long now = context.loop().nanoTime();
     if (passedOver++ == 0) {
       detourEndNanos = now + DETOUR.toNanos();
@@ -77,18 +87,20 @@ final class RelayClient {
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
-      List<Node> relays, int untried, Method<Q, A> method, Q request) {
+      List<Node> relays, int untried, Method<Q, A> method, Q request, Predicate<A> isPoor) {
     if (untried == 0) {
       return failedFuture(Code.UNAVAILABLE.because("no routing replica is within reach"));
     }
+    int turn = passedOver;
     return context
         .network()
-        .call(relays.get(passedOver % relays.size()).name(), method, request, TIMEOUT)
-        .exceptionallyCompose(thrown -> {
-          passOver();
-          return Failure.of(thrown).code() == Code.UNREACHABLE
-              ? call(relays, untried - 1, method, request)
-              : failedFuture(thrown);
-        });
+        .call(relays.get(turn % relays.size()).name(), method, request, TIMEOUT)
+        .whenComplete((answer, thrown) -> {
+          if (thrown != null || isPoor.test(answer)) {
+            passOver(turn);
+          }
+        })
+        .exceptionallyCompose(thrown -> Failure.of(thrown).code() == Code.UNREACHABLE
+              ? call(relays, untried - 1, method, request, isPoor) : failedFuture(thrown));
   }
 }

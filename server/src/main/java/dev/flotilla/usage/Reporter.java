@@ -77,12 +77,15 @@ public final class Reporter implements Meter {
     private final RelayClient relays = new RelayClient(context);
     private @Nullable Failure lastFailure;
 
-    /** The report in flight, or none. */
-    private List<Unsent> batch = List.of();
+    /**
+     * The reports under way, in the order of their numbers. The next does not wait for them, so a slow or lost one delays only its
+     * own totals. The pause and their timeout bound how many there are.
+     */
+    private final Map<Long, List<Unsent>> inFlight = new LinkedHashMap<>();
 
-    private long sentNanos;
+    private long reportsSent;
 
-    /** A report is in flight, or a call to {@link #send} is scheduled. */
+    /** A call to {@link #sendAndPause} is scheduled. */
     private boolean busy;
 
     Outbox(int ledgerShard) {
@@ -91,60 +94,81 @@ public final class Reporter implements Meter {
 
     void add(Total total) {
       unsent.merge(Source.of(total), new Unsent(total, loop.nanoTime()), Unsent::merge);
-      if (!busy) {
-        busy = true;
-        loop.execute(this::send);
-      }
+      sendAfter(Duration.ZERO);
     }
 
     long lagMillis() {
       long now = loop.nanoTime();
-      return Stream.concat(batch.stream(), unsent.values().stream().limit(1))
+      return Stream.concat(unconfirmed(), unsent.values().stream().limit(1))
           .mapToLong(each -> TimeUnit.NANOSECONDS.toMillis(now - each.sinceNanos()))
           .max()
           .orElse(0);
     }
 
-    private void send() {
-      if (unsent.isEmpty()) {
-        busy = false;
-        return;
+    private Stream<Unsent> unconfirmed() {
+      return inFlight.values().stream().flatMap(List::stream);
+    }
+
+    private void sendAfter(Duration delay) {
+      if (!busy) {
+        busy = true;
+        loop.schedule(delay, this::sendAndPause);
       }
-      batch = new ArrayList<>();
-      sentNanos = loop.nanoTime();
+    }
+
+    private void sendAndPause() {
+      busy = false;
+      if (!unsent.isEmpty()) {
+        sendAfter(PAUSE);
+        send();
+      }
+    }
+
+    private void send() {
+      List<Unsent> batch = new ArrayList<>();
       while (!unsent.isEmpty() && batch.size() < MAX_TOTALS_IN_REPORT) {
         batch.add(unsent.pollFirstEntry().getValue());
       }
       Report.Builder report = Report.newBuilder().setLedgerShard(ledgerShard);
       batch.forEach(each -> report.addTotals(each.total()));
+      long number = ++reportsSent;
+      inFlight.put(number, batch);
       relays
           .call(RelayCalls.REPORT, report.build())
           .whenComplete((_, thrown) -> {
+            if (!inFlight.containsKey(number)) {
+              return;
+            }
             if (thrown == null) {
-              onCommitted();
+              inFlight.remove(number);
+              onCommitted(batch);
             } else {
               onFailed(Failure.of(thrown));
             }
-            batch = List.of();
           });
     }
 
-    private void onCommitted() {
+    private void onCommitted(List<Unsent> batch) {
       lastFailure = null;
       long now = loop.nanoTime();
       batch.forEach(each -> lag.record(now - each.sinceNanos(), TimeUnit.NANOSECONDS));
-      long leftNanos = batch.size() == MAX_TOTALS_IN_REPORT ? 0 : sentNanos + PAUSE.toNanos() - now;
-      loop.schedule(Duration.ofNanos(Math.max(0, leftNanos)), this::send);
+      // A backlog leaves as fast as the ledger takes it.
+      if (batch.size() == MAX_TOTALS_IN_REPORT && inFlight.isEmpty() && !unsent.isEmpty()) {
+        send();
+      }
     }
 
+    /** The other reports under way took the same relay, so they are not waited for either. */
     private void onFailed(Failure failure) {
       lastFailure = failure;
-      for (Unsent each : batch.reversed()) {
+      List<Unsent> unconfirmed = unconfirmed().toList();
+      inFlight.clear();
+      for (Unsent each : unconfirmed.reversed()) {
         Source source = Source.of(each.total());
         Unsent later = unsent.get(source);
         unsent.putFirst(source, later == null ? each : each.merge(later));
       }
-      loop.schedule(PAUSE, this::send);
+      sendAfter(PAUSE);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.flotilla.usage;
 
+import dev.flotilla.consensus.Replica.Outcome;
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -42,6 +44,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   LedgerShard ledger;
   long index;
   long era;
+  Duration replication = Duration.ZERO;
   List<String> members = List.of("ledger");
 
   LedgerRig() {
@@ -97,7 +100,9 @@ final class LedgerRig implements Replica, ShardClient.Directory {
 
   @Override
   public CompletableFuture<Void> propose(ByteString command) {
-    CompletableFuture<Void> logged = world.context("ledger").store().sync();
+    CompletableFuture<Void> replicated = new CompletableFuture<>();
+    world.context("ledger").loop().schedule(replication, () -> replicated.complete(null));
+    CompletableFuture<Void> logged = CompletableFuture.allOf(world.context("ledger").store().sync(), replicated);
     return logged.thenCompose(_ -> {
       Batch batch = new Batch();
       ledger.apply(++index, command, batch);

@@ -1,5 +1,7 @@
 package dev.flotilla.usage;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import static dev.flotilla.usage.LedgerRig.total;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -38,6 +40,27 @@ class QuotaWatcherTest {
     rig.report(total(1000, 7, 2, 2, 100));
     world.runFor(ofMillis(820));
     assertThat(watcher.isOverLimit(7)).isFalse();
+  }
+
+  /** The ledger's site is a round trip of 1.2 s from all others, so a commit takes as long. */
+  @Test
+  void aSlowLedgerLiftsABlockInTimeWhateverIsUnderWay() {
+    world.network().setLatency((from, to) -> ofMillis(from.site().equals(to.site()) ? 1 : 600).toNanos());
+    rig.replication = ofMillis(1_200);
+    Reporter reporter = new Reporter(rig.host);
+    AtomicLong version = new AtomicLong(1);
+    rig.host.loop().repeat(ofMillis(0), ofMillis(100), () -> reporter.record(total(1000, 8, version.incrementAndGet(), 1, 0)));
+
+    for (int phase = 0; phase < 24; phase++) {
+      reporter.record(total(1000, 7, version.incrementAndGet(), 1, 101));
+      world.runUntil(() -> watcher.isOverLimit(7));
+      world.runFor(ofMillis(100L * phase));
+      reporter.record(total(1000, 7, version.incrementAndGet(), 1, 100));
+      long freedNanos = rig.host.loop().nanoTime();
+      world.runUntil(() -> !watcher.isOverLimit(7));
+
+      assertThat(Duration.ofNanos(rig.host.loop().nanoTime() - freedNanos)).isLessThan(ofSeconds(4));
+    }
   }
 
   @Test

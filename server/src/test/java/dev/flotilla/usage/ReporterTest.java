@@ -98,6 +98,18 @@ class ReporterTest {
     assertThat(rig.usage(7).getWrites()).isEqualTo(1_000);
   }
 
+  /** The ledger's commit stands for any wait on the way, such as for a lost packet. */
+  @Test
+  void aSlowReportHoldsUpNoLaterOne() {
+    rig.replication = ofMillis(1_500);
+    reporter.record(total(1000, 8, 1, 1, 0));
+    world.runFor(ofMillis(100));
+    write(1);
+    world.runFor(ofMillis(1_900));
+
+    assertThat(rig.usage(7).getWrites()).isOne();
+  }
+
   /** One write a millisecond. */
   private void write(int count) {
     for (int i = 1; i <= count; i++) {
