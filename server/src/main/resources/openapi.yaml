@@ -752,9 +752,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [usage, databases, next_cursor]
+                required: [usage, folded, databases, next_cursor]
                 properties:
                   usage: { $ref: "#/components/schemas/Usage" }
+                  folded:
+                    description: The part of the usage that is from deleted databases which are no longer listed.
+                    oneOf: [{ $ref: "#/components/schemas/Usage" }, { type: "null" }]
                   from: { type: string, format: date-time }
                   to: { type: string, format: date-time }
                   next_cursor: { type: [string, "null"] }

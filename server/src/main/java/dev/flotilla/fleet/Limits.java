@@ -9,6 +9,8 @@ package dev.flotilla.fleet;
  * @param queryMemoryBytes what SQLite may allocate for one stream
  * @param historyBytes the history that an account may keep in one shard, beyond four times its
  *     storage there
+ * @param deletedDatabases how many of an account's deleted databases one shard keeps the usage of,
+ *     one by one
  */
 public record Limits(
     int statementBytes,
@@ -23,7 +25,8 @@ public record Limits(
     long transactionBytes,
     long databaseBytes,
     long queryMemoryBytes,
-    long historyBytes) {
+    long historyBytes,
+    int deletedDatabases) {
 
   private static final int MIB = 1 << 20;
 
@@ -41,5 +44,6 @@ public record Limits(
           /* transactionBytes= */ 10_240L * MIB,
           /* databaseBytes= */ 10_240L * MIB,
           /* queryMemoryBytes= */ 512L * MIB,
-          /* historyBytes= */ 256L * MIB);
+          /* historyBytes= */ 256L * MIB,
+          /* deletedDatabases= */ 1_000);
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 
 /**
  * A ledger shard's record of how each account's usage changed in each hour, counted from 1970.
@@ -103,10 +104,15 @@ public final class Hours {
 
   /** The period's counts, and the sizes at its end. For any thread. */
   Usage sum(View snapshot, PeriodQuery period, Usage total) {
+    return sum(hour -> scanFrom(snapshot, period.getAccount(), hour), period, total);
+  }
+
+  /** The same, for any record of changes whose keys end with the hour. */
+  public static Usage sum(LongFunction<View.Scan> hoursFrom, PeriodQuery period, Usage total) {
     Usage during = Usages.NONE;
     Usage atEnd = total;
     long start = period.hasFromHour() ? period.getFromHour() : period.getToHour();
-    try (View.Scan scan = scanFrom(snapshot, period.getAccount(), start)) {
+    try (View.Scan scan = hoursFrom.apply(start)) {
       while (scan.next()) {
         Usage change = Records.parse(Usage.parser(), scan.value());
         if (hourOf(scan.key()) < period.getToHour()) {

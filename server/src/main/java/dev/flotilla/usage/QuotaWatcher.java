@@ -39,7 +39,10 @@ import java.util.function.IntConsumer;
  * </pre>
  */
 public final class QuotaWatcher implements Quotas {
-  /** How often a node asks its relay, and a relay asks the ledger. Neither waits for its last answer, which would add a round trip to the news of a change. */
+  /**
+   * How often a node asks its relay, and a relay asks the ledger. Neither waits for its last
+   * answer, which would add a round trip to the news of a change.
+   */
   static final Duration PERIOD = Duration.ofMillis(400);
 
   /** A copy that has had no word for this long is not relied on, if there is another way. */

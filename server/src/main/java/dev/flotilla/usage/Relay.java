@@ -132,10 +132,10 @@ public final class Relay {
       shards
           .call(shard, LedgerCalls.QUOTAS, query, TIMEOUT)
           .thenAccept(update -> {
-              currentAtNanos = Math.max(currentAtNanos, askedNanos);
-              heardAtNanos = loop.nanoTime();
-              era = Math.max(era, update.getEra());
-              overLimit.follow(update);
+            currentAtNanos = Math.max(currentAtNanos, askedNanos);
+            heardAtNanos = loop.nanoTime();
+            era = Math.max(era, update.getEra());
+            overLimit.follow(update);
           });
     }
 

@@ -1,6 +1,5 @@
 package dev.flotilla.usage;
 
-import java.util.function.Predicate;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Calls the nearest {@link Relay}, and for a while after each failure the next nearest. A site's
@@ -100,7 +100,9 @@ final class RelayClient {
             passOver(turn);
           }
         })
-        .exceptionallyCompose(thrown -> Failure.of(thrown).code() == Code.UNREACHABLE
-              ? call(relays, untried - 1, method, request, isPoor) : failedFuture(thrown));
+        .exceptionallyCompose(thrown ->
+            Failure.of(thrown).code() == Code.UNREACHABLE
+                ? call(relays, untried - 1, method, request, isPoor)
+                : failedFuture(thrown));
   }
 }

@@ -78,8 +78,9 @@ public final class Reporter implements Meter {
     private @Nullable Failure lastFailure;
 
     /**
-     * The reports under way, in the order of their numbers. The next does not wait for them, so a slow or lost one delays only its
-     * own totals. The pause and their timeout bound how many there are.
+     * The reports under way, in the order of their numbers. The next does not wait for them, so a
+     * slow or lost one delays only its own totals. The pause and their timeout bound how many there
+     * are.
      */
     private final Map<Long, List<Unsent>> inFlight = new LinkedHashMap<>();
 

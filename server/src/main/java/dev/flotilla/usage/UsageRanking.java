@@ -47,7 +47,13 @@ public final class UsageRanking {
       part.getFirstList().forEach(all::rank);
     }
     joinMoved(ofShards).forEach(it -> all.add(deleted.contains(it.getId()) ? asDeleted(it) : it));
-    return all.result().build();
+    Breakdown.Builder result = all.result();
+    ofShards.stream()
+        .filter(Breakdown::hasFolded)
+        .map(Breakdown::getFolded)
+        .reduce(Usages::sum)
+        .ifPresent(result::setFolded);
+    return result.build();
   }
 
   /**

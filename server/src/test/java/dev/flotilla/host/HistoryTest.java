@@ -36,7 +36,8 @@ class HistoryTest extends OneDatabase {
           99 * MIB,
           99 * MIB,
           99 * MIB,
-          /* historyBytes= */ MIB);
+          /* historyBytes= */ MIB,
+          Limits.DEFAULT.deletedDatabases());
 
   @Override
   Limits limits() {

@@ -157,7 +157,11 @@ public final class HostRig {
     return create(Database.newBuilder(), SHARD);
   }
 
-  Database createFor(long account) {
+  public Database createIn(String group) {
+    return create(Database.newBuilder().setGroup(group), SHARD);
+  }
+
+  public Database createFor(long account) {
     return create(Database.newBuilder().setAccount(account), SHARD);
   }
 

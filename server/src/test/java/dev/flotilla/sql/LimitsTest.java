@@ -38,7 +38,8 @@ class LimitsTest extends SessionFixture {
           8 * MIB,
           12 * MIB,
           32 * MIB,
-          Limits.DEFAULT.historyBytes());
+          Limits.DEFAULT.historyBytes(),
+          Limits.DEFAULT.deletedDatabases());
 
   private static String repeat(int count, String separator, IntFunction<String> part) {
     return IntStream.rangeClosed(1, count).mapToObj(part).collect(Collectors.joining(separator));

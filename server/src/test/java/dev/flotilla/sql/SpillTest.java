@@ -24,7 +24,21 @@ class SpillTest extends SessionFixture {
   @BeforeEach
   void leaveStreamsLittleMemory() {
     limits =
-        new Limits(MIB, MIB, MIB, MIB, 100, 100, 30_000, 1, 1, 200 * MIB, 200 * MIB, 12 * MIB, MIB);
+        new Limits(
+            MIB,
+            MIB,
+            MIB,
+            MIB,
+            100,
+            100,
+            30_000,
+            1,
+            1,
+            200 * MIB,
+            200 * MIB,
+            12 * MIB,
+            MIB,
+            Limits.DEFAULT.deletedDatabases());
   }
 
   private static String fill(int megabytes) {

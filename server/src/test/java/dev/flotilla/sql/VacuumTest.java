@@ -24,7 +24,8 @@ class VacuumTest extends SessionFixture {
             8 * MIB,
             100 * MIB,
             100 * MIB,
-            Limits.DEFAULT.historyBytes());
+            Limits.DEFAULT.historyBytes(),
+            Limits.DEFAULT.deletedDatabases());
     Client client = connect("CREATE TABLE t (a)");
     for (int round = 0; round < 5; round++) {
       client.run(NUMBERS.formatted(60) + "INSERT INTO t SELECT randomblob(100000) FROM n");

@@ -52,7 +52,8 @@ class ConversionTest {
           KIB,
           4096 * KIB,
           65_536 * KIB,
-          Limits.DEFAULT.historyBytes());
+          Limits.DEFAULT.historyBytes(),
+          Limits.DEFAULT.deletedDatabases());
 
   private static final String AWKWARD =
       """

@@ -1,7 +1,5 @@
 package dev.flotilla.usage;
 
-import dev.flotilla.consensus.Replica.Outcome;
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +20,7 @@ import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +101,8 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   public CompletableFuture<Void> propose(ByteString command) {
     CompletableFuture<Void> replicated = new CompletableFuture<>();
     world.context("ledger").loop().schedule(replication, () -> replicated.complete(null));
-    CompletableFuture<Void> logged = CompletableFuture.allOf(world.context("ledger").store().sync(), replicated);
+    CompletableFuture<Void> logged =
+        CompletableFuture.allOf(world.context("ledger").store().sync(), replicated);
     return logged.thenCompose(_ -> {
       Batch batch = new Batch();
       ledger.apply(++index, command, batch);

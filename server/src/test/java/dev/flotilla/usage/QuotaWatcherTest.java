@@ -1,7 +1,5 @@
 package dev.flotilla.usage;
 
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import static dev.flotilla.usage.LedgerRig.total;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -14,8 +12,10 @@ import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,11 +45,18 @@ class QuotaWatcherTest {
   /** The ledger's site is a round trip of 1.2 s from all others, so a commit takes as long. */
   @Test
   void aSlowLedgerLiftsABlockInTimeWhateverIsUnderWay() {
-    world.network().setLatency((from, to) -> ofMillis(from.site().equals(to.site()) ? 1 : 600).toNanos());
+    world
+        .network()
+        .setLatency((from, to) -> ofMillis(from.site().equals(to.site()) ? 1 : 600).toNanos());
     rig.replication = ofMillis(1_200);
     Reporter reporter = new Reporter(rig.host);
     AtomicLong version = new AtomicLong(1);
-    rig.host.loop().repeat(ofMillis(0), ofMillis(100), () -> reporter.record(total(1000, 8, version.incrementAndGet(), 1, 0)));
+    rig.host
+        .loop()
+        .repeat(
+            ofMillis(0),
+            ofMillis(100),
+            () -> reporter.record(total(1000, 8, version.incrementAndGet(), 1, 0)));
 
     for (int phase = 0; phase < 24; phase++) {
       reporter.record(total(1000, 7, version.incrementAndGet(), 1, 101));
@@ -59,7 +66,8 @@ class QuotaWatcherTest {
       long freedNanos = rig.host.loop().nanoTime();
       world.runUntil(() -> !watcher.isOverLimit(7));
 
-      assertThat(Duration.ofNanos(rig.host.loop().nanoTime() - freedNanos)).isLessThan(ofSeconds(4));
+      assertThat(Duration.ofNanos(rig.host.loop().nanoTime() - freedNanos))
+          .isLessThan(ofSeconds(4));
     }
   }
 

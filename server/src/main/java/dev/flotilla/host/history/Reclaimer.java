@@ -50,6 +50,7 @@ public final class Reclaimer {
   private final NodeContext context;
   private final ShardLeader leader;
   private final HistoryTrimmer trimmer;
+  private final Folding folding;
   private final List<Job> jobs;
 
   private Position position;
@@ -66,11 +67,21 @@ public final class Reclaimer {
     HistoryFloors floors = new HistoryFloors(leader);
     HistorySweeper sweeper = new HistorySweeper(context, leader, retention, floors, onSwept);
     this.trimmer = new HistoryTrimmer(context, leader, floors);
-    this.jobs = List.of(new Job(this::collectIfDue), new Job(sweeper::run), new Job(trimmer::run));
+    this.folding = new Folding(context, leader);
+    this.jobs =
+        List.of(
+            new Job(this::collectIfDue),
+            new Job(sweeper::run),
+            new Job(trimmer::run),
+            new Job(folding::runIfDue));
   }
 
   public void onGarbage() {
     mayHaveGarbage = true;
+  }
+
+  public void onDeleted() {
+    folding.onDeleted();
   }
 
   public void onTotal(Total total) {

@@ -257,6 +257,7 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   public void onDeleted(ObjectRecord last) {
     billing.onDeleted(last);
+    reclaimer.onDeleted();
     deleteCeilings.lift(sequenceOf(last));
     DatabaseObject object = awake.remove(sequenceOf(last));
     if (object != null) {

@@ -219,7 +219,7 @@ public final class ShardState {
     if (record == null) {
       return;
     }
-    stays.end(record, hasMoved, batch);
+    stays.end(index, record, hasMoved, batch);
     if (record.getLost()) {
       sums.addLost(-1);
     } else if (!record.hasVolume()) {
@@ -276,6 +276,7 @@ public final class ShardState {
       }
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
+      case FOLD -> stays.fold(command.getFold(), batch);
       case FORMAT -> sums.advanceFormat(command.getFormat());
       case HOUR -> sums.advanceHour(command.getHour());
       case SLOW_SPELL -> sums.addSlowSpell(command.getSlowSpell());

@@ -58,6 +58,7 @@ public final class StayScan {
     long account = period.getAccount();
     byte[] marksOfAccount = Shard.key(query.getShard(), Stays.MARK).int64(account).bytes();
     byte[] endedOfAccount = Stays.ended(query.getShard(), account, query.getName()).bytes();
+    Optional<Usage> folded = Optional.empty();
     try (snapshot;
         View.Scan marks = snapshot.scanPrefix(STATE, marksOfAccount);
         View.Scan ended = snapshot.scanPrefix(STATE, endedOfAccount)) {
@@ -78,8 +79,14 @@ public final class StayScan {
       if (query.getName().isEmpty() && query.getGroup().isEmpty()) {
         addLost();
       }
+      if (query.getName().isEmpty()) {
+        folded = new FoldedUsage(snapshot, query.getShard()).sum(period, query.getGroup());
+      }
     }
-    return ranking.result().addAllMoved(moved).build();
+    folded.ifPresent(ranking::addToSum);
+    Breakdown.Builder result = ranking.result().addAllMoved(moved);
+    folded.ifPresent(result::setFolded);
+    return result.build();
   }
 
   private void addLost() {

@@ -42,8 +42,8 @@ public final class StaySweep {
     try (View.Scan scan = store.scan(STATE, next, Key.after(Shard.key(shard, tag).bytes()))) {
       for (int left = KEYS_PER_STEP; left > 0; left--) {
         if (!scan.seek(next)) {
-          over = tag == Stays.MARK;
-          tag = Stays.MARK;
+          over = tag == FoldedUsage.TAG;
+          tag = tag == Stays.ENDED ? Stays.MARK : FoldedUsage.TAG;
           next = Shard.key(shard, tag).bytes();
           break;
         }
@@ -53,18 +53,20 @@ public final class StaySweep {
     return garbage.build();
   }
 
-  /** A database's marks are in order, so those after one that is kept are passed over. */
+  /**
+   * A database's or a group's hours are in order, so those after one that is kept are passed over.
+   */
   private void look(View.Scan scan, Garbage.Builder garbage) {
     byte[] key = scan.key();
     int last = key.length - Long.BYTES;
     long hour =
-        tag == Stays.MARK
+        tag != Stays.ENDED
             ? ByteBuffer.wrap(key).getLong(last)
             : Records.parse(Stay.parser(), scan.value()).getLastHour();
     boolean kept = hour >= firstKeptHour;
     if (!kept) {
       garbage.addKeys(ByteString.copyFrom(key));
     }
-    next = kept && tag == Stays.MARK ? Key.after(Arrays.copyOf(key, last)) : Key.next(key);
+    next = kept && tag != Stays.ENDED ? Key.after(Arrays.copyOf(key, last)) : Key.next(key);
   }
 }

@@ -11,6 +11,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.Fold;
 import dev.flotilla.wire.host.LastReads;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.Stay;
@@ -29,7 +30,10 @@ import dev.flotilla.wire.usage.DatabaseUsage;
  * L account hour            Usage: counts whose databases an override or a restore has forgotten
  * </pre>
  *
- * Nothing is stored until the shard has an hour, so entries of format 1 apply as they always did.
+ * <p>Only the latest deleted databases keep their stays. The others go into {@link FoldedUsage}.
+ *
+ * <p>Nothing is stored until the shard has an hour, so entries of format 1 apply as they always
+ * did.
  */
 public final class Stays {
   /** A shard's first hour, which lasts until its members have agreed on the time. */
@@ -37,6 +41,9 @@ public final class Stays {
 
   /** From this format on, an ended stay keeps the counts that its database arrived with. */
   private static final int FORMAT_WITH_INHERITED = 4;
+
+  /** From this format on, a deleted database's stay can be folded. */
+  public static final int FORMAT_WITH_FOLDS = 4;
 
   static final char MARK = 'u';
   static final char ENDED = 'f';
@@ -76,12 +83,15 @@ public final class Stays {
    * For a record that has been marked, and is about to be removed. One that has moved is frozen,
    * unless a restore or an override has lost the freeze.
    */
-  void end(ObjectRecord last, boolean hasMoved, Batch batch) {
+  void end(long index, ObjectRecord last, boolean hasMoved, Batch batch) {
     if (summary.getHour() != 0 && !last.hasArrival()) {
       boolean hasLeft = hasMoved || ObjectRecords.isFrozen(last);
       Stay.Builder stay = of(last, hasLeft).toBuilder();
       if (summary.getFormat() < FORMAT_WITH_INHERITED) {
         stay.getDatabaseBuilder().clearInherited();
+      }
+      if (summary.getFormat() >= FORMAT_WITH_FOLDS && last.getFirstHour() != 0) {
+        stay.setEndedBy(index);
       }
       if (!hasLeft) {
         DatabaseUsage.Builder database = stay.getDatabaseBuilder().setDeleted(true);
@@ -99,7 +109,29 @@ public final class Stays {
       Usage.Builder usage = stay.getDatabaseBuilder().getUsageBuilder();
       usage.setRowsRead(usage.getRowsRead() + reads.getRows());
       batch.put(STATE, key, stay.build().toByteArray());
+    } else if (summary.getFormat() >= FORMAT_WITH_FOLDS) {
+      Database database = reads.getDatabase();
+      Usage late = Usage.newBuilder().setRowsRead(reads.getRows()).build();
+      FoldedUsage folded = new FoldedUsage(store, shard);
+      folded.add(database.getAccount(), database.getGroup(), summary.getHour(), late);
+      folded.store(batch);
     }
+  }
+
+  void fold(Fold fold, Batch batch) {
+    FoldedUsage folded = new FoldedUsage(store, shard);
+    for (Fold.Item item : fold.getItemsList()) {
+      long sequence = item.getStay().getSequence();
+      byte[] key = endedKey(item.getAccount(), item.getStay().getDatabase().getName(), sequence);
+      if (item.getStay().equals(Records.get(store, STATE, key, Stay.parser()))) {
+        folded.add(item);
+        batch.delete(STATE, key);
+        for (long hour : item.getMarksMap().keySet()) {
+          batch.delete(STATE, markKey(shard, item.getAccount(), sequence, hour));
+        }
+      }
+    }
+    folded.store(batch);
   }
 
   void addLost(long account, Usage lost, Batch batch) {
@@ -157,8 +189,10 @@ public final class Stays {
   }
 
   private byte[] endedKey(Database database) {
-    return ended(shard, database.getAccount(), database.getName())
-        .int64(database.getRoute().getSequence())
-        .bytes();
+    return endedKey(database.getAccount(), database.getName(), database.getRoute().getSequence());
+  }
+
+  private byte[] endedKey(long account, String name, long sequence) {
+    return ended(shard, account, name).int64(sequence).bytes();
   }
 }

@@ -5,6 +5,7 @@ import static dev.flotilla.host.HostRig.OTHER_SHARD;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
 import dev.flotilla.host.OneDatabase;
@@ -21,6 +22,7 @@ import dev.flotilla.wire.usage.BreakdownQuery.Order;
 import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BillingTest extends OneDatabase {
   private static final int NEVER = Integer.MAX_VALUE;
+  private static final int KEPT = Limits.DEFAULT.deletedDatabases();
 
   @Test
   void eachHourHasItsOwnWritesAndTheSizeAtItsEnd() {
@@ -224,6 +227,76 @@ class BillingTest extends OneDatabase {
     // The hours of the last write, and of the expiry of its history.
     assertThat(rig.keys("b", SHARD, 'u')).isEqualTo(2);
     assertThat(sum(hour() - Hours.KEPT_HOURS, NEVER).getWrites()).isOne();
+  }
+
+  @Test
+  void foldingChangesTheSumOfNoGroupInAnyPeriod() {
+    int first = hour();
+    List<Database> doomed = Stream.of("a", "a", "ab").map(rig::createIn).toList();
+    doomed.forEach(it -> rig.run(it, "CREATE TABLE t(v)"));
+    for (Database next : doomed) {
+      passHours(1);
+      rig.run(doomed.getLast(), fill(10), "SELECT * FROM t");
+      rig.delete(next);
+    }
+    rig.delete(new MoveRig(rig).move(database, OTHER_SHARD));
+    passHours(1);
+    List<Usage> before = sumsOfEveryPeriodFrom(first - 1);
+
+    churn(2 * KEPT);
+
+    assertThat(sumsOfEveryPeriodFrom(first - 1)).isEqualTo(before);
+    Breakdown group = ask(query(0, NEVER).setGroup("a"));
+    assertThat(group.getFirstList()).isEmpty();
+    assertThat(group.getFolded()).isEqualTo(group.getSum());
+    assertThat(group.getSum().getWrites()).isEqualTo(2);
+    assertThat(ask(query(0, NEVER).setGroup("other")).hasFolded()).isFalse();
+    assertThat(ask(query(0, NEVER).setName(database.getName())).getSum().getWrites()).isOne();
+  }
+
+  @Test
+  void lifecyclesLeaveABoundedNumberOfKeysAndTheLatestDeletesOfEachAccount() {
+    rig.delete(rig.createFor(2));
+    Database marked = rig.create();
+    passHours(1);
+    rig.delete(marked);
+    churn(3 * KEPT);
+    rig.delete(database);
+    churn(KEPT - 1);
+
+    for (String host : HOSTS) {
+      int keys = IntStream.range(0, 128).map(tag -> rig.keys(host, SHARD, (char) tag)).sum();
+      assertThat(keys).isBetween(KEPT, KEPT * 5 / 4 + 20);
+    }
+    assertThat(ask(query(0, NEVER).setName(marked.getName())).getFirstList()).isEmpty();
+    assertThat(ask(query(0, NEVER).setName(database.getName())).getFirstList()).hasSize(1);
+    BreakdownQuery.Builder ofOther = query(0, NEVER);
+    ofOther.getPeriodBuilder().setAccount(2);
+    assertThat(ask(ofOther).getFirstList()).hasSize(1);
+    churn(KEPT / 2);
+    assertThat(rig.keys("b", SHARD, 'u')).isZero();
+  }
+
+  private void churn(int databases) {
+    for (int i = 0; i < databases; i++) {
+      rig.delete(rig.create());
+    }
+    world.runFor(Duration.ofSeconds(3));
+  }
+
+  private List<Usage> sumsOfEveryPeriodFrom(int first) {
+    List<Usage> sums = new ArrayList<>();
+    for (String group : List.of("", "a", "ab")) {
+      for (int to = first; to <= hour() + 1; to++) {
+        BreakdownQuery.Builder sinceEver = query(0, to).setGroup(group);
+        sinceEver.getPeriodBuilder().clearFromHour();
+        sums.add(ask(sinceEver).getSum());
+        for (int from = first; from < to; from++) {
+          sums.add(ask(query(from, to).setGroup(group)).getSum());
+        }
+      }
+    }
+    return sums;
   }
 
   /** A host's clock follows a jump only slowly, so the hosts are down meanwhile. */

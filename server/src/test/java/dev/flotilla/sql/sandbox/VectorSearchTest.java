@@ -235,7 +235,8 @@ class VectorSearchTest extends SessionFixture {
             64 * mib,
             64 * mib,
             /* queryMemoryBytes= */ 5 * mib,
-            Limits.DEFAULT.historyBytes());
+            Limits.DEFAULT.historyBytes(),
+            Limits.DEFAULT.deletedDatabases());
     Client client = connect(SCHEMA + fill(100_000));
     assertThat(
             client.error(

@@ -147,6 +147,7 @@ record Scenario(
         limits.transactionBytes(),
         limits.databaseBytes(),
         limits.queryMemoryBytes(),
-        Limits.DEFAULT.historyBytes());
+        Limits.DEFAULT.historyBytes(),
+        /* deletedDatabases= */ 1);
   }
 }

@@ -73,7 +73,7 @@ public final class UsageApi {
     String group = Names.check("a group's name", call.get("group"));
     return breakdown(query(account, period).setGroup(group).setLimit(1))
         .thenCompose(found ->
-            found.getFirstCount() > 0
+            found.getFirstCount() > 0 || found.hasFolded()
                 ? completedFuture(found)
                 : management.groups().get(account, group).thenApply(_ -> found))
         .thenApply(
@@ -110,7 +110,9 @@ public final class UsageApi {
                 .or(() -> live.map(route -> view(route.getId(), Usages.NONE, period)))
                 .orElseThrow(() ->
                     Code.NOT_FOUND.because(
-                        "no database was named " + query.getName() + " in that period")));
+                        "no database was named "
+                            + query.getName()
+                            + " in that period, or its usage has been folded into its group's")));
   }
 
   private CompletableFuture<?> byDatabase(Claims.Api account, ApiCall call) {
@@ -126,6 +128,7 @@ public final class UsageApi {
           return period
               .view(found.getSum())
               .putPOJO("databases", page.stream().map(UsageApi::view).toList())
+              .putPOJO("folded", found.hasFolded() ? Views.usage(found.getFolded()) : null)
               .put(
                   "next_cursor",
                   goesOn ? page.getLast().getName() + "." + page.getLast().getId() : null);
