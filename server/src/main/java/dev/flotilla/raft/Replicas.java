@@ -380,6 +380,8 @@ public final class Replicas {
                 Timing.TICK,
                 Timing.TICK.multipliedBy(Timing.LEAVING_TICKS),
                 () -> !isHandingOver()))
+        .thenCompose(
+            _ -> Futures.poll(context.loop(), Timing.TICK, HANDOVER_WAIT, () -> !awaitsSuccessor()))
         .thenCompose(_ -> Futures.delay(context.loop(), Timing.TICK));
   }
 
@@ -468,6 +470,7 @@ public final class Replicas {
   private void onGone(String peer) {
     for (Member member : members.values()) {
       if (member.raft.role() instanceof Follower follower && peer.equals(follower.leader())) {
+        follower.doubtLeader();
         long heldNanos = Math.max(0, member.raft.votesHeldUntil() - driver.now());
         long laterNanos = follower.isFirstSuccessor() ? 0 : Timing.HEAD_START_NANOS;
         Runnable tell =
@@ -571,6 +574,11 @@ public final class Replicas {
         .anyMatch(member ->
             member.raft.role() instanceof Leader leader
                 && leader.handover().isUnderWayOrPrepared());
+  }
+
+  private boolean awaitsSuccessor() {
+    return members.values().stream()
+        .anyMatch(each -> each.raft.role() instanceof Follower it && it.awaitsSuccessor());
   }
 
   private boolean leadsOthers() {

@@ -1,7 +1,6 @@
 package dev.flotilla.raft.core;
 
 import dev.flotilla.raft.log.Memberships;
-import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
@@ -15,6 +14,9 @@ import java.util.Set;
  * off cannot depose a working leader when it returns.
  */
 public final class Candidate implements RaftRole {
+  /** A pre-vote holds out against a lesser rival for this long, and two round trips. */
+  private static final int INSIST_TICKS = 2;
+
   private final Raft raft;
   private final VoteRequest request;
   private final int electionTicks;
@@ -24,12 +26,14 @@ public final class Candidate implements RaftRole {
   private Candidate(Raft raft, VoteRequest.Builder request) {
     this.raft = raft;
     this.request = request.setLast(raft.log.last()).build();
-    this.electionTicks = raft.drawElectionTicks();
+    this.electionTicks = raft.electionTicks();
   }
 
   /** Starts a pre-vote, which goes on until it is won or a leader appears. */
   public static void canvass(Raft raft) {
-    Candidate candidate = new Candidate(raft, VoteRequest.newBuilder().setPreVote(true));
+    boolean isFavoured = raft.role() instanceof Follower follower && follower.isFirstSuccessor();
+    Candidate candidate =
+        new Candidate(raft, VoteRequest.newBuilder().setPreVote(true).setFavoured(isFavoured));
     raft.become(candidate);
     candidate.ask();
     candidate.count(raft.node.name());
@@ -45,14 +49,26 @@ public final class Candidate implements RaftRole {
   }
 
   /**
-   * Breaks the tie when two pre-votes cross, which would otherwise split the vote. It holds only at
-   * first, so that a candidate that cannot win does not block one that can.
+   * Returns whether to support the pre-vote of a rival whose log is good enough. Two pre-votes that
+   * cross must not both succeed, or the vote splits. So the candidate of higher rank refuses at
+   * first. Later it withdraws, so that a candidate that cannot win does not block one that can.
    */
-  boolean outranks(String rival, Position rivalLast) {
-    return request.getPreVote()
-        && ticks < 2
-        && rivalLast.equals(request.getLast())
-        && raft.node.name().compareTo(rival) < 0;
+  boolean tryGiveWay(String rival, VoteRequest rivals) {
+    if (!request.getPreVote() || !outranks(rival, rivals)) {
+      return true;
+    }
+    if (ticks < INSIST_TICKS + 2 * raft.roundTripTicks()) {
+      return false;
+    }
+    raft.become(new Follower(raft, ""));
+    return true;
+  }
+
+  private boolean outranks(String rival, VoteRequest rivals) {
+    return rivals.getLast().equals(request.getLast())
+        && (request.getFavoured() == rivals.getFavoured()
+            ? raft.node.name().compareTo(rival) < 0
+            : request.getFavoured());
   }
 
   /** The rival may have been holding its vote when it was asked, and evidently no longer is. */

@@ -29,8 +29,15 @@ public final class Follower implements RaftRole {
   private final Raft raft;
   private final Log log;
   private String leader;
-  private int electionTicks;
   private int silentTicks;
+
+  /** Otherwise an election may be under way. */
+  private boolean hasHeardLeader;
+
+  private boolean isLeaderDoubted;
+
+  /** The head start that it gives the leader's first successor. */
+  private int laterTicks;
 
   /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
   private long earlierCommit;
@@ -47,7 +54,6 @@ public final class Follower implements RaftRole {
     this.raft = raft;
     this.log = raft.log;
     this.leader = leader;
-    this.electionTicks = raft.drawElectionTicks();
   }
 
   @Override
@@ -58,7 +64,7 @@ public final class Follower implements RaftRole {
   @Override
   public void tick() {
     boolean isAlone = log.membership().getVotersCount() == 1 && raft.isEligible();
-    if ((++silentTicks < electionTicks && !isAlone) || raft.isHoldingVotes()) {
+    if ((++silentTicks < patienceTicks() && !isAlone) || raft.isHoldingVotes()) {
       return;
     }
     if (raft.isEligible()) {
@@ -113,9 +119,28 @@ public final class Follower implements RaftRole {
     return log.applied() >= earlierCommit && !log.isMemoryTight();
   }
 
+  /**
+   * A lost packet holds up a distant leader's heartbeats for a few round trips, which is no reason
+   * to depose it. This ends before the first follower stands, so it does not delay an election.
+   */
+  boolean expectsLateHeartbeat() {
+    int ticks = Math.min(Timing.ticksOf(5L * raft.roundTripMillis), Timing.ELECTION_TICKS);
+    return hasHeardLeader && !isLeaderDoubted && silentTicks < ticks;
+  }
+
+  /** The leader's process has very likely died. */
+  public void doubtLeader() {
+    isLeaderDoubted = true;
+  }
+
+  /** Whether it has handed over, and its successor has not yet been seen to stand. */
+  public boolean awaitsSuccessor() {
+    return !hasHeardLeader && !leader.isEmpty();
+  }
+
   /** There is no need to sit out the silence, but votes are still held. */
   void onLeaderGone() {
-    silentTicks = electionTicks;
+    silentTicks = patienceTicks();
     if (!raft.isHoldingVotes() && raft.isEligible()) {
       Candidate.canvass(raft);
     }
@@ -174,11 +199,19 @@ public final class Follower implements RaftRole {
 
   private void follow(String from) {
     raft.onElected();
-    if (!from.equals(leader)) {
+    if (!hasHeardLeader || !from.equals(leader)) {
       leader = from;
-      electionTicks = isFirstSuccessor() ? Timing.MIN_ELECTION_TICKS : Timing.MAX_ELECTION_TICKS;
+      hasHeardLeader = true;
+      laterTicks = isFirstSuccessor() ? 0 : 1;
     }
+    isLeaderDoubted = false;
     silentTicks = 0;
+  }
+
+  private int patienceTicks() {
+    return hasHeardLeader
+        ? Timing.ELECTION_TICKS + raft.roundTripTicks() + laterTicks
+        : raft.electionTicks();
   }
 
   private void onAppend(Append append) {
@@ -265,6 +298,7 @@ public final class Follower implements RaftRole {
   /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */
   private void onHeartbeat(Heartbeat heartbeat) {
     raft.holdVotes();
+    raft.roundTripMillis = heartbeat.getRoundTripMillis();
     if (heartbeat.getListsLives()) {
       raft.isInLatestLife = heartbeat.getLivesOrDefault(raft.node.name(), 0) <= raft.life();
     }

@@ -97,7 +97,17 @@ public final class Handover {
 
   private void begin(Progress chosen) {
     successor = chosen;
-    ticksLeft = Timing.HANDOVER_TICKS;
+    ticksLeft = Timing.HANDOVER_TICKS + Timing.ticksOf(2L * nearestVoterMillis());
+  }
+
+  /** Each write waits this long anyway, and the log cannot drain any sooner. */
+  private int nearestVoterMillis() {
+    return followers.stream()
+        .filter(each -> each.fitTicks() > 0)
+        .filter(each -> Memberships.isVoter(raft.log.membership(), each.follower()))
+        .mapToInt(each -> each.roundTrip.millis())
+        .min()
+        .orElse(0);
   }
 
   /** A sound leader that is being stopped has a few seconds. */

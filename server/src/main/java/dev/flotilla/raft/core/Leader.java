@@ -213,6 +213,7 @@ public final class Leader implements RaftRole {
       return;
     }
     noteWhoIsNeeded();
+    noteRoundTrip();
     sendHeartbeats();
     backedUpTicks = isBackedUp() ? backedUpTicks + 1 : 0;
     if (backedUpTicks > Timing.SILENCE_TICKS) {
@@ -251,6 +252,15 @@ public final class Leader implements RaftRole {
         reachedByQuorum(raft.isDiskHung() ? 0 : 1, progress -> progress.isBehind() ? 0 : 1) == 1;
     followers.forEach((node, progress) ->
         progress.setNeeded(!othersSuffice && Memberships.isVoter(log.membership(), node)));
+  }
+
+  /** Once this leader is gone, an election may need the farthest voter. */
+  private void noteRoundTrip() {
+    followers.values().stream()
+        .filter(it -> it.round() > 0 && Memberships.isVoter(log.membership(), it.follower()))
+        .mapToInt(it -> it.roundTrip.millis())
+        .max()
+        .ifPresent(millis -> raft.roundTripMillis = millis);
   }
 
   private void takeStep(Membership next) {
@@ -340,12 +350,14 @@ public final class Leader implements RaftRole {
         Heartbeat.newBuilder()
             .setRound(startRound())
             .setCommit(log.positionAt(log.commit()))
-            .setKeepAfter(keepAfter);
+            .setKeepAfter(keepAfter)
+            .setRoundTripMillis(raft.roundTripMillis);
     if (log.membership().getHealable()) {
       heartbeat.setListsLives(true).putAllLives(raft.hardState.lives.all());
     }
-    for (String follower : followers.keySet()) {
-      raft.send(follower, raft.message().setHeartbeat(heartbeat));
+    for (Progress progress : followers.values()) {
+      progress.roundTrip.onSent(heartbeat.getRound(), raft.now());
+      raft.send(progress.follower(), raft.message().setHeartbeat(heartbeat));
     }
   }
 

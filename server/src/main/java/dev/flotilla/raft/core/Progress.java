@@ -35,6 +35,9 @@ public final class Progress {
   /** A successor must reach the end of the log before the hand-over is given up. */
   private static final int SUCCESSOR_LAG_TICKS = Timing.HANDOVER_TICKS - 1;
 
+  /** Lost packets can make a sound follower seem unfit for this many round trips. */
+  private static final long LAPSE_ROUND_TRIPS = 10;
+
   /** A follower that keeps up may lack this much, and always gets it: it may hold deletes. */
   private static final int USUAL_LAG_SEGMENTS = 2;
 
@@ -45,6 +48,8 @@ public final class Progress {
   private static final int LONG_REFUSAL_TICKS = 150;
 
   private record Flight(long lastIndex, int bytes) {}
+
+  final RoundTrip roundTrip = new RoundTrip();
 
   private final Raft raft;
   private final Log log;
@@ -67,8 +72,14 @@ public final class Progress {
   /** For how many heartbeats in a row the follower has kept up. */
   private int fitTicks;
 
-  /** For how many in a row it has been willing to lead as well, and close enough behind. */
-  private int willingTicks;
+  /** At the last heartbeat it was willing to lead, and close enough behind. */
+  private boolean isWilling;
+
+  /** For how many heartbeats it has been fit to lead, since its last long lapse. */
+  private int steadyTicks;
+
+  /** Since it was last fit to lead. */
+  private int lapseTicks;
 
   private int unfitTicks;
   private int stalledTicks;
@@ -125,6 +136,7 @@ public final class Progress {
 
   void onConfirmed(long answered) {
     round = Math.max(round, answered);
+    roundTrip.onAnswered(answered, raft.now());
     unheardTicks = 0;
   }
 
@@ -155,7 +167,11 @@ public final class Progress {
   }
 
   int fitToLeadTicks() {
-    return Math.min(fitTicks, willingTicks);
+    return isFitToLead() ? steadyTicks : 0;
+  }
+
+  private boolean isFitToLead() {
+    return fitTicks > 0 && isWilling;
   }
 
   boolean isLongUnfit() {
@@ -262,6 +278,10 @@ public final class Progress {
       fitTicks = 0;
     }
     unfitTicks++;
+    lapseTicks = isFitToLead() ? 0 : lapseTicks + 1;
+    if (lapseTicks > Timing.ticksOf(LAPSE_ROUND_TRIPS * roundTrip.millis())) {
+      steadyTicks = 0;
+    }
     heldBackTicks = !isSilent() && isHeldBack() ? heldBackTicks + 1 : 0;
     refusedTicks = Math.min(refusedTicks + 1, 2 * ROOM_TICKS);
     refusingTicks = isRefusing() ? refusingTicks + 1 : 0;
@@ -333,11 +353,12 @@ public final class Progress {
     boolean keepsUp = match > 0 && match >= earlierCommits[LAG_TICKS];
     boolean isFit = (reply.getFit() || reply.getReluctant()) && keepsUp;
     boolean isClose = match >= earlierCommits[SUCCESSOR_LAG_TICKS];
-    willingTicks = reply.getFit() && isClose ? willingTicks + 1 : 0;
+    isWilling = reply.getFit() && isClose;
     unfitTicks = isFit ? 0 : unfitTicks;
     pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
     boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
     fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
+    steadyTicks += isFitToLead() ? 1 : 0;
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
     }
@@ -351,6 +372,7 @@ public final class Progress {
     match = 0;
     behindTicks = Timing.SILENCE_TICKS;
     fitTicks = 0;
+    steadyTicks = 0;
     heldBackTicks = 0;
     wantsSnapshot = false;
     isKnownSound = false;

@@ -74,6 +74,9 @@ public final class Raft {
    */
   public boolean isInLatestLife;
 
+  /** From the last leader to its farthest voter, or 0 if none has said since the node started. */
+  int roundTripMillis;
+
   private final List<Outgoing> outgoing = new ArrayList<>();
 
   /** Other threads read it. */
@@ -438,7 +441,9 @@ public final class Raft {
   }
 
   boolean isHoldingVotes() {
-    return now < votesHeldUntil || role instanceof Leader;
+    return now < votesHeldUntil
+        || role instanceof Leader
+        || (role instanceof Follower follower && follower.expectsLateHeartbeat());
   }
 
   public long votesHeldUntil() {
@@ -456,9 +461,18 @@ public final class Raft {
     leaderlessTerms = 0;
   }
 
-  /** It grows while elections fail, so that one succeeds even if each fsync takes seconds. */
-  int drawElectionTicks() {
-    int ticks = node.random().nextInt(Timing.MIN_ELECTION_TICKS, Timing.MAX_ELECTION_TICKS + 1);
+  int roundTripTicks() {
+    return Timing.ticksOf(roundTripMillis);
+  }
+
+  /**
+   * How long an election is given. No two voters give it the same time: one's request reaches the
+   * next before that gives up. The time grows while elections fail, so that one succeeds even if
+   * each fsync takes seconds.
+   */
+  int electionTicks() {
+    int turn = Memberships.turnOf(log.membership(), shard + term(), node.name());
+    int ticks = Timing.ELECTION_TICKS + 2 * roundTripTicks() + turn * (1 + roundTripTicks());
     return ticks * Math.clamp(leaderlessTerms, 1, 8);
   }
 
@@ -607,8 +621,8 @@ public final class Raft {
     boolean deserves = term >= term() && !Positions.isBefore(request.getLast(), reach());
     VoteReply.Builder reply = VoteReply.newBuilder().setPreVote(request.getPreVote());
     if (request.getPreVote()) {
-      boolean outranked = role instanceof Candidate own && own.outranks(from, request.getLast());
-      reply.setGranted(deserves && !outranked);
+      reply.setGranted(
+          deserves && (!(role instanceof Candidate own) || own.tryGiveWay(from, request)));
       send(from, message().setTerm(Math.max(term, term())).setVoteReply(reply));
       if (!reply.getGranted() && term == term() && role instanceof Candidate own) {
         own.onLesserRival(from);

@@ -16,8 +16,8 @@ public final class Timing {
    */
   static final long VOTE_HOLD_NANOS = Duration.ofMillis(240).toNanos();
 
-  static final int MIN_ELECTION_TICKS = 7;
-  static final int MAX_ELECTION_TICKS = 8;
+  /** The least silence after which a member stands. Distance adds to it. */
+  static final int ELECTION_TICKS = 7;
 
   /** After a leader's death, the other followers give its first successor this head start. */
   public static final long HEAD_START_NANOS = Duration.ofMillis(25).toNanos();
@@ -40,7 +40,7 @@ public final class Timing {
    */
   static final int HUNG_TICKS = 20;
 
-  /** A hand-over holds back new proposals for at most this long. */
+  /** A hand-over holds back new proposals for at most this long, and two round trips. */
   static final int HANDOVER_TICKS = 5;
 
   /** A leader that is being stopped prepares its hand-over for this long at most. */
@@ -56,4 +56,9 @@ public final class Timing {
   static final int STUCK_TICKS = 30;
 
   private Timing() {}
+
+  /** To the nearest tick, so a round trip under 50 ms adds nothing to any time-out. */
+  static int ticksOf(long millis) {
+    return Math.round((float) millis / TICK.toMillis());
+  }
 }

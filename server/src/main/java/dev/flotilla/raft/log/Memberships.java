@@ -91,6 +91,12 @@ public final class Memberships {
     return !others.isEmpty() && others.get(shard % others.size()).equals(node);
   }
 
+  /** The voter's place, from 0, in an order of the voters that {@code rotation} shifts. */
+  public static int turnOf(Membership membership, long rotation, String node) {
+    long before = membership.getVotersList().stream().filter(it -> it.compareTo(node) < 0).count();
+    return Math.floorMod(before + rotation, Math.max(1, membership.getVotersCount()));
+  }
+
   private static boolean hasLearners(Membership membership) {
     return learners(membership).findAny().isPresent();
   }
