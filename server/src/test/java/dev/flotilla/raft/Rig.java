@@ -179,7 +179,7 @@ public final class Rig {
     return results;
   }
 
-  void repeat(Duration period, CompletableFuture<?> until, Runnable task) {
+  public void repeat(Duration period, CompletableFuture<?> until, Runnable task) {
     if (!until.isDone()) {
       task.run();
       world.after(period, () -> repeat(period, until, task));

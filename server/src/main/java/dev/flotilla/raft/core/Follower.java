@@ -36,6 +36,9 @@ public final class Follower implements RaftRole {
 
   private boolean isLeaderDoubted;
 
+  /** Otherwise, after a restart of every member, the first to start would lead every shard. */
+  private boolean standsEarly;
+
   /** The head start that it gives the leader's first successor. */
   private int laterTicks;
 
@@ -54,6 +57,12 @@ public final class Follower implements RaftRole {
     this.raft = raft;
     this.log = raft.log;
     this.leader = leader;
+  }
+
+  public static Follower afterRestart(Raft raft) {
+    Follower follower = new Follower(raft, "");
+    follower.standsEarly = raft.isPreferredLeader();
+    return follower;
   }
 
   @Override
@@ -189,8 +198,11 @@ public final class Follower implements RaftRole {
     }
   }
 
+  /** With no leader to succeed, the first choice is the preferred leader. */
   public boolean isFirstSuccessor() {
-    return Memberships.isFirstSuccessor(log.membership(), raft.shard, leader, raft.node.name());
+    return leader.isEmpty()
+        ? raft.isPreferredLeader()
+        : Memberships.isFirstSuccessor(log.membership(), raft.shard, leader, raft.node.name());
   }
 
   public int discards() {
@@ -209,9 +221,10 @@ public final class Follower implements RaftRole {
   }
 
   private int patienceTicks() {
-    return hasHeardLeader
-        ? Timing.ELECTION_TICKS + raft.roundTripTicks() + laterTicks
-        : raft.electionTicks();
+    if (hasHeardLeader) {
+      return Timing.ELECTION_TICKS + raft.roundTripTicks() + laterTicks;
+    }
+    return standsEarly ? Timing.HOME_ELECTION_TICKS : raft.electionTicks();
   }
 
   private void onAppend(Append append) {

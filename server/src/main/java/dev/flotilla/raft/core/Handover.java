@@ -146,9 +146,15 @@ public final class Handover {
     return preferred.equals(self) ? Optional.empty() : best(preferred::equals, returnTicks());
   }
 
-  /** Multiples of the golden ratio lie evenly, whatever the stride of one node's shards. */
+  /**
+   * A cold leader would only wake databases that it must give up again. A warm one gives its shards
+   * back by degrees: multiples of the golden ratio lie evenly, whatever the stride of their
+   * numbers.
+   */
   private int returnTicks() {
-    return Timing.STABLE_TICKS + (int) (raft.shard * GOLDEN_RATIO % 1 * Timing.SPREAD_TICKS);
+    return raft.isCold()
+        ? Timing.COLD_STABLE_TICKS
+        : Timing.STABLE_TICKS + (int) (raft.shard * GOLDEN_RATIO % 1 * Timing.SPREAD_TICKS);
   }
 
   private boolean isFit(Progress follower, int ticks) {

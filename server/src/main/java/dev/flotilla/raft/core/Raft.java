@@ -78,6 +78,7 @@ public final class Raft {
   int roundTripMillis;
 
   private final List<Outgoing> outgoing = new ArrayList<>();
+  private final long coldUntil;
 
   /** Other threads read it. */
   private volatile RaftRole role;
@@ -107,6 +108,7 @@ public final class Raft {
     this.condition = record.getCondition();
     this.sources = record.getSourcesList();
     this.now = now;
+    this.coldUntil = hardState.isBlank() ? now : now + Timing.COLD_NANOS;
     // A leader that is well gets the time to reach this node.
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
     role = firstRole();
@@ -122,7 +124,7 @@ public final class Raft {
     }
     if (hardState.incarnation() == node.incarnation()) {
       boolean isLone = log.membership().getVotersList().equals(List.of(node.name()));
-      return isLone ? Recovering.underMark(this) : new Follower(this, "");
+      return isLone ? Recovering.underMark(this) : Follower.afterRestart(this);
     }
     return new Recovering(this);
   }
@@ -263,7 +265,7 @@ public final class Raft {
     setCondition(Condition.SOUND);
     votesHeldUntil = now;
     role = new Follower(this, "");
-    if (founders.getPreferredLeader().equals(node.name())) {
+    if (isPreferredLeader()) {
       Candidate.canvass(this);
     }
   }
@@ -338,6 +340,15 @@ public final class Raft {
 
   boolean isLeaving() {
     return leaving;
+  }
+
+  /** Whether the replica was loaded from its disk only a short while ago. */
+  boolean isCold() {
+    return now < coldUntil;
+  }
+
+  boolean isPreferredLeader() {
+    return log.membership().getPreferredLeader().equals(node.name());
   }
 
   boolean wantsToLead() {

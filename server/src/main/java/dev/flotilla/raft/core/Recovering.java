@@ -231,7 +231,7 @@ public final class Recovering implements RaftRole {
       raft.log.reset(Positions.NONE, committed);
     }
     raft.trustDisk(Math.max(highestTerm, raft.term()), floor);
-    raft.become(new Follower(raft, ""));
+    raft.become(Follower.afterRestart(raft));
   }
 
   private Position bestReach() {

@@ -19,6 +19,9 @@ public final class Timing {
   /** The least silence after which a member stands. Distance adds to it. */
   static final int ELECTION_TICKS = 7;
 
+  /** A preferred leader that has just started stands this soon, and so before the others. */
+  static final int HOME_ELECTION_TICKS = 3;
+
   /** After a leader's death, the other followers give its first successor this head start. */
   public static final long HEAD_START_NANOS = Duration.ofMillis(25).toNanos();
 
@@ -30,6 +33,12 @@ public final class Timing {
 
   /** Shards wait up to this much longer, so that a cold node is given its work by degrees. */
   static final int SPREAD_TICKS = 50;
+
+  /** For this long after a restart, a node's code and caches are no warmer than any other's. */
+  static final long COLD_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** A cold leader makes way for the preferred one once that has been fit for this long. */
+  static final int COLD_STABLE_TICKS = 3;
 
   /** A member that would rather not lead is asked again after this long. */
   static final int RELUCTANT_TICKS = 3_000;

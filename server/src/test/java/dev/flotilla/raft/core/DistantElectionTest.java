@@ -19,7 +19,8 @@ final class DistantElectionTest {
 
   @ParameterizedTest
   @CsvSource({"150, 0, 1400", "150, 2, 2500", "150, 5, 3500", "400, 0, 2600", "800, 0, 4800"})
-  void aLostLeaderIsReplacedInAFewRoundTrips(int roundTripMillis, int lossPercent, long mostMillis) {
+  void aLostLeaderIsReplacedInAFewRoundTrips(
+      int roundTripMillis, int lossPercent, long mostMillis) {
     List<Long> millis = new ArrayList<>();
     for (int seed = 0; seed < 100; seed++) {
       Rig rig = distant(seed, roundTripMillis, lossPercent);

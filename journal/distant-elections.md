@@ -1,0 +1,70 @@
+# Elections at a distance, and after a restart of everything
+
+## The problem at a distance
+
+With sites 150 ms apart and 2 to 5% of packets lost, a failover took up to 9 s on real processes. Every time-out was a fixed number of ticks, chosen for one machine.
+
+- An election was given 7 or 8 ticks, drawn at random. Two rivals drew alike half of the time, and split the vote again.
+- A candidate refused a lesser rival only for its first 2 ticks. At 150 ms the rival's request came later than that, so both pre-votes succeeded.
+- One lost packet holds up a TCP stream for longer than the 240 ms for which votes were held, so sound leaders were deposed.
+- The home member had to be fit for 100 heartbeats in a row, which a lossy link seldom allows.
+
+## The design
+
+A leader times one heartbeat after another to each follower (`RoundTrip`). The estimate falls at once and rises by a sixteenth, so it follows distance and not stalls.
+Heartbeats carry the farthest voter's figure, and [each time-out](../docs/internals/storage.md#leaders-and-reads) adds a few round trips, to the nearest tick. So nothing changes under 50 ms.
+
+Nothing is drawn any more. Each voter has a turn, which the shard and the term rotate, and the turns lie a round trip and a tick apart.
+When two pre-votes cross, the shard's first successor wins the tie. A candidate that gives way withdraws, so that it cannot also win.
+
+| Set aside, on paper | Why |
+|---|---|
+| A wider random range | It makes every retry slower to make a tie rarer. Turns never tie. |
+| Longer fixed time-outs | Fleets in one region would pay for them. |
+| The transport's round trip | Followers seldom talk to each other, and Raft would no longer be a pure state machine. |
+
+These are simulated times in ms from the fault until there is a leader, over 300 seeds each. A lost packet comes a round trip and 200 ms late, and holds up those behind it.
+
+| Round trip, loss | Fault | Before: p50; p99; most | After | Seeds with a second election: before; after |
+|---|---|---|---|---|
+| None | Kill | 198; 249; 275 | The same | 0; 0 |
+| None | Pause | 606; 699; 700 | The same | 0; 0 |
+| 150 ms | Kill | 738; 1,666; 1,692 | 719; 856; 910 | 40; 0 |
+| 150 ms | Pause | 1,134; 1,272; 1,291 | 1,229; 1,341; 1,345 | 0; 0 |
+| 150 ms, 2% | Kill | 781; 2,312; 3,450 | 761; 1,820; 2,096 | 49; 5 |
+| 150 ms, 5% | Kill | 1,020; 3,981; 4,178 | 1,073; 2,589; 2,700 | 65; 14 |
+| 150 ms, 5% | Pause | 1,213; 2,865; 3,188 | 1,383; 2,624; 2,913 | 21; 3 |
+| 400 ms | Kill | 7,132; 38,226; 51,879 | 1,615; 1,830; 1,878 | 300; 0 |
+| 800 ms | Kill | One seed had no leader in a minute | 3,155; 3,684; 3,723 | Not counted; 0 |
+
+The price is in the rows of pauses: the median is 0.1 to 0.2 s longer. At 150 ms and no loss, one follower had also won 298 of the 300 elections, and now they share them.
+
+| At 150 ms, over 40 seeds | Before | After |
+|---|---|---|
+| Needless elections in 40 minutes, at 2% loss; at 5% | 6; 37 | 0; 2 |
+| Median seconds until a restarted home leads again, at 2%; at 5% | 29; over 60 | 12; 14 |
+
+On real processes, with 150 ms and 5% of real packets lost, 15 kills each took one election. Reads were back after 1.3 to 3.9 s. That run shared its three cores with a build.
+
+## The problem after a restart
+
+After a restart of everything, the node that had started first won every shard, and kept them for 10 to 15 s more. It woke every database on cold code, and then each home did so again.
+
+| Option | Verdict |
+|---|---|
+| The others wait 5 s for the home, during their first 30 s | Tried as a hack. It brought the answers back 15 s sooner, but an absent home or a failover then cost 5 s. |
+| Turns alone | Measured. The home won 48 of 120 first elections, against 43. |
+| **The home stands first, and a cold leader makes way at once** | Chosen. Nobody stands later than before. |
+
+The 10 s before a hand-back protect a warm leader's callers from a home that is cold or keeps failing. A leader that has itself just restarted has nothing of that kind to protect.
+So for its first 20 s it hands over once the home has kept up for three heartbeats. A home that keeps failing can use that only during those 20 s.
+
+These are six shards on three simulated nodes, killed under load, over 20 seeds. The times are medians in seconds, from the beginning of the span in which the nodes start.
+
+| Starts lie within | First leader is the home, of 120: before; after | Every shard has a leader | Every home leads |
+|---|---|---|---|
+| 0.3 s | 43; 120 | 0.8; 0.5 | 15.1; 0.5 |
+| 2 s | 46; 72 | 1.4; 1.4 | 16.1; 2.2 |
+| 6 s | 48; 68 | 3.4; 3.4 | 18.2; 4.8 |
+| 2 s, after a power cut | 58; 120 | 2.6; 2.2 | 15.8; 2.2 |
+| 0.3 s, and one node stays away | 52; 80 of a possible 80 | 0.9; 0.8 | 14.1; 0.8 |
