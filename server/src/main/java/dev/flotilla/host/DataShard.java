@@ -179,8 +179,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  protected void beforeFeedEntry() {
+  protected void beforeFeedEntry(Entry entry) {
     leadership().billing.start();
+    if (entry.hasDatabaseDeleted()) {
+      leadership().billing.beforeDelete(entry.getDatabaseDeleted());
+    }
   }
 
   @Override

@@ -39,11 +39,8 @@ public final class Header {
     return ByteBuffer.wrap(page).getInt(WRITER_VERSION);
   }
 
-  /** A copy of page 1 that names another writer. */
-  public static MemorySegment withWriterVersion(MemorySegment page, int version) {
-    MemorySegment copy = MemorySegment.ofArray(page.toArray(ValueLayout.JAVA_BYTE));
-    copy.set(INT, WRITER_VERSION, version);
-    return copy;
+  public static void setWriterVersion(byte[] page, int version) {
+    ByteBuffer.wrap(page).putInt(WRITER_VERSION, version);
   }
 
   public static int textEncoding(byte[] page) {

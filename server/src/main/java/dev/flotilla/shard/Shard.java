@@ -83,7 +83,7 @@ public abstract class Shard implements StateMachine {
   }
 
   /** On the leader, which is about to propose a feed entry. */
-  protected void beforeFeedEntry() {}
+  protected void beforeFeedEntry(Entry entry) {}
 
   /** Applies a command that was given to {@link #propose}. */
   protected abstract void applyOwn(long index, ByteString command, Batch batch);
@@ -110,7 +110,7 @@ public abstract class Shard implements StateMachine {
     for (Entry entry : entries) {
       checkState(entry.getShard() == replica.shard(), "given another shard's entry");
       if (entry.getPreviousInShard() == proposedCursor) {
-        beforeFeedEntry();
+        beforeFeedEntry(entry);
         proposedCursor = entry.getSequence();
         lastProposal = replica.propose(Command.newBuilder().setEntry(entry).build().toByteString());
       }

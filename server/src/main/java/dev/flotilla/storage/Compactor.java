@@ -111,8 +111,10 @@ final class Compactor {
         case Batch.Delete(Space space, byte[] key)
             when space == Space.STATE && ThreadLocalRandom.current().nextInt(SAMPLE) == 0 -> {
           byte[] value = flushedValue(space, key);
-          long bytes = value == null ? 0 : (long) SAMPLE * (key.length + value.length);
-          found.merge(Group.of(space, key, key.length), bytes, Long::sum);
+          if (value != null) {
+            long bytes = (long) SAMPLE * (key.length + value.length);
+            found.merge(Group.of(space, key, key.length), bytes, Long::sum);
+          }
         }
         case Batch.DeleteRange(Space space, byte[] from, byte[] until)
             when space == Space.STATE || space == Space.LOG ->

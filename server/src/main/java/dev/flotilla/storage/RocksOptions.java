@@ -72,7 +72,7 @@ final class RocksOptions implements AutoCloseable {
       case ROUTING, CONTROL -> catalog();
       case STORE, AUDIT, QUARANTINE -> common(4 * MIB);
       case STATE ->
-          withMemtableBloom(ofShards(new Properties()))
+          withMemtableBloom(ofShards(inOrderAfter(Integer.BYTES + 1)))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)
               // Each read after a new range tombstone sorts all of those in the memtable again.
               .setMemtableMaxRangeDeletions(1_000);

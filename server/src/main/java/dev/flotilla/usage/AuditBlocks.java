@@ -8,6 +8,8 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.audit.AuditBlock;
 import dev.flotilla.wire.audit.Caller;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -25,25 +27,35 @@ import java.util.function.Predicate;
  *
  * The complement makes a scan meet the newest block first.
  */
-record AuditBlocks(View store, int shard) {
+final class AuditBlocks {
   // Replicas must agree on these, so a change needs a log entry that switches it on.
   private static final long ACCOUNT_BYTES = 128 << 20;
   static final long OTHER_BYTES = 16 << 20;
 
   private static final char TAG = 'a';
 
+  /** What the next block of a ring needs to know of the last one. */
+  private record Newest(long end, long newestMicros, long extraBytes) {
+    Newest(long end, AuditBlock block) {
+      this(end, block.getNewestMicros(), block.getExtraBytes());
+    }
+  }
+
+  private final View store;
+  private final int shard;
+  private final Map<Caller, Newest> newest = new EnumMap<>(Caller.class);
+
+  AuditBlocks(View store, int shard) {
+    this.store = store;
+    this.shard = shard;
+  }
+
   void add(AuditBlock block, Batch batch) {
     Caller caller = block.getCaller();
-    AuditBlock previous = AuditBlock.getDefaultInstance();
-    long start = 0;
-    try (View.Scan newest = endingBetween(caller, 0, Long.MAX_VALUE)) {
-      if (newest.next()) {
-        start = endOf(newest);
-        previous = at(newest);
-      }
-    }
+    Newest previous = newest.computeIfAbsent(caller, this::findNewest);
+    long start = previous.end;
     long size = block.getSerializedSize();
-    long extra = previous.getExtraBytes();
+    long extra = previous.extraBytes;
     long droppedBefore = start - capacityOf(caller) - extra;
     if (block.getInherited()) {
       extra += size;
@@ -52,10 +64,11 @@ record AuditBlocks(View store, int shard) {
     }
     AuditBlock stored =
         block.toBuilder()
-            .setNewestMicros(Math.max(block.getNewestMicros(), previous.getNewestMicros()))
+            .setNewestMicros(Math.max(block.getNewestMicros(), previous.newestMicros))
             .setExtraBytes(extra)
             .build();
     batch.put(Space.STATE, key(caller, start + size), stored.toByteArray());
+    newest.put(caller, new Newest(start + size, stored));
     long dropped = start + size - capacityOf(caller) - extra;
     if (dropped > Math.max(0, droppedBefore)) {
       try (View.Scan old = endingBetween(caller, Math.max(0, droppedBefore), dropped)) {
@@ -73,6 +86,12 @@ record AuditBlocks(View store, int shard) {
       while (wantsMore && scan.next()) {
         wantsMore = visitor.test(at(scan));
       }
+    }
+  }
+
+  private Newest findNewest(Caller caller) {
+    try (View.Scan scan = endingBetween(caller, 0, Long.MAX_VALUE)) {
+      return scan.next() ? new Newest(endOf(scan), at(scan)) : new Newest(0, 0, 0);
     }
   }
 

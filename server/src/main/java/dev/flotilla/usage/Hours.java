@@ -29,6 +29,7 @@ public final class Hours {
   /** Over a year of them. The oldest goes by this count, so no clock can make it go early. */
   public static final int KEPT_HOURS = 10_000;
 
+  private static final int CACHED_HOURS = 4_096;
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
   /** Then the account and the hour. The value is the change, as a {@link Usage}. */
@@ -40,14 +41,23 @@ public final class Hours {
   /** The shard has had usage that belongs to no hour, and the next report says until when. */
   private static final long UNDATED = -1;
 
+  private record OfAccount(long account, long hour) {}
+
   private final View store;
+  private final CachedRecords<OfAccount, Usage> changes;
   private final int shard;
   private final BooleanSupplier hasUsage;
+
+  /** Whether the store is known to have the first whole hour, so that no report need look. */
+  private boolean isDated;
 
   Hours(View store, int shard, BooleanSupplier hasUsage) {
     this.store = store;
     this.shard = shard;
     this.hasUsage = hasUsage;
+    this.changes =
+        new CachedRecords<>(
+            store, it -> hourKey(it.account, it.hour), Usage.parser(), CACHED_HOURS);
   }
 
   /** The hour that a time is in. */
@@ -55,13 +65,18 @@ public final class Hours {
     return (int) (timeMillis / HOUR_MILLIS);
   }
 
-  /** A ledger that is founded anew hears all past usage at once. */
+  /** A ledger that is founded anew hears all past usage at once. Its report has no time. */
   void startAnew(Batch batch) {
+    isDated = false;
     batch.put(Space.STATE, wholeFromKey(), Longs.toByteArray(UNDATED));
   }
 
   /** Call it for each report that has a time, before its changes. */
   void open(long timeMillis, Batch batch) {
+    if (isDated) {
+      return;
+    }
+    isDated = true;
     byte[] stored = store.get(Space.STATE, wholeFromKey());
     if (stored == null || Longs.fromByteArray(stored) == UNDATED) {
       batch.put(Space.STATE, wholeFromKey(), Longs.toByteArray(wholeFrom(timeMillis)));
@@ -72,8 +87,8 @@ public final class Hours {
    * Files the change from {@code before} to the balance's usage, once for an account in a batch.
    */
   void file(long account, long timeMillis, Usage before, Balance.Builder balance, Batch batch) {
-    byte[] key = hourKey(account, of(timeMillis));
-    Usage sofar = Records.get(store, Space.STATE, key, Usage.parser());
+    OfAccount hour = new OfAccount(account, of(timeMillis));
+    Usage sofar = changes.get(hour);
     if (sofar == null && balance.getHoursKept() < KEPT_HOURS) {
       balance.setHoursKept(balance.getHoursKept() + 1);
     } else if (sofar == null) {
@@ -81,13 +96,18 @@ public final class Hours {
     }
     Usage change =
         Usages.replace(requireNonNullElse(sofar, Usages.NONE), before, balance.getUsage());
-    batch.put(Space.STATE, key, change.toByteArray());
+    changes.put(hour, change, batch);
+  }
+
+  /** See {@link CachedRecords#store}. */
+  boolean store(int limit, Batch batch) {
+    return changes.store(limit, batch);
   }
 
   private void dropOldest(long account, Balance.Builder balance, Batch batch) {
     try (View.Scan scan = scanFrom(store, account, 0)) {
       if (scan.next()) {
-        batch.delete(Space.STATE, scan.key());
+        changes.delete(new OfAccount(account, hourOf(scan.key())), batch);
         balance.setHoursFrom(Math.max(balance.getHoursFrom(), hourOf(scan.key()) + 1));
       }
     }

@@ -72,6 +72,15 @@ public final class LedgerShard extends Shard {
   /** How long the data shards get to report again. One that is down cannot be waited for. */
   private static final Duration RECOUNT = Duration.ofSeconds(3);
 
+  // Together they take about 5 MiB.
+  private static final int CACHED_BALANCES = 4_096;
+  private static final int CACHED_TOTALS = 16_384;
+
+  /** About a tenth of a millisecond. */
+  private static final int STORED_AT_A_TIME = 64;
+
+  private final CachedRecords<Long, Balance> balances;
+  private final CachedRecords<Source, Total> totals;
   private final OverLimitSet overLimit;
   private final Hours hours;
   private final SizeAudit audit;
@@ -89,6 +98,10 @@ public final class LedgerShard extends Shard {
     super(context, replica);
     this.hostTime = hostTime;
     this.clock = new AgreedClock(context, 0);
+    this.balances =
+        new CachedRecords<>(context.store(), this::balanceKey, Balance.parser(), CACHED_BALANCES);
+    this.totals =
+        new CachedRecords<>(context.store(), this::totalKey, Total.parser(), CACHED_TOTALS);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
     this.auditBlocks = new AuditBlocks(context.store(), replica.shard());
@@ -117,6 +130,7 @@ public final class LedgerShard extends Shard {
         .thenCompose(account -> {
           Balance balance = balance(account);
           hours.checkReach(period, balance.getHoursFrom(), context.loop().wallMillis());
+          stageRecords();
           Store.Snapshot snapshot = context.store().snapshot();
           return context.offload(() -> {
             try (snapshot) {
@@ -136,9 +150,9 @@ public final class LedgerShard extends Shard {
   }
 
   private List<Integer> sourcesOf(long account) {
-    byte[] totals = key(replica.shard(), TOTAL).int64(account).bytes();
+    byte[] prefix = key(replica.shard(), TOTAL).int64(account).bytes();
     List<Integer> shards = new ArrayList<>();
-    try (View.Scan scan = context.store().scanPrefix(Space.STATE, totals)) {
+    try (View.Scan scan = context.store().scanPrefix(Space.STATE, prefix)) {
       while (scan.next()) {
         shards.add(Records.parse(Total.parser(), scan.value()).getShard());
       }
@@ -147,7 +161,7 @@ public final class LedgerShard extends Shard {
   }
 
   CompletableFuture<Counted> counted(CountedQuery query) {
-    return readLatest(() -> query).thenCompose(_ -> context.offload(() -> scanCounted(query)));
+    return readLatest(() -> query).thenCompose(_ -> scanRecords(() -> scanCounted(query)));
   }
 
   private Counted scanCounted(CountedQuery query) {
@@ -169,10 +183,36 @@ public final class LedgerShard extends Shard {
   }
 
   CompletableFuture<Fullest> fullest(int limit) {
-    byte[] balances = key(replica.shard(), BALANCE).bytes();
-    return readRecounted(() -> balances)
+    return readRecounted(() -> key(replica.shard(), BALANCE).bytes())
         .thenCompose(
-            _ -> context.offload(() -> FullestAccounts.scan(context.store(), balances, limit)));
+            prefix -> scanRecords(() -> FullestAccounts.scan(context.store(), prefix, limit)));
+  }
+
+  private <T> CompletableFuture<T> scanRecords(Supplier<T> scan) {
+    stageRecords();
+    return context.offload(scan);
+  }
+
+  /** Lets a scan of the store see the records that have changed in memory. */
+  private void stageRecords() {
+    Batch batch = new Batch();
+    storeRecords(Integer.MAX_VALUE, batch);
+    context.store().entryLog().stage(batch);
+  }
+
+  private boolean storeRecords(int limit, Batch batch) {
+    return totals.store(limit, batch) || balances.store(limit, batch) || hours.store(limit, batch);
+  }
+
+  @Override
+  public void checkpoint(Batch batch) {
+    super.checkpoint(batch);
+    storeRecords(Integer.MAX_VALUE, batch);
+  }
+
+  @Override
+  public boolean checkpointSome(Batch batch) {
+    return storeRecords(STORED_AT_A_TIME, batch);
   }
 
   CompletableFuture<Empty> report(Report report) {
@@ -298,16 +338,13 @@ public final class LedgerShard extends Shard {
     if (timeMillis != 0) {
       hours.open(timeMillis, batch);
     }
-    // The store does not show this batch yet, so its own changes are tracked here.
-    Map<Source, Total> totals = new LinkedHashMap<>();
-    Map<Long, Balance.Builder> balances = new LinkedHashMap<>();
+    Map<Long, Balance.Builder> changed = new LinkedHashMap<>();
     for (Total total : report.getTotalsList()) {
-      Total counted = totals.computeIfAbsent(Source.of(total), _ -> counted(total));
+      Total counted = counted(total);
       if (Source.isLater(total, counted)) {
-        totals.put(Source.of(total), total);
-        batch.put(Space.STATE, totalKey(total), total.toByteArray());
+        totals.put(Source.of(total), total, batch);
         Balance.Builder balance =
-            balances.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());
+            changed.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());
         balance.setUsage(Usages.replace(balance.getUsage(), counted.getUsage(), total.getUsage()));
         // An audit may have missed a shard that had not reported yet.
         if (total.getEra() > counted.getEra()
@@ -321,12 +358,12 @@ public final class LedgerShard extends Shard {
       Balance before = balance(correction.getAccount());
       if (audit.tryClear(correction, batch) && !before.getExcess().equals(correction.getExcess())) {
         Usage usage = Usages.replace(before.getUsage(), correction.getExcess(), before.getExcess());
-        balances.put(
+        changed.put(
             correction.getAccount(),
             before.toBuilder().setUsage(usage).setExcess(correction.getExcess()));
       }
     }
-    balances.forEach((account, balance) -> {
+    changed.forEach((account, balance) -> {
       if (timeMillis != 0) {
         hours.file(account, timeMillis, balance(account).getUsage(), balance, batch);
       }
@@ -364,7 +401,7 @@ public final class LedgerShard extends Shard {
   public void close() {}
 
   private void settle(long index, long account, Balance balance, Batch batch) {
-    batch.put(Space.STATE, balanceKey(account), balance.toByteArray());
+    balances.put(account, balance, batch);
     boolean over =
         balance.hasStorageLimitBytes()
             && balance.getUsage().getStorageBytes() > balance.getStorageLimitBytes();
@@ -379,16 +416,12 @@ public final class LedgerShard extends Shard {
   }
 
   private Balance balance(long account) {
-    return requireNonNullElse(
-        Records.get(context.store(), Space.STATE, balanceKey(account), Balance.parser()),
-        Balance.getDefaultInstance());
+    return requireNonNullElse(balances.get(account), Balance.getDefaultInstance());
   }
 
   /** What the sum now holds from the same source as {@code total}. */
   private Total counted(Total total) {
-    return requireNonNullElse(
-        Records.get(context.store(), Space.STATE, totalKey(total), Total.parser()),
-        Total.getDefaultInstance());
+    return requireNonNullElse(totals.get(Source.of(total)), Total.getDefaultInstance());
   }
 
   private byte[] entryKey(long sequence) {
@@ -399,7 +432,7 @@ public final class LedgerShard extends Shard {
     return key(replica.shard(), BALANCE).int64(account).bytes();
   }
 
-  private byte[] totalKey(Total total) {
-    return key(replica.shard(), TOTAL).int64(total.getAccount()).int32(total.getShard()).bytes();
+  private byte[] totalKey(Source source) {
+    return key(replica.shard(), TOTAL).int64(source.account()).int32(source.shard()).bytes();
   }
 }

@@ -88,6 +88,15 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     world.await(ledger.follow(List.of(entry.build())));
   }
 
+  /** The rig has no log to apply again, so the ledger first stores what it keeps in memory. */
+  void restart() {
+    Batch batch = new Batch();
+    ledger.checkpoint(batch);
+    world.context("ledger").store().write(batch);
+    world.await(world.context("ledger").store().sync());
+    world.machine("ledger").restart();
+  }
+
   Usage usage(long account) {
     return world.await(ledger.usage(account));
   }

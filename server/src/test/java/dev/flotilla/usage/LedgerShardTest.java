@@ -3,7 +3,11 @@ package dev.flotilla.usage;
 import static dev.flotilla.usage.LedgerRig.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.usage.CountedQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LedgerShardTest {
@@ -87,11 +91,37 @@ class LedgerShardTest {
   void everythingSurvivesARestart() {
     block(7);
     QuotaUpdate before = since(0);
-    rig.world.machine("ledger").restart();
+    rig.restart();
 
     assertThat(since(0)).isEqualTo(before);
     rig.report(total(1000, 7, 1, 1, 1));
     assertThat(rig.usage(7).getWrites()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsOfKnownSourcesStoreNothingUntilTheCheckpoint() {
+    rig.report(total(1000, 7, 1, 1, 10), total(1001, 7, 1, 1, 10));
+    List<Batch.Change> changes = new ArrayList<>();
+    rig.world.machine("ledger").disk().observe(batch -> changes.addAll(batch.changes()));
+    for (int version = 2; version <= 50; version++) {
+      rig.report(total(1000, 7, version, version, 10), total(1001, 7, version, version, 10));
+    }
+    assertThat(changes).isEmpty();
+
+    rig.restart();
+    assertThat(rig.usage(7).getWrites()).isEqualTo(100);
+    rig.report(total(1000, 7, 51, 51, 10));
+    assertThat(rig.usage(7).getWrites()).isEqualTo(101);
+  }
+
+  @Test
+  void scansSeeWhatHasChangedOnlyInMemory() {
+    rig.report(total(1000, 7, 1, 1, 10));
+    rig.report(total(1000, 7, 2, 5, 10));
+
+    CountedQuery query = CountedQuery.newBuilder().setShard(1000).build();
+    assertThat(rig.world.await(rig.ledger.counted(query)).getTotalsList())
+        .containsExactly(total(1000, 7, 2, 5, 10));
   }
 
   private void block(long account) {

@@ -23,6 +23,10 @@ public final class MemoryFile implements VfsFile {
     if (end > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * end);
     }
+    if (offset > length) {
+      // The gap may hold what the file had before it was truncated.
+      Arrays.fill(bytes, length, (int) offset, (byte) 0);
+    }
     MemorySegment.copy(from, JAVA_BYTE, 0, bytes, (int) offset, (int) from.byteSize());
     length = Math.max(length, end);
   }
@@ -30,12 +34,16 @@ public final class MemoryFile implements VfsFile {
   @Override
   public void truncate(long size) {
     length = (int) Math.min(length, size);
-    Arrays.fill(bytes, length, bytes.length, (byte) 0);
   }
 
   @Override
   public long size() {
     return length;
+  }
+
+  /** The memory that it holds, which truncating does not give back. */
+  public int capacity() {
+    return bytes.length;
   }
 
   public MemorySegment contents() {

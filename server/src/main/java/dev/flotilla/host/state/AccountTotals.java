@@ -6,6 +6,7 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
+import dev.flotilla.storage.WriteBackCache;
 import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.shard.Usage;
@@ -86,7 +87,7 @@ public final class AccountTotals {
     }
 
     @Override
-    void store(Batch batch) {
+    public void store(Batch batch) {
       batch.put(STATE, key(account), toTotal().toByteArray());
     }
   }
@@ -94,7 +95,7 @@ public final class AccountTotals {
   private final View store;
   private final int shard;
   private final SummaryOrBuilder summary;
-  private final WriteBackCache<Running> cache;
+  private final WriteBackCache<Long, Running> cache;
 
   AccountTotals(View store, int shard, SummaryOrBuilder summary, IntSupplier capacity) {
     this.summary = summary;

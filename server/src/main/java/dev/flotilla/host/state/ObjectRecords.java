@@ -10,6 +10,7 @@ import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
+import dev.flotilla.storage.WriteBackCache;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -43,7 +44,7 @@ public final class ObjectRecords {
   private final View view;
   private final int shard;
   private final SummaryOrBuilder summary;
-  private final WriteBackCache<ObjectState> cache;
+  private final WriteBackCache<Long, ObjectState> cache;
 
   ObjectRecords(View view, int shard, IntSupplier capacity, SummaryOrBuilder summary) {
     this.summary = summary;

@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import dev.flotilla.pages.VolumeState;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
+import dev.flotilla.storage.WriteBackCache;
 import dev.flotilla.wire.host.ObjectRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,7 @@ final class ObjectState extends WriteBackCache.Value {
   }
 
   @Override
-  void store(Batch batch) {
+  public void store(Batch batch) {
     byte[] record = Bytes.concat(database, withoutDatabase().build().toByteArray());
     batch.put(STATE, StoredRecords.key(shard, sequence), record);
   }

@@ -115,7 +115,13 @@ public final class Billing {
     return reads.unflushed(sequence);
   }
 
-  /** Reads are logged late, so a database's last ones follow its delete. */
+  /** Its reads then share the delete's round of the log, and need none of their own after it. */
+  public void beforeDelete(Database database) {
+    gatherActivity();
+    reads.flush(database);
+  }
+
+  /** The reads that ran while the delete was in the log follow it. */
   public void onDeleted(ObjectRecord last) {
     gatherActivity();
     long sequence = ObjectRecords.sequenceOf(last);

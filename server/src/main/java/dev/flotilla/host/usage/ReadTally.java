@@ -8,6 +8,7 @@ import dev.flotilla.wire.host.RowsRead;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -59,6 +60,17 @@ final class ReadTally {
   /** Call it before a database's rows are logged by another command, which may outlive these. */
   void flushAccounts() {
     flush(Map.of());
+  }
+
+  /** Logs one database's rows, with the count of its account. */
+  void flush(Database database) {
+    long sequence = database.getRoute().getSequence();
+    long rows = take(sequence);
+    if (rows > 0) {
+      RowsRead.Builder read = RowsRead.newBuilder().putDatabases(sequence, rows);
+      Optional.ofNullable(accounts.remove(database.getAccount())).ifPresent(read::addAccounts);
+      log.accept(DataCommand.newBuilder().setRowsRead(read));
+    }
   }
 
   void flush() {

@@ -213,7 +213,11 @@ final class DatabaseFile implements VfsFile {
     if (!staged.contains(number)) {
       gate.beforeStaging(staged.bytes() + PAGE_BYTES);
     }
-    staged.put(number, number == 1 ? Header.withWriterVersion(from, writerMark()) : from);
+    byte[] page = from.toArray(JAVA_BYTE);
+    if (number == 1) {
+      Header.setWriterVersion(page, writerMark());
+    }
+    staged.put(number, page);
     pagesCached += Math.max(0, number - pageCount);
     pageCount = Math.max(pageCount, number);
   }

@@ -1,7 +1,6 @@
 package dev.flotilla.sql.resource;
 
 import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -81,15 +80,16 @@ public final class StagedPages {
     return (long) count * PAGE_BYTES;
   }
 
-  public void put(int number, MemorySegment page) {
+  /** It keeps the array. */
+  public void put(int number, byte[] page) {
     boolean isNew = !contains(number);
     if (file == null && isNew && !allowance.tryTake(PAGE_BYTES)) {
       spill();
     }
     if (file == null) {
-      inMemory.put(number, page.toArray(JAVA_BYTE));
+      inMemory.put(number, page);
     } else {
-      file.write(page, offsetOf(number), isNew ? PAGE_BYTES : 0);
+      file.write(MemorySegment.ofArray(page), offsetOf(number), isNew ? PAGE_BYTES : 0);
       inFile.set(number);
     }
     count += isNew ? 1 : 0;

@@ -1,13 +1,12 @@
-package dev.flotilla.host.state;
+package dev.flotilla.storage;
 
-import dev.flotilla.storage.Batch;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,25 +14,26 @@ import org.jspecify.annotations.Nullable;
  * Stored values that log entries change in memory, and that a checkpoint writes back. A value stays
  * while it is changed. The others leave, oldest first, once there are too many.
  */
-final class WriteBackCache<V extends WriteBackCache.Value> {
-  abstract static class Value {
+public final class WriteBackCache<K, V extends WriteBackCache.Value> {
+  /** One record. */
+  public abstract static class Value {
     boolean changed;
 
     /** Writes bytes that depend only on the value, since replicas checkpoint at different times. */
-    abstract void store(Batch batch);
+    public abstract void store(Batch batch);
   }
 
-  private final LongFunction<@Nullable V> loader;
+  private final Function<K, @Nullable V> loader;
   private final IntSupplier capacity;
-  private final SequencedMap<Long, V> values = new LinkedHashMap<>();
+  private final SequencedMap<K, V> values = new LinkedHashMap<>();
   private final Queue<V> changed = new ArrayDeque<>();
 
-  WriteBackCache(LongFunction<@Nullable V> loader, IntSupplier capacity) {
+  public WriteBackCache(Function<K, @Nullable V> loader, IntSupplier capacity) {
     this.loader = loader;
     this.capacity = capacity;
   }
 
-  @Nullable V get(long key) {
+  public @Nullable V get(K key) {
     V value = values.get(key);
     if (value == null) {
       value = loader.apply(key);
@@ -45,16 +45,16 @@ final class WriteBackCache<V extends WriteBackCache.Value> {
   }
 
   /** Without loading it. */
-  @Nullable V peek(long key) {
+  public @Nullable V peek(K key) {
     return values.get(key);
   }
 
   /** Replaces a value with one that the caller stores, or marks as changed. */
-  void put(long key, V value) {
+  public void put(K key, V value) {
     remove(key);
     // Two for each that comes, so that the cache shrinks again after a burst of changes.
     for (int i = 0; i < 2 && values.size() > capacity.getAsInt(); i++) {
-      Map.Entry<Long, V> oldest = values.pollFirstEntry();
+      Map.Entry<K, V> oldest = values.pollFirstEntry();
       if (oldest.getValue().changed) {
         values.put(oldest.getKey(), oldest.getValue());
       }
@@ -62,7 +62,7 @@ final class WriteBackCache<V extends WriteBackCache.Value> {
     values.put(key, value);
   }
 
-  void remove(long key) {
+  public void remove(K key) {
     V removed = values.remove(key);
     if (removed != null) {
       removed.changed = false;
@@ -70,7 +70,7 @@ final class WriteBackCache<V extends WriteBackCache.Value> {
   }
 
   /** Call it before any other value is fetched, or this one may have left. */
-  void markChanged(V value) {
+  public void markChanged(V value) {
     if (!value.changed) {
       value.changed = true;
       changed.add(value);
@@ -78,12 +78,12 @@ final class WriteBackCache<V extends WriteBackCache.Value> {
   }
 
   /** Those that the store does not have as they are. */
-  Stream<V> changed() {
+  public Stream<V> changed() {
     return changed.stream().filter(value -> value.changed);
   }
 
   /** Writes back up to {@code limit} changed values, and says whether there are more. */
-  boolean store(int limit, Batch batch) {
+  public boolean store(int limit, Batch batch) {
     for (int left = limit; left > 0 && !changed.isEmpty(); left--) {
       V value = changed.remove();
       if (value.changed) {

@@ -1,0 +1,71 @@
+package dev.flotilla.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.flotilla.wire.catalog.Database;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+/** What a write and a database's life cost all three replicas, in the counts that do not vary. */
+class WriteCostTest extends OneDatabase {
+  private static final int RUNS = 200;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  @Test
+  void aLoneWriteMakesOneSyncOnEachReplica() {
+    assertThat(forEachRun(this::syncs, this::write)).isBetween(3.0, 3.1);
+  }
+
+  @Test
+  void aLifeMakesOnlyTheSyncsOfItsFourCommits() {
+    assertThat(forEachRun(this::syncs, this::live)).isBetween(12.0, 12.5);
+  }
+
+  @Test
+  void aWriteAllocatesLittleBeyondItsPages() {
+    assertAllocatesUnder(60 << 10, this::write);
+  }
+
+  @Test
+  void aLifeAllocatesLittleBeyondItsPages() {
+    assertAllocatesUnder(300 << 10, this::live);
+  }
+
+  private void write() {
+    rig.run(database, INSERT);
+  }
+
+  private void live() {
+    Database brief = rig.create();
+    rig.run(brief, "BEGIN", "CREATE TABLE t(v)", "CREATE INDEX i ON t(v)", "COMMIT");
+    rig.run(brief, INSERT);
+    rig.run(brief, "SELECT v FROM t");
+    rig.delete(brief);
+  }
+
+  /** It includes what the simulation allocates. Calls to and from C do too, until compiled. */
+  private void assertAllocatesUnder(int limitBytes, Runnable action) {
+    double bytes = limitBytes;
+    for (int pass = 0; pass < 25 && bytes >= limitBytes; pass++) {
+      bytes = forEachRun(THREADS::getCurrentThreadAllocatedBytes, action);
+    }
+    assertThat(bytes).isLessThan(limitBytes);
+  }
+
+  /** The pause lets the followers finish. */
+  private double forEachRun(LongSupplier count, Runnable action) {
+    long before = count.getAsLong();
+    for (int run = 0; run < RUNS; run++) {
+      action.run();
+      world.runFor(Duration.ofMillis(3));
+    }
+    return (double) (count.getAsLong() - before) / RUNS;
+  }
+
+  private long syncs() {
+    return HostRig.HOSTS.stream().mapToLong(host -> world.machine(host).disk().syncs()).sum();
+  }
+}
