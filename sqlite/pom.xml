@@ -18,6 +18,7 @@
     <sqlite.package>linux-64/libsqlite-3.54.1-h0737f62_100.conda</sqlite.package>
     <sqlite.sha256>107ba2f9134b45a6fdaf8d2485f432e3a643fdfaf711a325d0c9139b580b3523</sqlite.sha256>
     <sqlite.folder>${project.build.directory}</sqlite.folder>
+    <jemalloc.classifier>natives-linux</jemalloc.classifier>
   </properties>
 
   <dependencies>
@@ -25,6 +26,20 @@
       <groupId>ch.randelshofer</groupId>
       <artifactId>fastdoubleparser</artifactId>
       <version>2.0.1</version>
+    </dependency>
+    <dependency>
+      <!-- This jar holds jemalloc's shared library alone, and needs none of LWJGL's classes. -->
+      <groupId>org.lwjgl</groupId>
+      <artifactId>lwjgl-jemalloc</artifactId>
+      <version>3.4.3</version>
+      <classifier>${jemalloc.classifier}</classifier>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>org.lwjgl</groupId>
+          <artifactId>lwjgl</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 
@@ -89,6 +104,7 @@
       <properties>
         <sqlite.package>linux-aarch64/libsqlite-3.51.2-h022381a_0.conda</sqlite.package>
         <sqlite.sha256>22d51ca175abb6792bb31a67c8d13d55de04a1140500fb82629f6fb77e1d28df</sqlite.sha256>
+        <jemalloc.classifier>natives-linux-arm64</jemalloc.classifier>
       </properties>
     </profile>
     <profile>

@@ -7,11 +7,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /**
- * Stands in front of a library's own allocator, and charges each block to the connection that asked
- * for it. SQLite's own heap limit is shared by all connections, and takes a global mutex.
- *
- * <p>The sizes are those that SQLite asked for. What {@code malloc} really gave depends on the
- * process's past, and SQLite would grow into it, so no simulation could be replayed.
+ * Stands in front of {@link Jemalloc}, and charges each block to the connection that asked for it.
+ * SQLite's own heap limit is shared by all connections, and takes a global mutex.
  */
 record Allocator(
     NativeFunction ownAllocate,
@@ -20,9 +17,6 @@ record Allocator(
     NativeFunction size) {
   /** The fields of a {@code sqlite3_mem_methods}, whose first are this record's. */
   static final int FIELDS = 8;
-
-  /** About what the two allocators' headers add to a block. */
-  private static final int OVERHEAD_BYTES = 24;
 
   /** Changes the library's {@code sqlite3_mem_methods} so that they come through here. */
   static void intercept(long methods) {
@@ -56,7 +50,7 @@ record Allocator(
       return ownReallocate.call(block, bytes);
     }
     long before = bytesOf(block);
-    connection.beforeAllocating(bytes + OVERHEAD_BYTES - before);
+    connection.beforeAllocating(bytes - before);
     long moved = ownReallocate.call(block, bytes);
     if (moved != NULL) {
       connection.supervisor().allocated(bytesOf(moved) - before);
@@ -74,6 +68,6 @@ record Allocator(
   }
 
   private long bytesOf(long block) {
-    return block == NULL ? 0 : (long) (int) size.callLeaf(block, 0) + OVERHEAD_BYTES;
+    return block == NULL ? 0 : size.callLeaf(block, 0);
   }
 }

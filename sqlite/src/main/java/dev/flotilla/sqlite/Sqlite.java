@@ -56,6 +56,7 @@ public final class Sqlite {
     CallingThread.current().connection = null;
     long allocator = Memory.constant(new long[Allocator.FIELDS]);
     configure(CONFIG_GETMALLOC, allocator);
+    Jemalloc.serve(allocator);
     Allocator.intercept(allocator);
     configure(CONFIG_MALLOC, allocator);
     configure(CONFIG_MEMSTATUS, 0);

@@ -1,0 +1,70 @@
+package dev.flotilla.sqlite;
+
+import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.Memory.WORD_BYTES;
+import static dev.flotilla.sqlite.NativeFunction.find;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.SymbolLookup;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Where SQLite's memory comes from. Connections make and free small blocks all the time, which the
+ * C library's allocator is slow at, and it gives their pages back only in a trim that stalls every
+ * thread. jemalloc gives them back bit by bit, on a thread of its own.
+ *
+ * <p>It serves SQLite alone; journal/allocator.md says why it is not preloaded. A block's size
+ * depends only on what was asked for, so a simulation can be replayed.
+ */
+final class Jemalloc {
+  private static final SymbolLookup LIBRARY = load();
+
+  /** The first fields of a {@code sqlite3_mem_methods}, whose signatures these fit. */
+  private static final List<String> METHODS =
+      List.of("je_malloc", "je_free", "je_realloc", "je_malloc_usable_size");
+
+  private Jemalloc() {}
+
+  /** Changes a library's {@code sqlite3_mem_methods} so that they are jemalloc's. */
+  static void serve(long methods) {
+    for (int field = 0; field < METHODS.size(); field++) {
+      Memory.putLong(
+          methods + (long) field * WORD_BYTES, LIBRARY.findOrThrow(METHODS.get(field)).address());
+    }
+  }
+
+  private static SymbolLookup load() {
+    String machine = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "x64";
+    String resource = "/linux/" + machine + "/org/lwjgl/jemalloc/libjemalloc.so";
+    try (InputStream library =
+        Objects.requireNonNull(Jemalloc.class.getResourceAsStream(resource), resource)) {
+      Path file = Files.createTempFile("libjemalloc", ".so");
+      try {
+        Files.write(file, library.readAllBytes());
+        SymbolLookup symbols = SymbolLookup.libraryLookup(file, Arena.global());
+        set(symbols, "max_background_threads", 1, Long.BYTES);
+        set(symbols, "background_thread", 1, Byte.BYTES);
+        return symbols;
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unpack jemalloc", e);
+    }
+  }
+
+  private static void set(SymbolLookup symbols, String option, long value, int bytes) {
+    long name = Memory.constant(option);
+    int error =
+        (int) find(symbols, "je_mallctl").call(name, NULL, NULL, Memory.constant(value), bytes, 0);
+    if (error != 0) {
+      throw new IllegalStateException("jemalloc refuses " + option + ", with error " + error);
+    }
+  }
+}
