@@ -35,7 +35,7 @@ public final class CatalogMap {
   private final Tail tail;
   private final Subjects subjects;
   private final AccountMap accounts;
-  private final AccountMap publishedAccounts;
+  private final PublishedAccounts publishedAccounts;
   private final TreeMap<Integer, Entry> placements = new TreeMap<>();
   private final FleetMap fleet;
   private long placementsVersion;
@@ -48,7 +48,8 @@ public final class CatalogMap {
     this.tail = tail;
     this.subjects = new Subjects(context.store(), space, tail);
     this.accounts = new AccountMap(subjects);
-    this.publishedAccounts = new AccountMap(new Subjects(context.store(), space, new Tail()));
+    this.publishedAccounts =
+        new PublishedAccounts(new AccountMap(new Subjects(context.store(), space, new Tail())));
     this.fleet = new FleetMap(context, tail);
     subjects.range(CatalogKeys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
     subjects.range(CatalogKeys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
@@ -69,8 +70,7 @@ public final class CatalogMap {
     return accounts;
   }
 
-  /** The accounts and groups without the tail. */
-  public AccountMap publishedAccounts() {
+  public PublishedAccounts publishedAccounts() {
     return publishedAccounts;
   }
 
@@ -210,6 +210,7 @@ public final class CatalogMap {
     if (!entry.getRequestKey().isEmpty() && entry.getSequence() > horizon.getExpired()) {
       batch.put(space, CatalogKeys.request(entry.getRequestKey()), value);
     }
+    publishedAccounts.forget(entry);
     remember(entry);
   }
 
@@ -232,6 +233,7 @@ public final class CatalogMap {
     Entry stored = subjects.stored(subject);
     if (stored != null && stored.getSequence() == entry.getSequence()) {
       batch.delete(space, subject);
+      publishedAccounts.forget(entry);
     }
   }
 
@@ -240,6 +242,7 @@ public final class CatalogMap {
   }
 
   void clear() {
+    publishedAccounts.clear();
     placements.clear();
     placementsVersion = 0;
     fleet.clear();

@@ -1,19 +1,17 @@
 package dev.flotilla.catalog;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.Key;
-import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
-import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Sample;
 import io.micrometer.core.instrument.Counter;
-import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +21,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogRepairer.class);
-  private static final int NAMES_PER_SAMPLE = 100;
   private static final int MAX_SUSPECTS = 1_000;
 
-  /** The entries and names of one turn. Each takes a few reads of the store, while queries wait. */
-  private static final int STEP = 5;
-
-  private final Loop loop;
+  private final NodeContext context;
   private final Store store;
   private final Space space;
   private final CatalogLog log;
@@ -38,45 +32,54 @@ public final class CatalogRepairer {
   /** Names whose entry is not in this log. The sample that covers the entry will decide. */
   private final TreeMap<Long, Entry> suspects = new TreeMap<>();
 
-  private byte[] nextName = CatalogKeys.NAMES;
+  private ByteString nextName = Discrepancies.FIRST_NAME;
 
   public CatalogRepairer(NodeContext context, Space space, CatalogLog log) {
-    this.loop = context.loop();
+    this.context = context;
     this.store = context.store();
     this.space = space;
     this.log = log;
     this.mended = context.metrics().counter("flotilla.routing.mended");
   }
 
-  /** Starts on a sample. It takes a few turns of the loop. */
+  /** Starts on a sample. */
   public void compare(Sample sample) {
-    compare(sample, 0);
+    if (!canJudge(sample)) {
+      return;
+    }
+    Store.Snapshot snapshot = store.snapshot();
+    ByteString fromName = nextName;
+    Supplier<Discrepancies> search =
+        () -> {
+          try (snapshot) {
+            return Discrepancies.find(snapshot, space, sample, fromName);
+          }
+        };
+    Futures.on(context.loop(), context.offload(search), found -> mend(sample, found));
   }
 
   /**
    * There is no verdict once this log has been trimmed past the sample's time, since it might then
    * have forgotten a later delete.
    */
-  private void compare(Sample sample, int done) {
-    if (!log.isWhole()
-        || log.published().getSequence() < sample.getThrough()
-        || log.horizon().getTrimmed() > sample.getAsOf()) {
+  private boolean canJudge(Sample sample) {
+    return log.isWhole()
+        && log.published().getSequence() >= sample.getThrough()
+        && log.horizon().getTrimmed() <= sample.getAsOf();
+  }
+
+  /** The log has gone on since the snapshot, so each discrepancy is judged again. */
+  private void mend(Sample sample, Discrepancies found) {
+    if (!canJudge(sample)) {
       return;
     }
-    if (done >= Math.max(NAMES_PER_SAMPLE, sample.getCurrentCount())) {
-      removeSuspects(sample);
-      return;
-    }
-    findSuspects();
-    Batch batch = new Batch();
-    sample.getCurrentList().stream()
-        .skip(done)
-        .limit(STEP)
-        .forEach(entry -> restore(entry, sample.getAsOf(), batch));
-    if (!batch.isEmpty()) {
-      store.write(batch);
-    }
-    loop.schedule(Duration.ZERO, () -> compare(sample, done + STEP));
+    nextName = found.nextName();
+    found.orphans().stream()
+        .limit(MAX_SUSPECTS - suspects.size())
+        .filter(entry -> log.entry(entry.getSequence()) == null)
+        .forEach(entry -> suspects.put(entry.getSequence(), entry));
+    found.differing().forEach(entry -> restore(entry, sample.getAsOf()));
+    removeSuspects(sample);
   }
 
   private void removeSuspects(Sample sample) {
@@ -87,8 +90,8 @@ public final class CatalogRepairer {
     covered.clear();
   }
 
-  private void restore(Entry entry, long asOf, Batch batch) {
-    int changesBefore = batch.changes().size();
+  private void restore(Entry entry, long asOf) {
+    Batch batch = new Batch();
     if (!entry.equals(log.entry(entry.getSequence()))) {
       batch.put(space, CatalogKeys.entry(entry.getSequence()), entry.toByteArray());
     }
@@ -98,7 +101,8 @@ public final class CatalogRepairer {
         batch.put(space, subject, entry.toByteArray());
       }
     }
-    if (batch.changes().size() > changesBefore) {
+    if (!batch.isEmpty()) {
+      store.write(batch);
       report("Restored entry {} from the central store", entry);
     }
   }
@@ -116,23 +120,8 @@ public final class CatalogRepairer {
     }
   }
 
-  private void findSuspects() {
-    try (View.Scan scan = store.scan(space, nextName, Key.after(CatalogKeys.NAMES))) {
-      for (int i = 0; i < STEP; i++) {
-        if (!scan.next()) {
-          nextName = CatalogKeys.NAMES;
-          return;
-        }
-        nextName = Key.next(scan.key());
-        Entry entry = Records.parse(Entry.parser(), scan.value());
-        if (suspects.size() < MAX_SUSPECTS && log.entry(entry.getSequence()) == null) {
-          suspects.put(entry.getSequence(), entry);
-        }
-      }
-    }
-  }
-
   private void report(String message, Entry entry) {
+    log.map().publishedAccounts().forget(entry);
     mended.increment();
     LOG.warn(message, entry.getSequence());
   }

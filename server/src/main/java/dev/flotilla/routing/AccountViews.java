@@ -2,9 +2,9 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Hints;
+import dev.flotilla.catalog.PublishedAccounts;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountViews {
   private final CatalogLog log;
-  private final AccountMap published;
+  private final PublishedAccounts published;
   private final Hints hints;
   private final CatchUpRounds rounds;
   private final ReplicaFreshness freshness;

@@ -1,5 +1,7 @@
 package dev.flotilla.sim;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
@@ -15,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's hold on a simulated {@link Disk}: the real store, with simulated threads. It tells
@@ -80,6 +83,7 @@ public final class MemoryStore extends LoggedStore {
 
   private final Disk disk;
   private final Parts parts;
+  private final Multiset<Space> directReads = EnumMultiset.create(Space.class);
   private Owner owner;
   private long tableBytes;
 
@@ -149,6 +153,23 @@ public final class MemoryStore extends LoggedStore {
   public Map<Integer, Tail> open(Owner owner) {
     this.owner = owner;
     return super.open(owner);
+  }
+
+  @Override
+  public byte @Nullable [] get(Space space, byte[] key) {
+    directReads.add(space);
+    return super.get(space, key);
+  }
+
+  @Override
+  public Scan scan(Space space, byte[] from, byte[] until) {
+    directReads.add(space);
+    return super.scan(space, from, until);
+  }
+
+  /** The reads that went through no snapshot, as those of the loop do. */
+  public int directReads(Space space) {
+    return directReads.count(space);
   }
 
   @Override
