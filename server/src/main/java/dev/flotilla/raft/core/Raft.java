@@ -89,6 +89,10 @@ public final class Raft {
   private boolean stateDiscarded;
   private int discards;
   private boolean leaving;
+
+  /** The last leader that it heard from, if that one had no state. */
+  private String statelessLeader = "";
+
   private int reluctantTicks;
   private int hungTicks;
 
@@ -171,6 +175,9 @@ public final class Raft {
     } else if (message.getTerm() >= term()) {
       observe(message.getTerm());
       role.receive(from, message);
+      if (from.equals(role.leader())) {
+        statelessLeader = message.getStateless() ? from : "";
+      }
     } else if (message.hasHeartbeat()) {
       // The reply's term deposes the stale leader.
       send(from, message().setHeartbeatReply(HeartbeatReply.getDefaultInstance()));
@@ -241,9 +248,10 @@ public final class Raft {
     }
   }
 
-  /** Whether it has no state, and knows of nobody who has. */
+  /** Whether it has no state, and knows of nobody who has. A leader may have only a log. */
   public boolean isEmpty() {
-    return condition == Condition.ABSENT && !knowsLeader();
+    return condition == Condition.ABSENT
+        && (!knowsLeader() || role instanceof Leader || role.leader().equals(statelessLeader));
   }
 
   /** A removed member only guesses at the leader. */
@@ -493,7 +501,11 @@ public final class Raft {
   }
 
   RaftMessage.Builder message() {
-    return RaftMessage.newBuilder().setShard(shard).setTerm(term()).setLife(life());
+    return RaftMessage.newBuilder()
+        .setShard(shard)
+        .setTerm(term())
+        .setLife(life())
+        .setStateless(condition == Condition.ABSENT);
   }
 
   void send(String to, RaftMessage.Builder message) {

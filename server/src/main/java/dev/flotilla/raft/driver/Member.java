@@ -333,7 +333,7 @@ public final class Member implements Replica {
             .setTerm(raft.term())
             .setLeader(raft.role().leader())
             .addAllMembers(members())
-            .setAppliedIndex(raft.log.applied())
+            .setAppliedIndex(raft.condition() == Condition.ABSENT ? 0 : raft.log.applied())
             .setLogEntries(logEntries()));
     raft.role().stuck().ifPresent(reason -> status.addStuck("shard " + shard() + " " + reason));
     if (!beyondRepair.isEmpty()) {
