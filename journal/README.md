@@ -64,6 +64,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Learning what a statement really opens](what-a-statement-opens.md)
 - [LIKE and GLOB on blobs, and SQLite's compile options](patterns-on-blobs.md)
 - [Vector search](vectors.md)
+- [Turso's functions](turso-functions.md)
 
 ### Replication and storage
 

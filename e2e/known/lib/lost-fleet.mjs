@@ -27,7 +27,6 @@ export async function loseFleet({ prepare, last }) {
   await last(org);
   if (CONTROL) await backedUp(old);
   await Promise.all(old.nodes.map((node) => old.kill(node)));
-  if (away) renameSync(`${store}.away`, store);
 
   rmSync(join(old.dir, "nodes"), { recursive: true });
   up(["--restore", old.dir], join(work, "restored"));

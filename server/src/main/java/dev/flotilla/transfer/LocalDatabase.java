@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
@@ -15,8 +14,8 @@ import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.ResultCode;
-import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Supervisor;
@@ -215,7 +214,7 @@ final class LocalDatabase implements Supervisor, Closeable {
   }
 
   @Override
-  public ImmutableList<SqlFunction> functions() {
+  public FunctionLibrary functions() {
     return AddedFunctions.ALL;
   }
 

@@ -2,15 +2,14 @@ package dev.flotilla.transfer;
 
 import static dev.flotilla.transfer.VectorImport.GRAPHS;
 
-import com.google.common.collect.ImmutableList;
 import dev.flotilla.sql.sandbox.AddedFunctions;
 import dev.flotilla.sql.schema.VectorIndex;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.ResultCode;
-import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
@@ -133,7 +132,7 @@ public final class VectorExport {
     }
 
     @Override
-    public ImmutableList<SqlFunction> functions() {
+    public FunctionLibrary functions() {
       return AddedFunctions.ALL;
     }
 

@@ -5,8 +5,10 @@ import static dev.flotilla.sqlite.ResultCode.OK;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -103,6 +105,7 @@ public final class Connection implements AutoCloseable {
   private final RollbackDetector rollbackDetector;
   private final RowUpdate rowUpdate;
   private final FunctionWork functionWork;
+  private final BitSet definedFunctions = new BitSet(0);
   private @Nullable PatternFunctions patterns;
   private boolean isAuthorizing = true;
   private long handle;
@@ -154,7 +157,6 @@ public final class Connection implements AutoCloseable {
     configure(DBCONFIG_DQS_DDL, true);
     check(api.dropModules.call(handle, MODULES));
     costlyFunctions.define();
-    supervisor.functions().forEach(function -> function.defineOn(this));
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
@@ -182,6 +184,21 @@ public final class Connection implements AutoCloseable {
     check(
         api.createFunction.call(
             handle, name, arguments, UTF8_INNOCUOUS | flags, data, body, NULL, NULL));
+  }
+
+  void defineAggregate(long name, int arguments, long data, long step, long finish) {
+    check(
+        api.createFunction.call(handle, name, arguments, UTF8_INNOCUOUS, data, NULL, step, finish));
+  }
+
+  /** SQLite allows this within its callbacks too, since no function is replaced. */
+  void defineIfNew(ImmutableSet<SqlFunction> functions) {
+    for (SqlFunction function : functions) {
+      if (!definedFunctions.get(function.number)) {
+        function.defineOn(this);
+        definedFunctions.set(function.number);
+      }
+    }
   }
 
   /**
@@ -311,6 +328,7 @@ public final class Connection implements AutoCloseable {
   public @Nullable Statement prepareNext(Script script, boolean keep) {
     long result = enter().scratch.address();
     long tail = result + Memory.WORD_BYTES;
+    defineIfNew(script.mentions(supervisor.functions()));
     check(
         api.prepare.call(
             handle, script.beginStatement(), -1, keep ? PREPARE_PERSISTENT : 0, result, tail));

@@ -32,6 +32,15 @@ public final class FunctionArguments {
     return TYPES[(int) api.valueType.callLeaf(value(position), 0) - 1];
   }
 
+  public boolean hasNull() {
+    for (int position = 0; position < count; position++) {
+      if (type(position) == Statement.Type.NULL) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public long getLong(int position) {
     return api.valueInt64.call(value(position));
   }
@@ -66,6 +75,18 @@ public final class FunctionArguments {
    */
   public void beforeWork(long bytes) {
     connection.functionWork().before(bytes);
+  }
+
+  /** The function may now work for long, with no call of {@link #beforeWork}. */
+  public void beforeLongWork() {
+    connection.supervisor().beforeLongWork();
+  }
+
+  /** Throws if no value may be this large, so that the function need not make it first. */
+  public void checkResultSize(long bytes) {
+    if (bytes > (int) api.limit.call(connection.handle(), Connection.Limit.VALUE_BYTES.code, -1)) {
+      throw new SqliteException(ResultCode.TOOBIG, "string or blob too big", null);
+    }
   }
 
   private long value(int position) {

@@ -2,7 +2,7 @@ package dev.flotilla.sqlite;
 
 import java.lang.invoke.MethodHandles;
 
-/** A function whose one value depends only on its arguments, so that an index may rest on it. */
+/** A function that gives one value for each call. */
 public final class ScalarFunction extends SqlFunction {
   public static final int ANY_ARGUMENTS = -1;
 
@@ -16,17 +16,29 @@ public final class ScalarFunction extends SqlFunction {
   }
 
   private final int argumentCount;
+  private final int flags;
   private final Body body;
 
+  /** One whose value depends only on its arguments, so that an index may rest on it. */
   public ScalarFunction(String name, int argumentCount, Body body) {
+    this(name, argumentCount, DETERMINISTIC, body);
+  }
+
+  /** One that takes no argument, and gives a new value at each call. */
+  public static ScalarFunction generator(String name, Body body) {
+    return new ScalarFunction(name, 0, 0, body);
+  }
+
+  private ScalarFunction(String name, int argumentCount, int flags, Body body) {
     super(name);
+    this.flags = flags;
     this.argumentCount = argumentCount;
     this.body = body;
   }
 
   @Override
   void defineOn(Connection connection) {
-    connection.defineFunction(name, argumentCount, DETERMINISTIC, number, CALL);
+    connection.defineFunction(name, argumentCount, flags, number, CALL);
   }
 
   static void call(long context, int count, long values) {

@@ -1,10 +1,12 @@
 package dev.flotilla.sqlite;
 
+import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SQL text that holds no NUL, in native memory, and how far into it {@link Connection#prepareNext}
@@ -19,6 +21,7 @@ public final class Script implements AutoCloseable {
   private final long end;
   private long previous;
   private long position;
+  private @Nullable ImmutableSet<SqlFunction> mentioned;
 
   private Script(long bytes) {
     start = MALLOC.callLeaf(bytes + 1, 0);
@@ -56,6 +59,14 @@ public final class Script implements AutoCloseable {
 
   private MemorySegment text() {
     return Memory.slice(start, end - start);
+  }
+
+  /** The text is searched once, however many statements it has. */
+  ImmutableSet<SqlFunction> mentions(FunctionLibrary library) {
+    if (mentioned == null) {
+      mentioned = library.mentionedIn(text());
+    }
+    return mentioned;
   }
 
   public boolean isFinished() {

@@ -7,10 +7,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * A function of SQL that is written in Java. A connection has those that its {@link Supervisor}
  * lists. Each lasts as long as the process and serves all threads, so make it a constant.
  */
-public abstract sealed class SqlFunction permits ScalarFunction, TableFunction {
+public abstract sealed class SqlFunction permits AggregateFunction, ScalarFunction, TableFunction {
   private static final List<SqlFunction> ALL = new CopyOnWriteArrayList<>();
 
-  /** A C string. */
+  /** A C string, in lower case. */
   final long name;
 
   /** SQLite passes this to the callbacks, which find the function by it. */

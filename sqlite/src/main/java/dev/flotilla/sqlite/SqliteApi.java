@@ -38,6 +38,7 @@ final class SqliteApi {
   final NativeFunction mprintf;
   final NativeFunction tableColumnMetadata;
   final NativeFunction userData;
+  final NativeFunction aggregateContext;
   final NativeFunction setAuthorizer;
   final NativeFunction progressHandler;
   final NativeFunction preupdateHook;
@@ -120,6 +121,7 @@ final class SqliteApi {
     mprintf = find(library, "sqlite3_mprintf");
     tableColumnMetadata = find(library, "sqlite3_table_column_metadata");
     userData = find(library, "sqlite3_user_data");
+    aggregateContext = find(library, "sqlite3_aggregate_context");
     setAuthorizer = find(library, "sqlite3_set_authorizer");
     progressHandler = find(library, "sqlite3_progress_handler");
     preupdateHook = find(library, "sqlite3_preupdate_hook");

@@ -1,7 +1,7 @@
 package dev.flotilla.sqlite;
 
+import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Everything that a connection asks of the world. Each method runs inside a call to SQLite, on the
@@ -12,8 +12,13 @@ public interface Supervisor {
   VfsFile database();
 
   /** The functions that the connection has besides SQLite's own. */
-  default List<SqlFunction> functions() {
-    return List.of();
+  default FunctionLibrary functions() {
+    return FunctionLibrary.EMPTY;
+  }
+
+  /** Those of them that the schema may mention. Called each time the database has been locked. */
+  default ImmutableSet<SqlFunction> functionsOfSchema() {
+    return functions().all();
   }
 
   /** If not, a new connection keeps its database's journals in SQLite's own memory. */

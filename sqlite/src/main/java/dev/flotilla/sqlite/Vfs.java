@@ -143,7 +143,16 @@ final class Vfs {
   }
 
   static int lock(long file, int level) {
-    return resolve(file).lock(access(level)) ? OK : BUSY;
+    VfsFile target = resolve(file);
+    if (!target.lock(access(level))) {
+      return BUSY;
+    }
+    Connection connection = CallingThread.caller();
+    if (target.equals(connection.supervisor().database())) {
+      // SQLite may now load a schema that it has not seen before.
+      connection.defineIfNew(connection.supervisor().functionsOfSchema());
+    }
+    return OK;
   }
 
   static int unlock(long file, int level) {

@@ -4,7 +4,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_READONLY;
 
-import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.Journal;
 import dev.flotilla.sql.resource.Restriction;
@@ -15,8 +15,10 @@ import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.sql.sandbox.AddedFunctions;
 import dev.flotilla.sql.sandbox.Guard;
 import dev.flotilla.sql.sandbox.TransactionTally;
+import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Supervisor;
@@ -103,8 +105,14 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   @Override
-  public ImmutableList<SqlFunction> functions() {
+  public FunctionLibrary functions() {
     return AddedFunctions.ALL;
+  }
+
+  @Override
+  public ImmutableSet<SqlFunction> functionsOfSchema() {
+    Schema schema = file.schemaOfSnapshot();
+    return schema.isUnknown() ? AddedFunctions.ALL.all() : schema.functions();
   }
 
   @Override

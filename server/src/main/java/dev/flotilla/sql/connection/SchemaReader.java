@@ -11,10 +11,12 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.flotilla.pages.Header;
+import dev.flotilla.sql.sandbox.AddedFunctions;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
+import dev.flotilla.sqlite.SqlFunction;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
@@ -45,6 +47,7 @@ final class SchemaReader {
 
   private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
   private final List<String> withStored = new ArrayList<>();
+  private final ImmutableSet.Builder<SqlFunction> functions = ImmutableSet.builder();
   private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayJoinByName;
@@ -110,7 +113,8 @@ final class SchemaReader {
         mayStorePatterns,
         mayIgnoreCase,
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
-        hasBacklog);
+        hasBacklog,
+        functions.build());
   }
 
   /** Of the modules that a connection has, FTS5 alone keeps settings that change its answers. */
@@ -148,6 +152,7 @@ final class SchemaReader {
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayJoinByName |= UnreportedReads.mayJoinByName(text);
     mayStorePatterns |= (kind.equals("table") || kind.equals("index")) && hasPattern(text);
+    functions.addAll(AddedFunctions.ALL.mentionedIn(text));
     mayIgnoreCase |= text.contains("NOCASE");
     hasBacklog |= kind.equals("view") && IndexLists.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {

@@ -1,16 +1,20 @@
 package dev.flotilla.sql.sandbox;
 
 import com.google.common.collect.ImmutableList;
+import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.SqlFunction;
+import dev.flotilla.sqlite.function.TursoFunctions;
 import dev.flotilla.sqlite.vector.VectorFunctions;
 
 /** The functions that a tenant's SQL has besides SQLite's own, in queries and in imports alike. */
 public final class AddedFunctions {
-  public static final ImmutableList<SqlFunction> ALL =
-      ImmutableList.<SqlFunction>builder()
-          .addAll(VectorFunctions.ALL)
-          .add(VectorSearch.FUNCTION)
-          .build();
+  public static final FunctionLibrary ALL =
+      new FunctionLibrary(
+          ImmutableList.<SqlFunction>builder()
+              .addAll(VectorFunctions.ALL)
+              .add(VectorSearch.FUNCTION)
+              .addAll(TursoFunctions.ALL)
+              .build());
 
   private AddedFunctions() {}
 }

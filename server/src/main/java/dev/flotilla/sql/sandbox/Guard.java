@@ -20,7 +20,7 @@ public final class Guard {
 
   /** The virtual tables that need no definition, but for those of JSON, whose work is linear. */
   private static final ImmutableSet<String> BUILT_IN =
-      ImmutableSet.of("dbstat", "fts3tokenize", "vector_top_k");
+      ImmutableSet.of("dbstat", "fts3tokenize", "vector_top_k", "generate_series", "stats_seq");
 
   /** What virtual tables ask for themselves, and the one setting that can be put back. */
   private static final ImmutableSet<String> HARMLESS_PRAGMAS =

@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
  * queries do. So they may only where an argument could bring an index into use: with statistics, a
  * partial index, or a pattern. The figures are in journal/stable-plans.md.
  */
-@SuppressWarnings("ReferenceEquality")
-public // A bucket's connections all see one instance.
-final class Planning {
+@SuppressWarnings("ReferenceEquality") // A bucket's connections all see one instance.
+public final class Planning {
   private final Connection connection;
   private boolean stable;
 

@@ -3,6 +3,7 @@ package dev.flotilla.sql.schema;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.HashCode;
+import dev.flotilla.sqlite.SqlFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param withStored the tables whose text says {@code STORED}, in any case
  * @param hasBacklog whether it has a view of the {@link IndexLists}
+ * @param functions the added functions that its text mentions
  */
 public record Schema(
     @Nullable HashCode hash,
@@ -34,7 +36,8 @@ public record Schema(
     boolean mayStorePatterns,
     boolean mayIgnoreCase,
     ImmutableSortedSet<String> withStored,
-    boolean hasBacklog) {
+    boolean hasBacklog,
+    ImmutableSet<SqlFunction> functions) {
   /** One that is malformed or too large to read, so that any page may matter. */
   public static final Schema UNKNOWN =
       new Schema(
@@ -47,11 +50,11 @@ public record Schema(
           true,
           true,
           ImmutableSortedSet.of(),
-          true);
+          true,
+          ImmutableSet.of());
 
-  @SuppressWarnings("ReferenceEquality")
-  public // There is one instance.
-  boolean isUnknown() {
+  @SuppressWarnings("ReferenceEquality") // There is one instance.
+  public boolean isUnknown() {
     return this == UNKNOWN;
   }
 

@@ -1,0 +1,31 @@
+# Turso's functions
+
+Apps that were written for Turso call `uuid4()`, `REGEXP`, `generate_series` and about 130 other names that it preloads from sqlean. We write no C and load no extension,
+so they are in Java, on RE2/J, Commons Codec, Commons Text, ICU and Guava.
+
+## A connection gets a function when it is mentioned
+
+Defining them all would cost every open, and opens are a large part of a wide load's CPU.
+
+| Way | Outcome |
+|---|---|
+| Define them all at the open | Not tried. The 15 functions of vectors had already made opens slower. |
+| Define them after "no such function", and compile again | Set aside on paper. `VACUUM`, `ALTER TABLE` and SQLite's own recompilation meet that error in the middle of a step, which cannot be repeated. |
+| Add them to SQLite's table of built-in functions | Set aside on paper. It needs SQLite's private structures. |
+| **Define those whose names appear in a statement's text or in the schema** | Chosen. A name can reach SQLite in no other way. |
+
+The schema's functions are defined when the file is locked, and not when a connection is borrowed, since a transaction can load another stream's schema at its first read.
+The functions of vectors are now defined in this way too.
+
+## Stopping a function
+
+SQLite cannot interrupt a function. RE2/J reads its input through a `CharSequence`, so `WatchedText` checks the request's time there, and a long match needs no limit of its own.
+RE2/J puts no bound on a compiled pattern, and `((a{1000}){1000}){1000}` would fill the heap, so a bound is computed from the text first. The other slow functions have limits on their arguments.
+
+## Compared with sqlean
+
+12,100 random calls ran here and on the copy of sqlean that libSQL bundles.
+
+- They showed three faults of ours. `regexp_replace` split an emoji at an empty match, because RE2/J moves on by one `char`. `translit` gave two question marks for an emoji. `text_last_index` of the empty text was off by one.
+- The rest of the differences are sqlean's: `jaro_winkler('m', 'm')` is 0.3 there, `caverphone('Lee')` lacks its L, `osa_distance` is sometimes one too low, and `text_like('%a%', 'aB_')` is false. We kept the published definitions.
+- With `ß` among the inputs, sqlean's `text_upper` lost characters and then ended the process, so that letter was left out of the comparison.

@@ -1,0 +1,76 @@
+package dev.flotilla.sqlite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSet;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The functions that connections have besides SQLite's own. Each definition costs a connection time
+ * and memory, so it gets a function only once a statement or its schema mentions that name.
+ *
+ * <p>Any word counts as a mention, even in a string or a comment, and words are compared only by
+ * their hashes. Defining a function in vain does no harm.
+ */
+public final class FunctionLibrary {
+  /** These list a connection's functions, so they mention all of them. */
+  private static final List<String> LISTINGS =
+      List.of("function_list", "module_list", "pragma_function_list", "pragma_module_list");
+
+  public static final FunctionLibrary EMPTY = new FunctionLibrary(List.of());
+
+  private final ImmutableSet<SqlFunction> all;
+  private final ImmutableListMultimap<Integer, SqlFunction> byHash;
+  private final int[] sortedHashes;
+
+  public FunctionLibrary(List<? extends SqlFunction> functions) {
+    all = ImmutableSet.copyOf(functions);
+    ImmutableListMultimap.Builder<Integer, SqlFunction> found = ImmutableListMultimap.builder();
+    all.forEach(function -> found.put(Memory.getString(function.name).hashCode(), function));
+    LISTINGS.forEach(listing -> found.putAll(listing.hashCode(), all));
+    byHash = found.build();
+    sortedHashes = byHash.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+  }
+
+  public ImmutableSet<SqlFunction> all() {
+    return all;
+  }
+
+  public ImmutableSet<SqlFunction> mentionedIn(String sql) {
+    return mentionedIn(MemorySegment.ofArray(sql.getBytes(UTF_8)));
+  }
+
+  ImmutableSet<SqlFunction> mentionedIn(MemorySegment utf8) {
+    ImmutableSet<SqlFunction> mentioned = ImmutableSet.of();
+    int hash = 0;
+    for (long at = 0; at <= utf8.byteSize(); at++) {
+      char next = at < utf8.byteSize() ? (char) utf8.get(ValueLayout.JAVA_BYTE, at) : ' ';
+      if (isInName(next)) {
+        hash = 31 * hash + Ascii.toLowerCase(next); // As String.hashCode is specified.
+      } else if (hash != 0) {
+        if (Arrays.binarySearch(sortedHashes, hash) >= 0) {
+          mentioned = union(mentioned, byHash.get(hash));
+        }
+        hash = 0;
+      }
+    }
+    return mentioned;
+  }
+
+  private static boolean isInName(char c) {
+    return Ascii.isLowerCase(c) || Ascii.isUpperCase(c) || c == '_' || (c >= '0' && c <= '9');
+  }
+
+  private static ImmutableSet<SqlFunction> union(
+      ImmutableSet<SqlFunction> known, ImmutableList<SqlFunction> more) {
+    return known.containsAll(more)
+        ? known
+        : ImmutableSet.<SqlFunction>builder().addAll(known).addAll(more).build();
+  }
+}
