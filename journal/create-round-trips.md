@@ -41,3 +41,29 @@ which added about 25 ms of work to each.
 |---|---|---|
 | Has hosts | 3.2 to 3.3 | 3.3 to 3.5 |
 | Has none | 3.7 | 3.8 |
+
+## A planned handover
+
+With the sites 150 ms or more from the centre, some creates failed while the sequencer handed over. The successor surveyed the sites, often after waiting for a survey that was
+already under way. It then fenced them, opened its epoch, and compared the hosts' clocks, each in a round trip of its own. Each refusal cost an edge another one, and a pause.
+
+| Change | What it spares |
+|---|---|
+| The predecessor names its epoch, and the successor reads the log from it. If the store shows a later epoch, the survey decides as before. | The surveys. The fence still decides who has the epoch, and which log is best. |
+| The clocks are compared while the epoch opens. | One round trip of the first creates |
+| A sequencer that is closing appends no further delivery mark. | The round trip in which the successor would fetch that entry |
+| The successor holds calls for up to 1 s, and does not refuse them. | The edge's next pass over the control nodes |
+| The edge's pause counts from when it last sent. | 100 ms in each pass |
+
+They were measured only together, in the simulator, with 100 creates and deletes a second. At 250 ms the successor is in office 0.78 s after the stop.
+
+| Round trip in ms | 100 | 150 | 200 | 250 | 280 | 400 |
+|---|---|---|---|---|---|---|
+| The slowest create in ms, with no handover | 335 | 547 | 835 | 1,079 | | |
+| With one | 767 | 1,119 | 1,511 | 1,903 | The deadline | The deadline |
+| Calls that failed | 0 | 0 | 0 | 0 | 11 | 223 |
+
+On 40 sites in eight regions, with the two nearest regions away, the slowest create took 1.1 s, and none failed.
+
+We guessed that the calls which had gathered then queued behind the feed's 16 messages in flight, or a shard's 8. With 64 of each, the slowest create at 250 ms took 1,863 ms against 1,903,
+and at other distances the sign changed. So both limits stay. The last two columns and the 40 sites were measured with the wider ones.

@@ -40,10 +40,11 @@ final class ActiveSequencer {
   private final StoreScrubber scrubber;
   final BirthClock births;
 
-  /** The sequencer must have opened its epoch. */
+  /** The sequencer must have opened its epoch, and {@code births} must have been started. */
   ActiveSequencer(
       Epoch epoch,
       Sequencer sequencer,
+      BirthClock births,
       int operationsPerSecond,
       Policy policy,
       IntFunction<Stamp> sightings) {
@@ -57,7 +58,7 @@ final class ActiveSequencer {
     this.handover = new SequencerHandover(epoch, admission);
     this.accounts = new AccountCommands(epoch, sequencer, chooser, pins);
     this.moves = new MoveCommands(epoch, sequencer, pins);
-    this.births = new BirthClock(epoch);
+    this.births = births;
     this.databases = new DatabaseCommands(epoch, sequencer, chooser, moves, births);
     this.repairs = new Repairs(epoch, sequencer);
 
@@ -81,7 +82,6 @@ final class ActiveSequencer {
     sequencer.shardFeeder().start(databases::deleteUnborn);
     placer.start();
     scrubber.start();
-    births.start();
     new Expiries(epoch, sequencer.checkpoints(), admission, databases, onExpired).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
   }

@@ -8,6 +8,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Trimmer;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedSource;
+import dev.flotilla.control.commands.BirthClock;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.sequencer.AdmittedCall;
 import dev.flotilla.control.sequencer.Epoch;
@@ -43,6 +44,7 @@ import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.Drift;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.placer.FleetNodes;
 import dev.flotilla.wire.status.NodeStatus;
@@ -79,6 +81,9 @@ public final class Control {
    */
   private static final Duration LINGER = Duration.ofMillis(1_500);
 
+  /** A call that was held for longer might not have the time to finish. */
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
+
   private final NodeContext context;
   private final OrderReceiver orders;
   private final CatalogLog log;
@@ -94,6 +99,9 @@ public final class Control {
   private @Nullable Epoch lastTerm;
   private boolean stopping;
   private Revocations revocations;
+
+  /** Calls wait for this while the node takes over by plan. Asking again would cost round trips. */
+  private CompletableFuture<Void> hold = completedFuture(null);
 
   public Control(NodeContext context, CatalogStore store, int operationsPerSecond, Policy policy) {
     this.policy = policy;
@@ -156,7 +164,7 @@ public final class Control {
     FeedSource source = new FeedSource(context, log, trimmer);
     context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));
     context.network().serve(FeedCalls.RENEW, (_, inquiry) -> renew(inquiry.getFence()));
-    context.network().serve(FeedCalls.SUCCEED, (predecessor, _) -> succeed(predecessor));
+    context.network().serve(FeedCalls.SUCCEED, this::succeed);
 
     trimmer.start();
     witness.start();
@@ -192,15 +200,19 @@ public final class Control {
     CompletableFuture<?> answered =
         active == null ? completedFuture(null) : active.admission.close();
     return answered
-        .thenRun(this::endTerm)
-        .thenCompose(_ -> SequencerHandover.askInTurn(context.network(), others))
+        .thenApply(_ -> endTerm())
+        .thenCompose(ended -> SequencerHandover.askInTurn(context.network(), others, ended))
         .thenCompose(_ -> Futures.delay(context.loop(), LINGER));
   }
 
-  private void endTerm() {
+  /** Gives what a successor is to be told. */
+  private FeedStatus endTerm() {
+    FeedStatus ended =
+        activeEpoch().map(SequencerHandover::endOf).orElse(FeedStatus.getDefaultInstance());
     if (lastTerm != null) {
       lastTerm.end(Code.NOT_LEADER.because("this node is stopping"));
     }
+    return ended;
   }
 
   /** Present while this node is the active sequencer. */
@@ -239,14 +251,17 @@ public final class Control {
     standby.start();
   }
 
-  private CompletableFuture<Empty> succeed(String predecessor) {
+  private CompletableFuture<Empty> succeed(String predecessor, FeedStatus ended) {
     boolean unready =
         standby != null && !standby.unreadiness().isEmpty() && !predecessor.equals(context.name());
     if (stopping || unready) {
       throw Code.UNAVAILABLE.because("this node cannot take over now");
     }
     if (standby != null) {
-      standby.succeed(predecessor);
+      standby.succeed(predecessor, ended);
+      if (hold.isDone() && ended.getPromised() != 0) {
+        hold = Futures.delay(context.loop(), LONGEST_HOLD);
+      }
     }
     return completedFuture(Empty.getDefaultInstance());
   }
@@ -267,12 +282,17 @@ public final class Control {
 
   private void open(Epoch epoch, Horizon storeHorizon) {
     Sequencer sequencer = new Sequencer(epoch);
+    // The first create needs both, so their round trips overlap.
+    BirthClock births = new BirthClock(epoch);
+    births.start();
     sequencer.open(() -> {
       LOG.info("Now the sequencer of epoch {}", epoch.number);
       names.onInOffice();
       active =
-          new ActiveSequencer(epoch, sequencer, operationsPerSecond, policy, witness::sighting);
+          new ActiveSequencer(
+              epoch, sequencer, births, operationsPerSecond, policy, witness::sighting);
       active.start(storeHorizon, onExpired);
+      hold.complete(null);
     });
   }
 
@@ -307,16 +327,17 @@ public final class Control {
       Predicate<Q> revokes) {
     orders.serve(
         method,
-        (call, validity) -> {
-          ActiveSequencer current = active();
-          BiConsumer<AdmittedCall<A>, Q> decide = decision.apply(current);
-          CompletableFuture<A> answer =
-              current.admission.admit(
-                  account.applyAsLong(call), validity, request -> decide.accept(request, call));
-          return revokes.test(call)
-              ? current.admission.keepOpenFor(revocations.onceBackedUp(answer))
-              : answer;
-        });
+        (call, validity) ->
+            hold.thenCompose(_ -> {
+              ActiveSequencer current = active();
+              BiConsumer<AdmittedCall<A>, Q> decide = decision.apply(current);
+              CompletableFuture<A> answer =
+                  current.admission.admit(
+                      account.applyAsLong(call), validity, request -> decide.accept(request, call));
+              return revokes.test(call)
+                  ? current.admission.keepOpenFor(revocations.onceBackedUp(answer))
+                  : answer;
+            }));
   }
 
   private CompletableFuture<Empty> repair(Drift drift) {

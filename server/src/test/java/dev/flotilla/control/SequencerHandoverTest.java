@@ -11,8 +11,10 @@ import dev.flotilla.wire.control.RotateGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SequencerHandoverTest {
   private static final Duration SLOW_SYNC = Duration.ofMillis(20);
   private static final Duration CALL_PERIOD = Duration.ofMillis(2);
+
+  /** For how long an edge asks again before it refuses a create. */
+  private static final Duration EDGES_SEARCH = Duration.ofMillis(1_800);
 
   @Test
   void theSequencerRenewsItsTermForAReplicaThatLostItsDisk() {
@@ -87,10 +92,12 @@ class SequencerHandoverTest {
     replicas.get(0).powerLoss();
     replicas.get(1).powerLoss();
     rig.runSeconds(12);
+    long epoch = rig.status(rig.sequencer()).getSequencerEpoch();
     replicas.get(0).restart();
     rig.world.after(Duration.ofMillis(gapMillis), replicas.get(1)::restart);
 
-    assertThat(failuresOfCreates(rig, 2_000)).containsOnly(Code.NOT_LEADER);
+    assertThat(failuresOfCreates(rig, 2_000)).isSubsetOf(Code.NOT_LEADER);
+    assertThat(rig.status(rig.sequencer()).getSequencerEpoch()).isGreaterThan(epoch);
   }
 
   @Test
@@ -159,6 +166,23 @@ class SequencerHandoverTest {
     assertThat(failuresOfCreates(rig, 3_000)).containsOnly(Code.NOT_LEADER);
   }
 
+  @Test
+  void theVacancyIsShorterThanAnEdgesSearchWhereTheSitesAreFarAway() {
+    CatalogRig rig = CatalogRig.started();
+    long oneWay = Duration.ofMillis(250).toNanos();
+    rig.world.network().setLatency((from, to) -> from.site().equals(to.site()) ? 100_000 : oneWay);
+    rig.runSeconds(10);
+    assertThat(rig.sequencer()).isEqualTo(rig.controls.getFirst());
+
+    long start = rig.world.nanos();
+    rig.stop(rig.controls.getFirst());
+    rig.world.runUntil(() -> rig.findSequencer().equals(Optional.of(rig.controls.getLast())));
+
+    assertThat(Duration.ofNanos(rig.world.nanos() - start))
+        .as("time with no sequencer")
+        .isLessThan(EDGES_SEARCH);
+  }
+
   static IntStream gapsInMillis() {
     return IntStream.rangeClosed(0, 25).map(step -> 20 * step);
   }
@@ -172,10 +196,15 @@ class SequencerHandoverTest {
     emptied.disk().wipe();
     emptied.restart();
 
-    assertThat(failuresOfCreates(rig, 1_000))
-        .containsOnly(Code.NOT_LEADER)
-        .as("refused for under 300 ms, which is less than an ordinary takeover needs")
-        .hasSizeLessThan(150);
+    AtomicInteger vacantMillis = new AtomicInteger();
+    for (int millis = 0; millis < 2_000; millis++) {
+      rig.world.after(
+          Duration.ofMillis(millis),
+          () -> vacantMillis.addAndGet(rig.control(sequencer).activeEpoch().isEmpty() ? 1 : 0));
+    }
+
+    assertThat(failuresOfCreates(rig, 1_000)).isSubsetOf(Code.NOT_LEADER).hasSizeLessThan(150);
+    assertThat(vacantMillis.get()).as("less than an ordinary takeover needs").isBetween(1, 299);
     assertThat(rig.status(sequencer).getSequencerEpoch()).isEqualTo(epoch + 1);
   }
 

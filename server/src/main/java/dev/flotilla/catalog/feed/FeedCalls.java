@@ -49,9 +49,12 @@ public final class FeedCalls {
   public static final Method<Inquiry, Empty> RENEW =
       new Method<>(151, "feed.renew", Lane.URGENT, Inquiry.parser(), Empty.parser());
 
-  /** Tells a standby that the caller has ended its term, and that it is to begin the next. */
-  public static final Method<Empty, Empty> SUCCEED =
-      new Method<>(152, "feed.succeed", Lane.URGENT, Empty.parser(), Empty.parser());
+  /**
+   * Tells a standby that the caller has ended its term, and that it is to begin the next. In the
+   * status, {@code promised} is the epoch that ended, or 0 if the caller was not in office.
+   */
+  public static final Method<FeedStatus, Empty> SUCCEED =
+      new Method<>(152, "feed.succeed", Lane.URGENT, FeedStatus.parser(), Empty.parser());
 
   private FeedCalls() {}
 }

@@ -82,6 +82,7 @@ public final class Admission {
   /** Refuses new calls, and completes once the open ones are answered or have had their time. */
   public CompletableFuture<?> close() {
     closed = true;
+    sequencer.checkpoints().stop();
     return Futures.poll(epoch.context.loop(), CLOSING_POLL, CLOSING, () -> unfinished == 0);
   }
 

@@ -33,6 +33,7 @@ public final class DeliveryMarks {
   private final ShardFeeder shardFeeder;
   private long appendedAtMillis;
   private boolean isClockDue;
+  private boolean stopped;
 
   DeliveryMarks(Epoch epoch, Sequencer sequencer) {
     this.epoch = epoch;
@@ -45,12 +46,20 @@ public final class DeliveryMarks {
     epoch.every(PERIOD, this::appendIfFurther);
   }
 
+  /** The epoch is about to end, and an entry on its way would cost the successor a round trip. */
+  void stop() {
+    stopped = true;
+  }
+
   /** Has a checkpoint note the clock each minute. A new epoch loses the time after the last. */
   public void keepClock() {
     isClockDue |= sequencer.clockMillis() - appendedAtMillis >= CLOCK_PERIOD.toMillis();
   }
 
   private void appendIfFurther() {
+    if (stopped) {
+      return;
+    }
     Entry previous = log.map().checkpoint();
     Checkpoint before =
         previous == null ? Checkpoint.getDefaultInstance() : previous.getCheckpoint();

@@ -2,10 +2,10 @@ package dev.flotilla.control.sequencer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.Empty;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Network;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,22 +34,32 @@ public final class SequencerHandover {
           admission.close(),
           _ -> {
             epoch.end(Code.NOT_LEADER.because(reason));
-            askInTurn(epoch.context.network(), List.of(successor));
+            askInTurn(epoch.context.network(), List.of(successor), endOf(epoch));
           });
     }
+  }
+
+  /** What a successor is told of an epoch that has just ended. */
+  public static FeedStatus endOf(Epoch epoch) {
+    return FeedStatus.newBuilder()
+        .setPromised(epoch.number)
+        .setPublished(epoch.log.published().getSequence())
+        .build();
   }
 
   /**
    * Completes once one of {@code successors} has agreed, or none has. The standbys then notice the
    * vacancy as they would after a crash.
    */
-  public static CompletableFuture<Void> askInTurn(Network network, List<String> successors) {
+  public static CompletableFuture<Void> askInTurn(
+      Network network, List<String> successors, FeedStatus ended) {
     if (successors.isEmpty()) {
       return completedFuture(null);
     }
     return network
-        .call(successors.getFirst(), FeedCalls.SUCCEED, Empty.getDefaultInstance(), TIMEOUT)
+        .call(successors.getFirst(), FeedCalls.SUCCEED, ended, TIMEOUT)
         .thenRun(() -> {})
-        .exceptionallyCompose(_ -> askInTurn(network, successors.subList(1, successors.size())));
+        .exceptionallyCompose(
+            _ -> askInTurn(network, successors.subList(1, successors.size()), ended));
   }
 }

@@ -17,9 +17,11 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Quorum;
+import dev.flotilla.wire.feed.FeedStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,6 @@ public final class Standby {
   private final NodeContext context;
 
   private final CatalogLog log;
-  private final FeedReader reader;
   private final StoreQueue store;
   private final Consumer<String> onSequencer;
   private final LongConsumer onTurn;
@@ -56,6 +57,7 @@ public final class Standby {
   /** Null while a poll, or the takeover, is under way. */
   private Loop.@Nullable Timer pause;
 
+  private FeedReader reader;
   private boolean reachesEnough;
   private int vacantSurveys;
   private String resigned = "";
@@ -109,13 +111,38 @@ public final class Standby {
   }
 
   /** Waits neither for its rank, nor for the sites to miss a sequencer that has just resigned. */
-  public void succeed(String predecessor) {
+  public void succeed(String predecessor, FeedStatus ended) {
+    if (ended.getPromised() != 0
+        && context.topology().isInService(predecessor)
+        && context.topology().isInService(context.name())) {
+      succeedWithoutSurvey(context.topology().node(predecessor), ended);
+    }
     resigned = predecessor;
     vacantSurveys = surveysToWait();
     if (pause != null) {
       pause.cancel();
       poll();
     }
+  }
+
+  /**
+   * The sites may be far away, so this takes the log from the predecessor, and the next epoch from
+   * the store. If the store shows that another node has begun meanwhile, the survey decides.
+   */
+  private void succeedWithoutSurvey(Node predecessor, FeedStatus ended) {
+    // The old reader would first finish what it has asked of the sites.
+    reader.close();
+    reader = new FeedReader(context, log);
+    reader.offerSequencer(predecessor, ended.getPublished());
+    Futures.on(
+        context.loop(),
+        catchUpAndReadHead(),
+        head -> {
+          if (head.epoch() == ended.getPromised()) {
+            takeTurn(head.epoch() + 1);
+          }
+        },
+        _ -> {});
   }
 
   /** The other node that is the sequencer now, or empty. */
@@ -154,6 +181,9 @@ public final class Standby {
   }
 
   private void consider(QuorumPoll poll) {
+    if (over) {
+      return;
+    }
     sequencer =
         poll.sequencers()
             .filter(node -> !node.equals(context.name()) && !node.equals(resigned))
@@ -180,17 +210,25 @@ public final class Standby {
     } else {
       Futures.on(
           context.loop(),
-          reader
-              .drained()
-              .thenCompose(_ -> store.call(1, it -> it.read(0)))
-              .thenCompose(rows ->
-                  store.call(1, CatalogStore::head).thenApply(head -> checkOwn(head, rows))),
-          head -> {
-            over = true;
-            reader.close();
-            onTurn.accept(Math.max(head.epoch(), poll.highestPromise()) + 1);
-          },
+          catchUpAndReadHead(),
+          head -> takeTurn(Math.max(head.epoch(), poll.highestPromise()) + 1),
           failure -> waitBecause(failure.getMessage()));
+    }
+  }
+
+  private CompletableFuture<Head> catchUpAndReadHead() {
+    return reader
+        .drained()
+        .thenCompose(_ -> store.call(1, it -> it.read(0)))
+        .thenCompose(
+            rows -> store.call(1, CatalogStore::head).thenApply(head -> checkOwn(head, rows)));
+  }
+
+  private void takeTurn(long epoch) {
+    if (!over) {
+      over = true;
+      reader.close();
+      onTurn.accept(epoch);
     }
   }
 

@@ -29,7 +29,7 @@ final class SequencerClient {
   /** No pass over the control nodes follows one that ends later in the call than this. */
   private static final Duration SEARCH = Duration.ofMillis(1_800);
 
-  /** The pause after each pass. */
+  /** The least time from the last attempt of one pass to the first of the next. */
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   /**
@@ -111,6 +111,7 @@ final class SequencerClient {
     private final Q request;
     private final Deadline deadline;
     private int attempts;
+    private long sentNanos;
 
     /** The last reason that a control node gave for taking no change. */
     private @Nullable Failure refusal;
@@ -126,6 +127,7 @@ final class SequencerClient {
         giveUp();
         return;
       }
+      sentNanos = context.loop().nanoTime();
       int position = (first + attempts++) % nodes.size();
       orders
           .call(nodes.get(position).name(), method, request, deadline.expiryNanos(context.loop()))
@@ -165,7 +167,8 @@ final class SequencerClient {
       if (attempts % nodes.size() != 0) {
         send();
       } else if (noteFailedPass().compareTo(OUTAGE) < 0 && deadline.until(SEARCH).isPositive()) {
-        context.loop().schedule(PAUSE, this::send);
+        long waitNanos = sentNanos + PAUSE.toNanos() - context.loop().nanoTime();
+        context.loop().schedule(Duration.ofNanos(Math.max(0, waitNanos)), this::send);
       } else {
         giveUp();
       }

@@ -4,9 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Creates and deletes where every two sites, and each site and the centre, are far apart. */
 class DistantCentreTest {
@@ -39,6 +42,22 @@ class DistantCentreTest {
 
     fleet.handOver(world.machine("control-1"));
     assertThat(millisOfCreateAfterRest()).isBetween(200L, 340L);
+    assertThat(demand.failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 250})
+  void aPlannedHandoverFailsNoCreateOrDelete(int roundTripMillis) {
+    setRoundTripMillis(roundTripMillis);
+    demand.start(100, 0);
+    world.runFor(ofSeconds(3));
+
+    Machine sequencer = world.machine("control-1");
+    world.await(fleet.handOver(sequencer));
+    sequencer.crash();
+    world.runFor(ofSeconds(4));
+
+    assertThat(Census.kinds(fleet).get("sequencer")).containsExactly("control-2");
     assertThat(demand.failures).isEmpty();
   }
 

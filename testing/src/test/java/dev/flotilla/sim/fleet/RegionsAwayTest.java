@@ -56,6 +56,25 @@ class RegionsAwayTest {
     assertEverySiteServes();
   }
 
+  @Test
+  void aPlannedHandoverFailsNoCallWithTheTwoNearestRegionsAway() {
+    Demand demand = new Demand(fleet, 1, 0);
+    List<Machine> away = inRegions("region-2", "region-8");
+    away.forEach(Machine::powerLoss);
+    demand.avoid(away.stream().map(Machine::name).toList());
+    world.runFor(ofSeconds(5));
+    demand.start(200, 0);
+    world.runFor(ofSeconds(2));
+
+    Machine sequencer = world.machine("control-1");
+    world.await(fleet.handOver(sequencer));
+    sequencer.crash();
+    world.runFor(ofSeconds(3));
+
+    assertThat(Census.kinds(fleet).get("sequencer")).containsExactly("control-2");
+    assertThat(demand.failures).isEmpty();
+  }
+
   /** A second's messages in the whole fleet, while 100 missing names a second are asked for. */
   private double messagesWithMissingNames() {
     List<Machine> edges = edges();
