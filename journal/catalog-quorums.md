@@ -60,6 +60,23 @@ otherwise its loss would take published entries.
 The search of all shards starts only when a round is incomplete, so it needed no change of its own. `RegionsAwayTest` asks for 100
 missing names a second on 40 sites of two nodes. The fleet sends 10,800 messages a second when whole, and 8,200 with two regions away.
 
+## Other shapes of fleet
+
+A later check ran the same calls at every edge of smaller simulated fleets, with three sites in each region and their distances. Regions were cut off, and then lost power.
+Creates, deletes, 404s and lists worked after 3 s, and again under a new sequencer. The messages are those of the whole fleet in a second, with 100 missing names.
+
+| Regions | Away | Messages: whole; after 1 s; after 20 s | After a power cut that one region does not survive |
+|---|---|---|---|
+| 3 | One | 2,557; 1,450; 1,528 | Waits |
+| 4 | One | 3,213; 2,188; 2,346 | Waits |
+| 5 | Two | 4,067; 2,101; 2,181 | Works within 20 s |
+| 5 | One, and one replica | 4,067; 2,897; 2,848 | |
+| 6 | Two | 4,841; 2,876; 3,126 | Works within 20 s |
+| 8 | The two nearest to the centre | 6,708; 4,640; 4,907 | Works within 20 s |
+
+Four regions could bear that power cut too, if publishing took 2k + 1 of their 4k votes. We only reasoned about it. Every create would then wait for the second nearest other region,
+and the fleet still could not spare two. That is a steady price for a power cut in four regions at once, so the promise stays with five or more.
+
 ## Planted bugs
 
 The simulator catches a large region that keeps all its votes at its ninth seed. We also planted a round that counts replicas with no vote.
