@@ -165,6 +165,7 @@ public final class Roles {
       quotas.onNewEra(host::recount);
       this.host = host;
       port.serve(host.queries());
+      port.testifyWith(host.replicas()::testify);
       port.serveReads(host::newReader);
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);

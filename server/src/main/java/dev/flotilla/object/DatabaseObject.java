@@ -540,11 +540,14 @@ public final class DatabaseObject {
   }
 
   /**
-   * A turn that committed has shown that this node led until then. Any other turn may have read
-   * after a new leader wrote, so a quorum is asked now, after the read.
+   * A turn that committed has shown that this node led until then, and a follower that sent the
+   * request may have shown that it led after the client asked. Any other turn may have missed a new
+   * leader's write, so a quorum is asked now.
    */
   private void confirm(Request request) {
-    if (request.committedInLastTurn || database.shard.leadsAlone()) {
+    if (request.committedInLastTurn
+        || database.shard.leadsAlone()
+        || database.shard.isConfirmedBy(request.call)) {
       answer(request);
       return;
     }

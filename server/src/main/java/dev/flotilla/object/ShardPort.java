@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.resource.Restriction;
@@ -33,6 +34,9 @@ public interface ShardPort {
 
   /** Completes once no other leader can have committed anything before this call. */
   CompletableFuture<Void> confirmLeadership();
+
+  /** Whether the call itself shows that no other leader had committed anything when it was sent. */
+  boolean isConfirmedBy(QueryCall call);
 
   /** What keeps the account's databases here from taking every commit, or null. For any thread. */
   @Nullable Restriction restriction(long account);

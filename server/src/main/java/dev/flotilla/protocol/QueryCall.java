@@ -3,6 +3,7 @@ package dev.flotilla.protocol;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Grant;
 
@@ -45,6 +46,7 @@ public abstract class QueryCall {
   public int patienceMillis = Integer.MAX_VALUE;
   public int era;
   public boolean endsWithEdge;
+  public Testimony testimony = Testimony.getDefaultInstance();
 
   /**
    * Takes an encoded {@code Answer}. The host reuses the buffer once this returns, so whoever needs

@@ -8,6 +8,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.raft.core.Candidate;
+import dev.flotilla.raft.core.Confirmation;
 import dev.flotilla.raft.core.Follower;
 import dev.flotilla.raft.core.Healing;
 import dev.flotilla.raft.core.Leader;
@@ -62,6 +63,9 @@ import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.raft.Sighting;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
+import dev.flotilla.wire.raft.Testimonies;
+import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.TestimonyRequest;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -145,6 +149,7 @@ public final class Replicas {
     network.listen(PeerCalls.REPLICATE, this::receive);
     network.serve(
         PeerCalls.SNAPSHOT, (_, chunk) -> receiver.receive(member(chunk.getShard()), chunk));
+    network.serve(PeerCalls.TESTIFY, (from, request) -> completedFuture(testify(request, from)));
     network.serve(PeerCalls.HASH, (_, point) -> hashAt(point));
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.listen(PeerCalls.VERIFIED, (_, point) -> onVerified(point));
@@ -330,6 +335,22 @@ public final class Replicas {
         member.settle();
       }
     }
+  }
+
+  /** See {@link Replica#isConfirmedBy}. */
+  public Testimony testify(int shard, String leader) {
+    Member member = members.get(shard);
+    return member == null
+        ? Testimony.getDefaultInstance()
+        : Confirmation.testify(member.raft, leader);
+  }
+
+  private Testimonies testify(TestimonyRequest request, String leader) {
+    Testimonies.Builder answer = Testimonies.newBuilder();
+    for (int i = 0; i < request.getShardsCount(); i++) {
+      answer.addTestimonies(testify(request.getShards(i), leader));
+    }
+    return answer.build();
   }
 
   public boolean knowsLeader(int shard) {

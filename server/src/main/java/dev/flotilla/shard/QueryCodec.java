@@ -9,6 +9,7 @@ import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.transport.Messages;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.Query;
@@ -39,6 +40,9 @@ public final class QueryCodec {
     if (call.endsWithEdge) {
       WireWriter.number(out, Query.ENDS_WITH_EDGE_FIELD_NUMBER, 1);
     }
+    if (call.testimony.getTerm() != 0) {
+      write(out, Query.TESTIMONY_FIELD_NUMBER, call.testimony);
+    }
     int attempt = WireWriter.begin(out, Query.ATTEMPT_FIELD_NUMBER);
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
     WireWriter.number(out, Attempt.NUMBER_FIELD_NUMBER, call.attempt);
@@ -58,6 +62,7 @@ public final class QueryCodec {
     call.patienceMillis = Integer.MAX_VALUE;
     call.era = 0;
     call.endsWithEdge = false;
+    call.testimony = Testimony.getDefaultInstance();
     int requestsEnd = 0;
     try {
       for (query.open(bytes); query.next(); ) {
@@ -72,6 +77,7 @@ public final class QueryCodec {
           case Query.PATIENCE_MILLIS_FIELD_NUMBER -> call.patienceMillis = (int) query.number();
           case Query.ERA_FIELD_NUMBER -> call.era = (int) query.number();
           case Query.ENDS_WITH_EDGE_FIELD_NUMBER -> call.endsWithEdge = query.number() != 0;
+          case Query.TESTIMONY_FIELD_NUMBER -> call.testimony = parse(Testimony.parser());
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}
         }

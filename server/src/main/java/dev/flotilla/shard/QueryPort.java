@@ -6,11 +6,13 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Pool;
 import dev.flotilla.transport.Network.Replies;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
 import java.util.function.Supplier;
@@ -21,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * others. Both kinds take their turn in one scheduler. Use it on the loop only.
  */
 public final class QueryPort {
+  /** This node's replicas, which speak for their leaders. See {@link Replica#isConfirmedBy}. */
+  public interface Followers {
+    Testimony testify(int shard, String leader);
+  }
+
   private final NodeContext context;
   private final QueryScheduler scheduler;
   private final EdgeInquiries inquiries;
@@ -28,6 +35,7 @@ public final class QueryPort {
   private final Pool<Remote> pool = new Pool<>(Remote::new);
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
   private Supplier<QueryCall.Reader> readers = () -> _ -> false;
+  private Followers followers = (_, _) -> Testimony.getDefaultInstance();
 
   public QueryPort(NodeContext context) {
     this.context = context;
@@ -44,6 +52,15 @@ public final class QueryPort {
   /** Lets threads other than the loop answer reads. */
   public void serveReads(Supplier<QueryCall.Reader> source) {
     readers = source;
+  }
+
+  public void testifyWith(Followers replicas) {
+    followers = replicas;
+  }
+
+  /** For a query that is being sent to {@code leader}, which may then answer it with no round. */
+  public Testimony testify(int shard, String leader) {
+    return followers.testify(shard, leader);
   }
 
   /** For one thread. */

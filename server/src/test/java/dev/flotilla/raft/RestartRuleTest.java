@@ -93,6 +93,7 @@ final class RestartRuleTest {
     rig.machine("b").restart();
     rig.write(2);
     rig.awaitAgreement("a", "b", "c");
+    rig.world.await(rig.world.context("b").store().sync());
 
     rig.machine("a").crash();
     rig.machine("b").restart();

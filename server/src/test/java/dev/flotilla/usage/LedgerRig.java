@@ -17,6 +17,7 @@ import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Stamp;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
@@ -143,6 +144,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   @Override
   public int shard() {
     return SHARD;
+  }
+
+  @Override
+  public boolean isConfirmedBy(String node, Testimony testimony) {
+    return false;
   }
 
   @Override

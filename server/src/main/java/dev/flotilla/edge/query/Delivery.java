@@ -22,6 +22,7 @@ import dev.flotilla.shard.QueryCodec;
 import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.Settle;
@@ -188,6 +189,7 @@ final class Delivery extends QueryCall implements Call {
     }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
     era = knownEra();
+    testimony = Testimony.getDefaultInstance();
     return true;
   }
 
@@ -207,6 +209,7 @@ final class Delivery extends QueryCall implements Call {
         deliveries.add(attempt, this);
       }
     } else {
+      testimony = deliveries.port.testify(route.getShard(), node);
       holder = Holder.NETWORK;
       deliveries.add(attempt, this);
       deliveries.context.network().call(node, this);

@@ -31,6 +31,7 @@ import dev.flotilla.object.ShardPort;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -355,6 +356,11 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     return shard.replica().confirmLeadership();
+  }
+
+  @Override
+  public boolean isConfirmedBy(QueryCall call) {
+    return shard.replica().isConfirmedBy(call.edgeNode, call.testimony);
   }
 
   @Override

@@ -93,8 +93,6 @@ public final class Follower implements RaftRole {
     } else if (message.hasHeartbeat()) {
       follow(from);
       onHeartbeat(message.getHeartbeat());
-    } else if (message.hasConfirm()) {
-      raft.send(from, raft.message().setConfirmed(message.getConfirm()));
     } else if (message.hasTakeOver() && raft.isEligible()) {
       Candidate.stand(raft, /* handedOver= */ true);
     }

@@ -35,6 +35,8 @@ public final class Leader implements RaftRole {
   private final Map<String, Probed> probes = new HashMap<>();
   private final Handover handover;
 
+  public final Confirmation confirmation;
+
   /** The entry that opens the term. Earlier ones are committed only along with it. */
   private final long firstIndex;
 
@@ -42,9 +44,6 @@ public final class Leader implements RaftRole {
   public final long termId;
 
   private long syncedIndex;
-  private long lastRound;
-  private boolean isRoundWanted;
-  private volatile long confirmedRound;
   private int ticks;
   private int backedUpTicks;
 
@@ -62,6 +61,7 @@ public final class Leader implements RaftRole {
     this.raft = raft;
     this.log = raft.log;
     this.handover = new Handover(raft, followers.values());
+    this.confirmation = new Confirmation(raft, followers);
     this.firstIndex = log.lastIndex() + 1;
     this.termId = Terms.drawId(raft.node.random());
   }
@@ -86,28 +86,16 @@ public final class Leader implements RaftRole {
     return log.applied() >= firstIndex;
   }
 
-  /**
-   * Gives a round that is still to be sent. Once a quorum has answered it, no other member had been
-   * elected by the time of this call. No clock comes into that, since one can stand still.
-   */
-  public long askRound() {
-    isRoundWanted = true;
-    return lastRound + 1;
-  }
-
-  /** A lone voter has every round confirmed beforehand. For any thread. */
-  public boolean isConfirmed(long round) {
-    return round <= confirmedRound;
-  }
-
   /** Since the first probe with that nonce. A member repeats its probe until it has recovered. */
   boolean isConfirmedSince(String prober, long nonce) {
     Probed first =
         probes.compute(
             prober,
             (_, last) ->
-                last != null && last.nonce == nonce ? last : new Probed(nonce, askRound()));
-    return isEstablished() && isConfirmed(first.round);
+                last != null && last.nonce == nonce
+                    ? last
+                    : new Probed(nonce, confirmation.askRound()));
+    return isEstablished() && confirmation.isConfirmed(first.round);
   }
 
   /** While this is true the log must not grow, so that the successor can reach its end. */
@@ -177,12 +165,6 @@ public final class Leader implements RaftRole {
 
   /** Sends what the turn's proposals and replies have made possible. */
   void flush() {
-    if (isRoundWanted) {
-      long round = startRound();
-      log.membership().getVotersList().stream()
-          .filter(followers::containsKey)
-          .forEach(voter -> raft.send(voter, raft.message().setConfirm(round)));
-    }
     followers.values().forEach(Progress::replicate);
     handover.completeIfReady(isEstablished());
   }
@@ -214,6 +196,7 @@ public final class Leader implements RaftRole {
     }
     noteWhoIsNeeded();
     noteRoundTrip();
+    confirmation.review();
     sendHeartbeats();
     backedUpTicks = isBackedUp() ? backedUpTicks + 1 : 0;
     if (backedUpTicks > Timing.SILENCE_TICKS) {
@@ -296,10 +279,10 @@ public final class Leader implements RaftRole {
       advanceCommit();
     } else if (message.hasHeartbeatReply() && message.getHeartbeatReply().getRound() != 0) {
       progress.onHeartbeatReply(message.getHeartbeatReply(), keptForBackup());
-      countRounds();
+      confirmation.onAnswerFrom(from);
     } else if (message.hasConfirmed()) {
       progress.onConfirmed(message.getConfirmed());
-      countRounds();
+      confirmation.onAnswerFrom(from);
     }
   }
 
@@ -348,7 +331,7 @@ public final class Leader implements RaftRole {
     log.truncate(keepAfter);
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
-            .setRound(startRound())
+            .setRound(confirmation.startRound())
             .setCommit(log.positionAt(log.commit()))
             .setKeepAfter(keepAfter)
             .setRoundTripMillis(raft.roundTripMillis);
@@ -378,15 +361,6 @@ public final class Leader implements RaftRole {
     }
   }
 
-  private long startRound() {
-    isRoundWanted = false;
-    return ++lastRound;
-  }
-
-  private void countRounds() {
-    confirmedRound = reachedByQuorum(Long.MAX_VALUE, Progress::round);
-  }
-
   /** One change at a time, and none before the term has a commit: either could split the group. */
   private boolean mayChangeMembers() {
     return log.commit() >= Math.max(firstIndex, log.membership().getPosition().getIndex())
@@ -413,7 +387,7 @@ public final class Leader implements RaftRole {
         followers.computeIfAbsent(member, _ -> new Progress(raft, member));
       }
     }
-    countRounds();
+    confirmation.review();
   }
 
   private Progress progressOf(String follower) {

@@ -129,14 +129,23 @@ public final class Progress {
     return match;
   }
 
+  public long roundTripNanos() {
+    return roundTrip.nanos();
+  }
+
   /** The latest that the follower has answered. */
   long round() {
     return round;
   }
 
   void onConfirmed(long answered) {
-    round = Math.max(round, answered);
     roundTrip.onAnswered(answered, raft.now());
+    onTestified(answered);
+  }
+
+  /** Unlike a heartbeat's reply, a testimony is not timed. */
+  void onTestified(long answered) {
+    round = Math.max(round, answered);
     unheardTicks = 0;
   }
 

@@ -33,6 +33,10 @@ final class RoundTrip {
     }
   }
 
+  long nanos() {
+    return nanos;
+  }
+
   /** It is 0 until the follower has answered. */
   int millis() {
     return (int) (nanos / 1_000_000);

@@ -67,8 +67,8 @@ public final class LeaderLog {
    * nobody else led before it.
    */
   public BooleanSupplier confirmation() {
-    long round = leader.askRound();
-    return () -> leader.isConfirmed(round);
+    long round = leader.confirmation.askRound();
+    return () -> leader.confirmation.isConfirmed(round);
   }
 
   public Position applied() {

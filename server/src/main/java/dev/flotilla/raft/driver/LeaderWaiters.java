@@ -70,20 +70,20 @@ final class LeaderWaiters {
   }
 
   boolean isOwnQuorum() {
-    return leader.isConfirmed(Long.MAX_VALUE);
+    return leader.confirmation.isConfirmed(Long.MAX_VALUE);
   }
 
   CompletableFuture<Void> confirm() {
     if (isOwnQuorum() && reads.isEmpty()) {
       return completedFuture(null);
     }
-    reads.add(new Waiter(leader.askRound(), new CompletableFuture<>()));
+    reads.add(new Waiter(leader.confirmation.askRound(), new CompletableFuture<>()));
     return reads.getLast().result;
   }
 
   /** Acts on the rounds that a quorum has answered. */
   void confirmReads() {
-    while (!reads.isEmpty() && leader.isConfirmed(reads.getFirst().round)) {
+    while (!reads.isEmpty() && leader.confirmation.isConfirmed(reads.getFirst().round)) {
       reads.removeFirst().result.complete(null);
     }
   }

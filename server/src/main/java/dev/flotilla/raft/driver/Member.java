@@ -29,6 +29,7 @@ import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.util.HashSet;
@@ -59,6 +60,9 @@ public final class Member implements Replica {
   boolean isAwake;
 
   boolean isInRound;
+
+  /** The note of {@link TestimonyCalls} that it has this member waiting. */
+  boolean awaitsTestimony;
 
   private final NodeContext context;
   private final StateMachine.Factory factory;
@@ -185,8 +189,30 @@ public final class Member implements Replica {
     if (current == null) {
       return failedFuture(notLeader());
     }
-    driver.wake(this);
-    return current.confirm();
+    CompletableFuture<Void> confirmed = current.confirm();
+    requestRound();
+    return confirmed;
+  }
+
+  @Override
+  public boolean isConfirmedBy(String node, Testimony testimony) {
+    Leader leader = leader();
+    return leader != null && leader.confirmation.isConfirmedBy(node, testimony);
+  }
+
+  /** Releases the reads that are confirmed, and has a round sent for the rest. */
+  void advanceReads() {
+    LeaderWaiters current = currentWaiters();
+    if (current != null) {
+      current.confirmReads();
+    }
+    requestRound();
+  }
+
+  private void requestRound() {
+    if (raft.role() instanceof Leader leader && leader.confirmation.needsRound()) {
+      driver.testimonies.join(this);
+    }
   }
 
   @Override
@@ -407,12 +433,10 @@ public final class Member implements Replica {
     } else if (machine == null && isStateUsable()) {
       machine = factory.open(this);
     }
-    if (waiters != null) {
-      if (waiters.canAppend()) {
-        driver.joinRound(this);
-      }
-      waiters.confirmReads();
+    if (waiters != null && waiters.canAppend()) {
+      driver.joinRound(this);
     }
+    advanceReads();
   }
 
   private void apply(StateMachine machine, long index, Entry entry) {

@@ -8,6 +8,8 @@ import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import dev.flotilla.wire.raft.SnapshotReply;
 import dev.flotilla.wire.raft.StateHash;
+import dev.flotilla.wire.raft.Testimonies;
+import dev.flotilla.wire.raft.TestimonyRequest;
 
 /** What the members of a group send each other. */
 public final class PeerCalls {
@@ -33,6 +35,11 @@ public final class PeerCalls {
   /** The replica's hash at that point was right, so its copy stands on its own from then on. */
   public static final Method<ScrubPoint, Empty> VERIFIED =
       new Method<>(515, "raft.verified", Lane.BULK, ScrubPoint.parser(), Empty.parser());
+
+  /** It shares its connection with forwarded queries, and so often a packet too. */
+  public static final Method<TestimonyRequest, Testimonies> TESTIFY =
+      new Method<>(
+          516, "raft.testify", Lane.REQUEST, TestimonyRequest.parser(), Testimonies.parser());
 
   private PeerCalls() {}
 }

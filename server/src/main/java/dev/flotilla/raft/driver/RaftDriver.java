@@ -33,6 +33,7 @@ public final class RaftDriver {
   private record Written(Member member, long term, long index) {}
 
   final Rounds rounds = new Rounds();
+  final TestimonyCalls testimonies;
 
   private final NodeContext context;
   private final int applyBytes;
@@ -53,6 +54,7 @@ public final class RaftDriver {
 
   public RaftDriver(NodeContext context, Tuning tuning) {
     this.context = context;
+    this.testimonies = new TestimonyCalls(context);
     this.applyBytes = tuning.applyBytes();
     this.startNanos = context.loop().nanoTime();
   }

@@ -3,6 +3,7 @@ package dev.flotilla.raft.driver;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
+import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -95,6 +96,12 @@ public interface Replica {
    * It fails with {@code NOT_LEADER}.
    */
   CompletableFuture<Void> confirmLeadership();
+
+  /**
+   * Whether this member leads, and what {@code node} has said shows that no other member had led a
+   * later term by then. A read whose client asked before then needs no {@link #confirmLeadership}.
+   */
+  boolean isConfirmedBy(String node, Testimony testimony);
 
   /**
    * Whether this member leads as the only voter, so that reads that have run need not wait for

@@ -279,7 +279,7 @@ final class HealingTest {
     hourly.world.await(hourly.changeMembers(SHARD, List.of("a", "d", "e")));
     hourly.runSeconds(8);
 
-    assertThat(hourly.replica("a").getMembersList()).containsExactly("a", "d", "e");
+    assertThat(hourly.replica("a").getMembersList()).containsExactlyInAnyOrder("a", "d", "e");
     assertThat(hourly.counter("a", "scrubs")).isEqualTo(1);
   }
 

@@ -44,9 +44,35 @@ enum PlantedBug {
   SIGHTING_OF_AN_EARLIER_ERA_COUNTS(
       "raft/driver/Sightings", "Terms.eraOf(sighted) < member.wholeSinceEra()", "false"),
   FOLLOWER_IGNORES_THE_TERMS_ID("raft/core/Follower", "ownId == leadersId ||", "true ||"),
-  READ_IS_NOT_CONFIRMED("raft/core/Leader", "return round <= confirmedRound;", "return true;"),
+  READ_IS_NOT_CONFIRMED(
+      "raft/core/Confirmation", "return round <= confirmedRound;", "return true;"),
   READ_TAKES_AN_EARLIER_ROUND(
-      "raft/core/Leader", "return lastRound + 1;", "return confirmedRound;"),
+      "raft/core/Confirmation", "return lastRound + 1;", "return confirmedRound;"),
+  READ_JOINS_A_CALL_ALREADY_SENT(
+      "raft/core/Confirmation",
+      "progress.onTestified(round);",
+      "progress.onTestified(lastRound + 1);"),
+  REFUSAL_COUNTS_AS_TESTIMONY(
+      "raft/core/Confirmation", "progress != null && counts(node, testimony)", "progress != null"),
+  SILENCE_COUNTS_AS_TESTIMONY(
+      "raft/core/Confirmation",
+      "isWanted |= !isConfirmed(round);",
+      "confirmedRound = Math.max(confirmedRound, round);"),
+  TESTIMONY_FOR_ANOTHER_LEADER_COUNTS(
+      "raft/core/Confirmation",
+      "&& leader.equals(follower.leader())",
+      "",
+      "testimony.getTerm() == raft.term()",
+      "testimony.getTerm() != 0"),
+  ANY_VOTERS_EDGE_CONFIRMS("raft/core/Confirmation", "return counts(node, testimony) &&", "return"),
+  EDGE_REUSES_A_TESTIMONY(
+      "shard/QueryPort",
+      "return followers.testify(shard, leader);",
+      "return given.merge(shard + leader, followers.testify(shard, leader), (old, now) ->"
+          + " now.getTerm() == 0 ? old : now);",
+      "private final NodeContext context;",
+      "private final NodeContext context; java.util.Map<String, Testimony> given = new"
+          + " java.util.HashMap<>();"),
   RESTART_FORGETS_VOTE_HOLD(
       "raft/core/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),

@@ -1,0 +1,167 @@
+package dev.flotilla.raft.core;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.raft.log.Memberships;
+import dev.flotilla.wire.raft.Testimony;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a leader learns that no other member has been elected. It numbers rounds, which its followers
+ * answer with a {@link Testimony}, or in reply to a heartbeat. Time decides only who is asked, and
+ * never what is confirmed, since a clock can stand still.
+ */
+public final class Confirmation {
+  private final Raft raft;
+  private final Map<String, Progress> followers;
+
+  /** Those that have been late with a testimony or refused one, and have not answered since. */
+  private final Set<String> doubted = new HashSet<>();
+
+  private @Nullable List<Progress> witnesses;
+  private long lastRound;
+  private boolean isWanted;
+  private volatile long confirmedRound;
+
+  Confirmation(Raft raft, Map<String, Progress> followers) {
+    this.raft = raft;
+    this.followers = followers;
+  }
+
+  /** What a replica can say now in support of {@code leader}. With nothing, its term is 0. */
+  public static Testimony testify(Raft replica, String leader) {
+    if (!(replica.role() instanceof Follower follower && leader.equals(follower.leader()))
+        || replica.log.membership().getLivesOrDefault(replica.node.name(), 0) > replica.life()) {
+      return Testimony.getDefaultInstance();
+    }
+    return Testimony.newBuilder()
+        .setTerm(replica.term())
+        .setLife(replica.life())
+        .setLeadersLife(replica.hardState.lives.of(leader))
+        .build();
+  }
+
+  /**
+   * Gives a round that is still to be sent. Once a quorum has answered it, no other member had been
+   * elected by the time of this call.
+   */
+  public long askRound() {
+    isWanted = true;
+    return lastRound + 1;
+  }
+
+  /** A lone voter has every round confirmed beforehand. For any thread. */
+  public boolean isConfirmed(long round) {
+    return round <= confirmedRound;
+  }
+
+  /** Whether it shows, with no round, that no other member had been elected when it was given. */
+  public boolean isConfirmedBy(String node, Testimony testimony) {
+    return counts(node, testimony)
+        && Memberships.isQuorum(
+            raft.log.membership(), voter -> voter.equals(node) || voter.equals(raft.node.name()));
+  }
+
+  /** Whether somebody waits for a round that has not been started, and there is anyone to ask. */
+  public boolean needsRound() {
+    return isWanted && !witnesses().isEmpty();
+  }
+
+  public long startRound() {
+    isWanted = false;
+    return ++lastRound;
+  }
+
+  /**
+   * Whom to ask: the nearest voters that make a quorum. It is empty while too many are doubted, and
+   * reads then wait for a late answer or a heartbeat's.
+   */
+  public List<Progress> witnesses() {
+    if (witnesses == null) {
+      witnesses = chooseWitnesses();
+    }
+    return witnesses;
+  }
+
+  /** Takes what a node said when it was asked after the start of {@code round}. */
+  public void onTestimony(String node, long round, Testimony testimony) {
+    Progress progress = followers.get(node);
+    if (progress != null && counts(node, testimony)) {
+      progress.onTestified(round);
+      onAnswerFrom(node);
+    } else {
+      doubt(node, round);
+    }
+  }
+
+  /** A node has not testified for {@code round}, so others are to be asked. */
+  public void doubt(String node, long round) {
+    if (followers.containsKey(node) && doubted.add(node)) {
+      witnesses = null;
+    }
+    isWanted |= !isConfirmed(round);
+  }
+
+  /** A follower has answered a round, and its {@link Progress} knows. */
+  void onAnswerFrom(String node) {
+    if (doubted.remove(node)) {
+      witnesses = null;
+    }
+    count();
+  }
+
+  /** Call it when the members, or the distances to them, may have changed. */
+  void review() {
+    doubted.retainAll(followers.keySet());
+    witnesses = null;
+    count();
+  }
+
+  /** Neither end may be on a disk that the other knows it to have left behind. */
+  private boolean counts(String node, Testimony testimony) {
+    return testimony.getTerm() == raft.term()
+        && testimony.getLife() >= raft.hardState.lives.of(node)
+        && testimony.getLeadersLife() <= raft.life();
+  }
+
+  private void count() {
+    confirmedRound =
+        Memberships.reachedByQuorum(
+            raft.log.membership(),
+            voter ->
+                voter.equals(raft.node.name())
+                    ? Long.MAX_VALUE
+                    : requireNonNull(followers.get(voter)).round());
+  }
+
+  /**
+   * Among equally near voters, the names after the leader's come first. So a node's shards mostly
+   * ask the same peer, in one call, and different leaders ask different peers.
+   */
+  private List<Progress> chooseWitnesses() {
+    String self = raft.node.name();
+    List<Progress> nearestFirst =
+        followers.values().stream()
+            .filter(it -> Memberships.isVoter(raft.log.membership(), it.follower()))
+            .filter(it -> !doubted.contains(it.follower()))
+            .sorted(
+                comparingInt((Progress it) -> it.roundTrip.millis())
+                    .thenComparing(it -> it.follower().compareTo(self) < 0)
+                    .thenComparing(Progress::follower))
+            .toList();
+    List<String> quorum = new ArrayList<>(List.of(self));
+    for (Progress next : nearestFirst) {
+      quorum.add(next.follower());
+      if (Memberships.isQuorum(raft.log.membership(), quorum::contains)) {
+        return nearestFirst.subList(0, quorum.size() - 1);
+      }
+    }
+    return List.of();
+  }
+}
