@@ -16,15 +16,27 @@ export interface NodeEntry {
   command: string[];
 }
 
+/** When a process began, which tells it from a later one with the same id. */
+function startOf(pid: number): string | undefined {
+  try {
+    // The fields after the name, which may hold spaces, start with the third.
+    return readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1)?.split(" ")[19];
+  } catch {
+    return undefined;
+  }
+}
+
 /** One of a cluster's processes. */
 export class Node {
   pid: number;
+  private started: string | undefined;
 
   constructor(
     readonly entry: NodeEntry,
     private readonly logFile: string,
   ) {
     this.pid = entry.pid;
+    this.started = startOf(this.pid);
   }
 
   get name(): string {
@@ -33,6 +45,7 @@ export class Node {
 
   /** A process that has died, but that nobody has reaped, does not count. */
   get isRunning(): boolean {
+    if (startOf(this.pid) !== this.started) return false;
     try {
       const status = readFileSync(`/proc/${this.pid}/status`, "utf8");
       return !/^State:\s+Z/m.test(status) || !/^Threads:\s+1$/m.test(status);
@@ -66,6 +79,7 @@ export class Node {
     child.unref();
     assert.ok(child.pid);
     this.pid = child.pid;
+    this.started = startOf(this.pid);
     await eventually(() => this.metrics());
   }
 
