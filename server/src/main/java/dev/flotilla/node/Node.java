@@ -239,13 +239,14 @@ public final class Node {
     return new Roles.Services(
         () ->
             new Sessions(
-                loadSqlite(),
-                context.limits(),
-                loop::nanoTime,
-                tempDir,
-                scratch,
-                ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
-                sqlMemory),
+                    loadSqlite(),
+                    context.limits(),
+                    loop::nanoTime,
+                    tempDir,
+                    scratch,
+                    ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
+                    sqlMemory)
+                .measuredBy(metrics),
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),
         Tuning.DEFAULT,

@@ -16,7 +16,11 @@ public final class Header {
   private static final int PAGE_COUNT = 28;
   private static final int FREE_PAGES = 36;
   private static final int SCHEMA_COOKIE = 40;
+  private static final int SCHEMA_FORMAT = 44;
+  private static final int LAST_ROOT_PAGE = 52;
   private static final int TEXT_ENCODING = 56;
+  private static final int USER_VERSION = 60;
+  private static final int APPLICATION_ID = 68;
   private static final int LAST_WRITER = 92;
   private static final int WRITER_VERSION = 96;
   public static final int END = 100;
@@ -64,6 +68,16 @@ public final class Header {
   public static ByteString settings(byte[] page) {
     return ByteString.copyFrom(page, 0, CHANGE_COUNTER)
         .concat(ByteString.copyFrom(page, SCHEMA_COOKIE, LAST_WRITER - SCHEMA_COOKIE));
+  }
+
+  /** The part of the {@link #settings} that says how the file is laid out. */
+  public static ByteString format(byte[] page) {
+    byte[] format = Arrays.copyOf(page, APPLICATION_ID);
+    Arrays.fill(format, CHANGE_COUNTER, SCHEMA_FORMAT, (byte) 0);
+    ByteBuffer fields = ByteBuffer.wrap(format).putInt(USER_VERSION, 0);
+    // It is zero unless the file has auto_vacuum.
+    fields.putInt(LAST_ROOT_PAGE, Integer.signum(fields.getInt(LAST_ROOT_PAGE)));
+    return ByteString.copyFrom(format);
   }
 
   /** Whether two headers have the same {@link #settings}. */

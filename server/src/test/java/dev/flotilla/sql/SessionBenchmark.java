@@ -34,7 +34,7 @@ final class SessionBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final Sessions sessions =
-      new Sessions(Sqlite.load(), Limits.DEFAULT, System::nanoTime, Path.of("target"), 512 << 20);
+      new Sessions(Sqlite.load(), Limits.DEFAULT, System::nanoTime, Path.of("target"), 192 << 20);
   private final MemoryDatabase.View backing = new MemoryDatabase().newBacking();
   private final Session session = sessions.open(backing);
   private final Buffer answer = new Buffer();
@@ -98,6 +98,7 @@ final class SessionBenchmark {
             10_000,
             id -> execute("SELECT b.name FROM t0 JOIN t0 b USING (score) WHERE t0.id = " + id)));
     reportPatterns();
+    reportMisses();
 
     MemoryDatabase[] many = new MemoryDatabase[DATABASES];
     for (boolean own : new boolean[] {false, true}) {
@@ -133,6 +134,17 @@ final class SessionBenchmark {
     report("pattern by an index, compiled each time", 10_000, first, literal);
     report("pattern by an index's second column", 10_000, second, bound);
     report("pattern on 10,000 rows", 200, first, requests(1, _ -> execute(search + "?", "%7777%")));
+  }
+
+  private void reportMisses() {
+    String name = "join, 30,000 databases, each with its own schema";
+    if (name.contains(filter)) {
+      MemoryDatabase[] many = new MemoryDatabase[3 * DATABASES];
+      String table = "CREATE TABLE own%d (a);";
+      Arrays.setAll(many, i -> create(i % ACCOUNTS, schema(3) + table.formatted(i), ROWS));
+      String join = "SELECT a.name, b.name FROM t0 a JOIN t0 b ON b.score = a.id WHERE a.id = ?";
+      report(name, 20_000, many, requests(ROWS, id -> execute(join, id)));
+    }
   }
 
   private static String schema(int tables) {

@@ -34,13 +34,18 @@ record Allocator(
   }
 
   long allocate(int bytes) {
-    Connection connection = CallingThread.current().connection;
-    if (connection == null) {
-      return ownAllocate.callLeaf(bytes, 0);
+    CallingThread thread = CallingThread.current();
+    Connection connection = thread.connection;
+    if (connection != null) {
+      connection.beforeAllocating(bytes);
     }
-    connection.beforeAllocating(bytes);
     long block = ownAllocate.callLeaf(bytes, 0);
-    connection.supervisor().allocated(bytesOf(block));
+    if (thread.firstBlock == NULL) {
+      thread.firstBlock = block;
+    }
+    if (connection != null) {
+      connection.supervisor().allocated(bytesOf(block));
+    }
     return block;
   }
 

@@ -79,6 +79,7 @@ public final class Connection implements AutoCloseable {
   private static final String LONG_PATTERN = "LIKE or GLOB pattern too complex";
 
   private static final long DATABASE_NAME = Memory.constant(Vfs.DATABASE_NAME);
+  private static final long SCHEMA_TABLE = Memory.constant("sqlite_master");
   private static final long TEMP = Memory.constant("temp");
   private static final long CHANGES = Memory.constant("changes");
   private static final long TOTAL_CHANGES = Memory.constant("total_changes");
@@ -160,14 +161,12 @@ public final class Connection implements AutoCloseable {
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
-    PatternFunctions.define(api, handle);
+    patterns = new PatternFunctions(api, handle, patternMatcher);
     // Only now, because each function that is defined would keep two of these blocks for good.
     check(
         api.dbConfig.callVariadic(
             handle, DBCONFIG_LOOKASIDE, NULL, Sqlite.LOOKASIDE_SLOT_BYTES, Sqlite.LOOKASIDE_SLOTS));
     execute("PRAGMA secure_delete = OFF");
-    execute("PRAGMA journal_mode = " + (supervisor().providesJournals() ? "DELETE" : "MEMORY"));
-    patterns = new PatternFunctions(api, handle, patternMatcher);
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
   }
@@ -380,6 +379,17 @@ public final class Connection implements AutoCloseable {
       if (e.code() != ResultCode.ERROR || e.getCause() != null) {
         throw e;
       }
+    }
+  }
+
+  /** Reads the schema unless it has one. If that fails, a part of it may have been loaded. */
+  public void loadSchema() {
+    enter();
+    // Asking about a table compiles no statement.
+    check(api.tableColumnMetadata.call(handle, NULL, SCHEMA_TABLE, NULL, 0, 0, 0, 0, 0));
+    if (hasFailedCallback()) {
+      // SQLite carries on when it cannot load the statistics.
+      throw error(ResultCode.INTERRUPT);
     }
   }
 

@@ -122,8 +122,23 @@ public final class Sqlite {
     return versionNumber;
   }
 
-  /** Opens the supervisor's database, and reads its schema. */
+  /** Opens the supervisor's database, and reads its schema. Its journals are in SQLite's memory. */
   public Connection open(Supervisor supervisor) {
+    Connection connection = connect(supervisor);
+    try {
+      connection.execute("PRAGMA journal_mode = MEMORY");
+      return connection;
+    } catch (RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /**
+   * The same, but it reads nothing before {@link Connection#loadSchema}, and takes its journals
+   * from the supervisor. SQLite's own cannot leave memory.
+   */
+  public Connection connect(Supervisor supervisor) {
     return Connection.open(api, patternMatcher, supervisor);
   }
 

@@ -21,11 +21,6 @@ public interface Supervisor {
     return functions().all();
   }
 
-  /** If not, a new connection keeps its database's journals in SQLite's own memory. */
-  default boolean providesJournals() {
-    return false;
-  }
-
   /** What a transaction or a statement is undone from. It need not outlast the process. */
   default VfsFile createJournal() throws IOException {
     return createTemporaryFile();

@@ -2,21 +2,23 @@ package dev.flotilla.sql.connection;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import dev.flotilla.sql.schema.Schema;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's idle connections. Opening one, parsing a schema and compiling a statement cost fifty
- * times a point read, and an account's databases often have the very same schema. No two accounts
- * ever share a connection. Thread-safe.
+ * times a point read, and an account's databases often have the very same schema. When the pool is
+ * full, a schema that has no connection takes a stale one of its account, which saves opening one
+ * and closing another. No two accounts ever share a connection. Thread-safe.
  *
- * <p>A warm request locks only its bucket. The pool's own lock is for connections that come, go or
- * change their size, and past its bound it evicts by the clock rule.
+ * <p>A warm request locks only its bucket. The pool's own lock is for misses, and for connections
+ * that come, go or change their size.
  */
 public final class ConnectionPool {
   private static final int MAX_IDLE_IN_BUCKET = 32;
@@ -24,14 +26,25 @@ public final class ConnectionPool {
   /** A connection is counted again once its size has changed by this much. */
   private static final int RECOUNT_BYTES = 16 << 10;
 
-  /** The connections that have loaded one schema, or that will when they first need one. */
+  /** The search for the least recently used connection looks at this many. */
+  private static final int SAMPLE = 8;
+
+  /**
+   * A connection is stale once it has lain unused while one in this many of the pool's were
+   * replaced. An account that has none gets a new one, so the pool follows the traffic.
+   */
+  private static final int STALE_SHARE = 4;
+
+  /** The connections that have loaded one schema, or that will before their next statement. */
   static final class Bucket {
     final Schema schema;
+    private final Family family;
 
     /** The most recently used is last. */
     private final ArrayDeque<Runner> idle = new ArrayDeque<>(1);
 
-    private Bucket(Schema schema) {
+    private Bucket(Family family, Schema schema) {
+      this.family = family;
       this.schema = schema;
     }
 
@@ -48,23 +61,44 @@ public final class ConnectionPool {
     }
   }
 
-  /** The pool's notes on one connection. Eviction reads them with no lock, and only as hints. */
-  static final class Entry {
-    private @Nullable Bucket bucket;
-    private long countedBytes;
-    private boolean usedLately;
+  /** The connections that may take over one another's schemas. The pool's lock guards it. */
+  private static final class Family {
+    final Deque<Entry> members = new ArrayDeque<>(1);
   }
 
-  private record Key(long account, HashCode schema) {}
+  /** The pool's notes on one connection. Others read them with no lock, and only as hints. */
+  static final class Entry {
+    private final Runner runner;
+    private final Family family;
+
+    /** Null while a stream has the connection. */
+    private @Nullable Bucket bucket;
+
+    private long countedBytes;
+    private long usedAtMiss;
+
+    Entry(Runner runner, Bucket first) {
+      this.runner = runner;
+      this.family = first.family;
+    }
+  }
+
+  /** SQLite keeps a file's format, such as its encoding, even when it drops the schema. */
+  private record FamilyKey(long account, ByteString format) {}
+
+  private record BucketKey(long account, HashCode schema) {}
 
   private final long limitBytes;
 
-  /** A bucket lasts while a database or a connection refers to it. */
-  private final Map<Key, Bucket> buckets = new MapMaker().weakValues().makeMap();
+  // Each lasts while a database or a connection refers to it.
+  private final Map<FamilyKey, Family> families = new MapMaker().weakValues().makeMap();
+  private final Map<BucketKey, Bucket> buckets = new MapMaker().weakValues().makeMap();
 
   /** Those that have been idle and are still open, in the order in which eviction visits them. */
-  private final SequencedMap<Runner, Entry> members = new LinkedHashMap<>();
+  private final Deque<Entry> members = new ArrayDeque<>();
 
+  private final AtomicLong misses = new AtomicLong();
+  private final AtomicLong opens = new AtomicLong();
   private volatile long bytes;
 
   public ConnectionPool(long limitBytes) {
@@ -72,26 +106,42 @@ public final class ConnectionPool {
   }
 
   /** A schema that is not plain gets a bucket of its own. */
-  Bucket bucket(long account, Schema schema) {
+  Bucket bucket(long account, ByteString format, Schema schema) {
+    Family family = families.computeIfAbsent(new FamilyKey(account, format), _ -> new Family());
     HashCode hash = schema.hash();
     return hash == null
-        ? new Bucket(schema)
-        : buckets.computeIfAbsent(new Key(account, hash), _ -> new Bucket(schema));
+        ? new Bucket(family, schema)
+        : buckets.computeIfAbsent(new BucketKey(account, hash), _ -> new Bucket(family, schema));
   }
 
+  /** A connection of this bucket, or else of its family. Null if the caller is to open one. */
   @Nullable Runner take(Bucket bucket) {
-    return bucket.poll();
+    Runner runner = bucket.poll();
+    if (runner == null) {
+      runner = takeStale(bucket.family, misses.incrementAndGet());
+    }
+    if (runner == null) {
+      opens.incrementAndGet();
+    } else {
+      runner.poolEntry().bucket = null;
+    }
+    return runner;
+  }
+
+  private synchronized @Nullable Runner takeStale(Family family, long miss) {
+    boolean isFull = !members.isEmpty() && bytes + 2 * bytes / members.size() > limitBytes;
+    return isFull ? takeOldest(family.members, miss - members.size() / STALE_SHARE) : null;
   }
 
   void give(Runner runner, Bucket bucket) {
     Entry entry = runner.poolEntry();
     entry.bucket = bucket;
-    entry.usedLately = true;
+    entry.usedAtMiss = misses.get();
     long size = runner.memoryBytes();
     if (entry.countedBytes == 0 || Math.abs(size - entry.countedBytes) >= RECOUNT_BYTES) {
-      count(runner, size);
+      count(entry, size);
     }
-    if (!bucket.offer(runner)) {
+    if (!bucket.family.equals(entry.family) || !bucket.offer(runner)) {
       close(runner);
     }
     for (Runner victim; bytes > limitBytes && (victim = evict()) != null; ) {
@@ -101,10 +151,7 @@ public final class ConnectionPool {
 
   /** For a connection that is in no bucket. */
   void close(Runner runner) {
-    synchronized (this) {
-      members.remove(runner);
-      bytes -= runner.poolEntry().countedBytes;
-    }
+    uncount(runner.poolEntry());
     runner.close();
   }
 
@@ -117,32 +164,68 @@ public final class ConnectionPool {
     return bytes;
   }
 
-  private synchronized void count(Runner runner, long size) {
-    Entry entry = runner.poolEntry();
-    members.put(runner, entry);
+  /** How many streams have found no idle connection for their schema. */
+  public long misses() {
+    return misses.get();
+  }
+
+  /** How many of those have opened one. */
+  public long opens() {
+    return opens.get();
+  }
+
+  private synchronized void count(Entry entry, long size) {
+    if (entry.countedBytes == 0) {
+      members.add(entry);
+      entry.family.members.add(entry);
+    }
     bytes += size - entry.countedBytes;
     entry.countedBytes = size;
   }
 
-  private synchronized @Nullable Runner evict() {
-    for (int left = 2 * members.size(); left > 0; left--) {
-      Runner runner = members.firstEntry().getKey();
-      Entry entry = runner.poolEntry();
-      members.putLast(runner, entry);
-      if (!entry.usedLately && takeIfIdle(runner)) {
-        return runner;
-      }
-      entry.usedLately = false;
+  private synchronized void uncount(Entry entry) {
+    if (entry.countedBytes > 0) {
+      members.removeLastOccurrence(entry);
+      entry.family.members.remove(entry);
+      bytes -= entry.countedBytes;
     }
-    return null;
   }
 
-  private static boolean takeIfIdle(Runner runner) {
-    Bucket bucket = runner.poolEntry().bucket;
-    return bucket != null && bucket.remove(runner);
+  private synchronized @Nullable Runner evict() {
+    Runner victim = null;
+    for (int seen = 0; victim == null && seen < members.size(); seen += SAMPLE) {
+      victim = takeOldest(members, Long.MAX_VALUE);
+    }
+    return victim;
+  }
+
+  /** Takes the least recently used of the next few, if it has been idle since before a miss. */
+  private static @Nullable Runner takeOldest(Deque<Entry> ring, long beforeMiss) {
+    Entry oldest = null;
+    long oldestMiss = beforeMiss;
+    for (int left = Math.min(SAMPLE, ring.size()); left > 0; left--) {
+      Entry entry = ring.removeFirst();
+      ring.addLast(entry);
+      if (entry.bucket != null && entry.usedAtMiss < oldestMiss) {
+        oldest = entry;
+        oldestMiss = entry.usedAtMiss;
+      }
+    }
+    return oldest != null && takeIfIdle(oldest) ? oldest.runner : null;
+  }
+
+  private static boolean takeIfIdle(Entry entry) {
+    Bucket bucket = entry.bucket;
+    boolean taken = bucket != null && bucket.remove(entry.runner);
+    if (taken) {
+      entry.bucket = null;
+    }
+    return taken;
   }
 
   public synchronized void closeIdle() {
-    List.copyOf(members.keySet()).stream().filter(ConnectionPool::takeIfIdle).forEach(this::close);
+    List.copyOf(members).stream()
+        .filter(ConnectionPool::takeIfIdle)
+        .forEach(entry -> close(entry.runner));
   }
 }

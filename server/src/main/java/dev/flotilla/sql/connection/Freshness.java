@@ -46,6 +46,9 @@ final class Freshness {
   /** Whether the schema must be loaded again, as after a change of it was undone. */
   private boolean misled;
 
+  /** False from when it comes to a bucket until it has loaded all of that one's schema. */
+  private boolean loaded;
+
   private long generation;
 
   // What the open transaction has done.
@@ -63,6 +66,24 @@ final class Freshness {
 
   Schema schema() {
     return bucket.schema;
+  }
+
+  boolean hasLoaded(Bucket wanted) {
+    return loaded && bucket == wanted;
+  }
+
+  /** Turns an idle connection to a bucket of its family, and drops all that it has loaded. */
+  void unload(Bucket next) {
+    bucket = next;
+    loaded = false;
+    if (generation++ > 0) {
+      forget();
+    }
+  }
+
+  void load() {
+    connection.loadSchema();
+    loaded = true;
   }
 
   /** It rises whenever the connection's definitions may have changed between two statements. */

@@ -39,7 +39,7 @@ public final class Runner {
   private static final int OWN_HEAP_BYTES = 2048;
 
   private final ConnectionPool pool;
-  private final ConnectionPool.Entry poolEntry = new ConnectionPool.Entry();
+  private final ConnectionPool.Entry poolEntry;
   private final Limits limits;
   private final Sandbox sandbox;
   private final DatabaseFile file;
@@ -59,22 +59,16 @@ public final class Runner {
 
   private Runner(SessionResources shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
+    this.poolEntry = new ConnectionPool.Entry(this, bucket);
     this.limits = shared.limits();
     this.sandbox = sandbox;
     this.file = sandbox.database();
     try {
-      sandbox.enforce(null);
-      this.connection = shared.library().open(sandbox);
+      this.connection = shared.library().connect(sandbox);
     } catch (SqliteException e) {
       sandbox.trim();
       throw SqlFailure.of(e, limits);
-    } finally {
-      sandbox.relax();
     }
-    connection.setLimit(Limit.VALUE_BYTES, limits.valueBytes());
-    connection.setLimit(Limit.STATEMENT_BYTES, limits.statementBytes());
-    connection.setLimit(Limit.COLUMNS, limits.columns());
-    connection.setLimit(Limit.PARAMETERS, limits.parameters());
     this.freshness = new Freshness(connection, sandbox, statements, bucket);
     this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
     this.definitions = new Definitions(connection, file, freshness);
@@ -83,7 +77,7 @@ public final class Runner {
             connection, file, tally, new StoredColumnCheck(sandbox, freshness, definitions));
   }
 
-  /** A connection for a new stream, from the pool if that has one for the database's schema. */
+  /** A connection for a new stream, which has loaded the database's schema. */
   public static Runner borrow(SessionResources shared, Backing backing, PipelineTerms terms) {
     SchemaMemo memo;
     Bucket bucket;
@@ -103,10 +97,51 @@ public final class Runner {
         // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
         sandbox.guard().spend();
       }
-      return new Runner(shared, sandbox, bucket);
+      runner = new Runner(shared, sandbox, bucket);
+    } else {
+      runner.sandbox.attach(backing, terms, memo);
     }
-    runner.sandbox.attach(backing, terms, memo);
+    if (!runner.freshness.hasLoaded(bucket)) {
+      runner.load(bucket);
+    }
     return runner;
+  }
+
+  /** If that fails, the caller no longer has the connection. */
+  private void load(Bucket bucket) {
+    boolean loaded = false;
+    boolean gaveUp = false;
+    try {
+      freshness.unload(bucket);
+      loadUnlimited();
+      loaded = true;
+    } catch (SqliteException e) {
+      gaveUp = e.getCause() instanceof NeedsWorker;
+      throw SqlFailure.of(e, limits);
+    } finally {
+      if (!loaded) {
+        giveBack(/* sound= */ gaveUp);
+      }
+    }
+  }
+
+  /** A stored schema loads even if the limits have been lowered since it was made. */
+  private void loadUnlimited() {
+    setLimits(Integer.MAX_VALUE);
+    sandbox.enforce(null);
+    try {
+      freshness.load();
+    } finally {
+      sandbox.relax();
+      setLimits(0);
+    }
+  }
+
+  private void setLimits(int least) {
+    connection.setLimit(Limit.VALUE_BYTES, Math.max(least, limits.valueBytes()));
+    connection.setLimit(Limit.STATEMENT_BYTES, Math.max(least, limits.statementBytes()));
+    connection.setLimit(Limit.COLUMNS, Math.max(least, limits.columns()));
+    connection.setLimit(Limit.PARAMETERS, Math.max(least, limits.parameters()));
   }
 
   /** Ends the stream. The connection goes to the pool only if it is sound, and holds nothing. */

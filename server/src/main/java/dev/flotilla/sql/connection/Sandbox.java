@@ -130,12 +130,6 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   @Override
-  public boolean providesJournals() {
-    // SQLite's own cannot leave memory, and any transaction may grow its database.
-    return true;
-  }
-
-  @Override
   public VfsFile createJournal() {
     return new Journal(
         this::newScratchFile, shared.scratch().memoryShareBytes() / JOURNAL_SHARE_DIVISOR);

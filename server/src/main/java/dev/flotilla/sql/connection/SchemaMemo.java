@@ -1,5 +1,6 @@
 package dev.flotilla.sql.connection;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.schema.Schema;
@@ -30,7 +31,9 @@ public final class SchemaMemo {
     if (known == null) {
       Schema schema = SchemaReader.read(backing);
       upgradeNeed = upgradeNeedOf(backing, schema, WriterMark.of(shared.library()));
-      known = shared.connections().bucket(backing.account(), schema);
+      ByteString format =
+          backing.pageCount() == 0 ? ByteString.EMPTY : Header.format(backing.header());
+      known = shared.connections().bucket(backing.account(), format, schema);
       hasBacklog = known.schema.hasBacklog();
       bucket = known;
     }

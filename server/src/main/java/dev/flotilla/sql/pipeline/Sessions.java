@@ -12,6 +12,8 @@ import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
@@ -100,6 +102,23 @@ public final class Sessions implements Session.Factory {
   /** Roughly the memory of the connections that are kept for later streams. */
   public long idleBytes() {
     return shared.connections().bytes();
+  }
+
+  /** How many streams have had to load their database's schema. */
+  public long schemaLoads() {
+    return shared.connections().misses();
+  }
+
+  /** How many of those have also had to open a connection. */
+  public long opens() {
+    return shared.connections().opens();
+  }
+
+  public Sessions measuredBy(MeterRegistry metrics) {
+    FunctionCounter.builder("flotilla.sql.schema.loads", this, Sessions::schemaLoads)
+        .register(metrics);
+    FunctionCounter.builder("flotilla.sql.opens", this, Sessions::opens).register(metrics);
+    return this;
   }
 
   public void closeIdle() {
