@@ -45,8 +45,14 @@ final class PageLoader {
       scan = new LongScan(pages.reader, version, number);
       return scan.read(number, pace);
     }
-    boolean isWake = number == 1 && version.pageCount <= SMALL_DATABASE_PAGES;
-    int wanted = isWake ? version.pageCount : follows ? Math.min(LONGEST_RUN, 2 * run.length) : 1;
+    if (version.pageCount <= SMALL_DATABASE_PAGES && version.number <= pages.stored().number) {
+      run = pages.load(version, 1, version.pageCount);
+      first = 1;
+      if (number <= run.length) {
+        return run[number - 1];
+      }
+    }
+    int wanted = follows ? Math.min(LONGEST_RUN, 2 * run.length) : 1;
     boolean warms = isAwaited && version.pageCount <= WARMED_DATABASE_PAGES;
     run = pages.load(version, number, warms ? LONGEST_RUN : wanted);
     first = number;

@@ -5,6 +5,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ final class Resources {
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");
+    FunctionCounter.builder("flotilla.objects.page.loads", cache, PageCache::loads)
+        .register(context.metrics());
     context.metrics().gauge("flotilla.objects.backlog.bytes", backlogBytes);
   }
 

@@ -114,6 +114,7 @@ final class WorkingCopy {
     boolean isBehind = newest.number < version.number;
     int end = Math.min(first + wanted, Math.min(version.pageCount, newest.pageCount) + 1);
     Page[] pages = reader.read(first, Math.max(1, end - first), newest.number);
+    cache.onLoaded();
     offer(newest, first, pages);
     if (isBehind) {
       // A commit that is not stored yet may have changed the others.

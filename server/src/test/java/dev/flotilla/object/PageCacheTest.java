@@ -60,6 +60,38 @@ class PageCacheTest {
     }
   }
 
+  @Test
+  void holdsManyTimesMorePagesThatAreMostlyEmpty() {
+    byte[] sparse = new byte[Page.BYTES];
+    Arrays.fill(sparse, 0, 20, (byte) 1);
+    Arrays.fill(sparse, Page.BYTES - 200, Page.BYTES, (byte) 2);
+    int owners = 2 * cache.capacity();
+    for (int page = 0; page < 7 * owners; page++) {
+      cache.put(page / 7, 1 + page % 7, new Page(1, sparse, 0, false));
+    }
+    for (int page = 0; page < 7 * owners; page++) {
+      Page found = cache.get(page / 7, 1 + page % 7, 1, new byte[Page.BYTES]);
+      assertThat(found).isNotNull().extracting(Page::bytes).isEqualTo(sparse);
+    }
+  }
+
+  @Test
+  void pagesOfTheSameHashAreNeverTakenForEachOther() {
+    Map<Integer, Long> owners = new HashMap<>();
+    long second = 0;
+    Long first = null;
+    while (first == null) {
+      second = random.nextLong();
+      first = owners.put(PageIndex.hash(second, 1), second);
+    }
+    Page page = page(1);
+    cache.put(first, 1, page(1));
+    assertThat(cache.get(second, 1, 1, new byte[Page.BYTES])).isNull();
+    cache.put(second, 1, page);
+    assertThat(cache.get(first, 1, 1, new byte[Page.BYTES])).isNull();
+    assertThat(fields(cache.get(second, 1, 1, new byte[Page.BYTES]))).isEqualTo(fields(page));
+  }
+
   private static List<Object> fields(Page page) {
     return List.of(
         page.version(), ByteBuffer.wrap(page.bytes()), page.chainCost(), page.inherited());

@@ -11,7 +11,10 @@ import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -43,16 +46,51 @@ class ReuseDifferentialTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void usedConnectionsAnswerAsNewOnes(long seed) {
+    StatefulSql sql = start(seed, /* poolBytes= */ 1 << 20);
+    compare(sql, Stream.generate(() -> new Twins(sql, List.of())).limit(DATABASES).toList());
+  }
+
+  /** The same names stand for other pages in each database, and the files' formats differ. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoThoseOfAFullPoolThatPassFromSchemaToSchema(long seed) throws Exception {
+    StatefulSql sql = start(seed, /* poolBytes= */ 200 << 10);
+    List<Twins> databases = new ArrayList<>();
+    for (String format : List.of("", "", "", "", "encoding = 'UTF-16be'", "auto_vacuum = 1")) {
+      databases.add(new Twins(sql, fileWith(format, databases.size())));
+    }
+    compare(sql, databases);
+    assertThat(pooled.schemaLoads() - pooled.opens()).as("those that passed").isGreaterThan(30);
+  }
+
+  private List<byte[]> fileWith(String pragma, int tables) throws Exception {
+    Path path = tempDir.resolve(tables + ".db");
+    try (var stock = DriverManager.getConnection("jdbc:sqlite:" + path);
+        var statement = stock.createStatement()) {
+      statement.executeUpdate("PRAGMA " + (pragma.isEmpty() ? "user_version = 0" : pragma));
+      for (int table = 0; table <= tables; table++) {
+        statement.executeUpdate("CREATE TABLE own%s (a)".formatted(table));
+      }
+    }
+    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path));
+    MemoryDatabase made = new MemoryDatabase();
+    made.load(file.putInt(/* the writer's mark */ 96, pooled.writerMark().value()).array());
+    return made.pages();
+  }
+
+  private StatefulSql start(long seed, long poolBytes) {
     random = new Random(seed);
-    pooled = new Sessions(Sqlite.load(), Limits.DEFAULT, () -> 0, tempDir, 1 << 20);
+    pooled = new Sessions(Sqlite.load(), Limits.DEFAULT, () -> 0, tempDir, poolBytes);
     unpooled = new Sessions(Sqlite.load(), Limits.DEFAULT, () -> 0, tempDir);
-    StatefulSql sql = new StatefulSql(random);
-    List<Twins> databases = Stream.generate(() -> new Twins(sql)).limit(DATABASES).toList();
+    return new StatefulSql(random);
+  }
+
+  private void compare(StatefulSql sql, List<Twins> databases) {
     for (int step = 0; step < STEPS; step++) {
-      Twins twins = databases.get(random.nextInt(DATABASES));
+      Twins twins = databases.get(random.nextInt(databases.size()));
       switch (random.nextInt(20)) {
         case 0 -> twins.sleep();
-        case 7 -> twins.copy(databases.get(random.nextInt(DATABASES)));
+        case 7 -> twins.copy(databases.get(random.nextInt(databases.size())));
         case 8 -> twins.behindMigration(sql.migration(), List.of("BEGIN", sql.write(), "COMMIT"));
         case 1, 2, 3, 4, 5, 6 -> twins.onLongStream(sql.transaction());
         default -> twins.onNewStream(sql.transaction());
@@ -74,7 +112,9 @@ class ReuseDifferentialTest {
     final List<Session> longStreams =
         List.of(pooled.open(actual.newBacking()), pooled.open(actual.newBacking()));
 
-    Twins(StatefulSql sql) {
+    Twins(StatefulSql sql, List<byte[]> pages) {
+      actual.load(pages);
+      reference.load(pages);
       sql.schema().forEach(statement -> onNewStream(List.of(statement)));
     }
 

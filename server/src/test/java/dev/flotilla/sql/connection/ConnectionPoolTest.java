@@ -6,10 +6,14 @@ import dev.flotilla.sql.MemoryDatabase;
 import dev.flotilla.sql.Requests;
 import dev.flotilla.sql.Run;
 import dev.flotilla.sql.SessionFixture;
+import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.sql.pipeline.Sessions;
+import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sqlite.Sqlite;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionPoolTest extends SessionFixture {
@@ -56,6 +60,63 @@ class ConnectionPoolTest extends SessionFixture {
       assertRow(clients.get(value), value);
       assertThat(sessions.idleBytes()).isBetween(300_000L, 500_000L);
     }
+  }
+
+  /** Gives readers of that many databases with different schemas, in a pool for about ten. */
+  private List<Client> overfill(int databases, IntUnaryOperator account) {
+    sessions = new Sessions(Sqlite.load(), limits, () -> 0, tempDir, 500_000);
+    return IntStream.range(0, databases)
+        .mapToObj(value -> newDatabase(account.applyAsInt(value), "b" + value + ", a", value))
+        .toList();
+  }
+
+  private long opensToRead(List<Client> clients) {
+    long before = sessions.opens();
+    for (int value = 0; value < clients.size(); value++) {
+      assertRow(clients.get(value), value);
+    }
+    return sessions.opens() - before;
+  }
+
+  @Test
+  void aFullPoolOpensNoConnectionForAnotherSchemaOfTheAccount() {
+    List<Client> clients = overfill(100, _ -> 1);
+    long loads = sessions.schemaLoads();
+    assertThat(opensToRead(clients)).isZero();
+    assertThat(sessions.schemaLoads() - loads).isEqualTo(100);
+  }
+
+  @Test
+  void noAccountTakesOverTheConnectionOfAnother() {
+    assertThat(opensToRead(overfill(100, value -> value))).isEqualTo(100);
+  }
+
+  @Test
+  void aFullPoolMakesRoomForTheSchemasOfAnotherAccount() {
+    overfill(100, _ -> 1);
+    List<Client> clients =
+        IntStream.range(0, 5).mapToObj(value -> newDatabase(2, "a, b" + value, value)).toList();
+    long loads = sessions.schemaLoads();
+    assertThat(opensToRead(clients)).isZero();
+    assertThat(sessions.schemaLoads()).isEqualTo(loads);
+  }
+
+  @Test
+  void aTurnThatMissesAPageOfTheSchemaKeepsItsConnection() {
+    Client client = newDatabase(1, "a", 7);
+    sessions.closeIdle();
+    long opens = sessions.opens();
+    database.beforeRead =
+        () -> {
+          throw NeedsWorker.INSTANCE;
+        };
+    client.start(Requests.execute("SELECT a FROM t"));
+    assertThat(client.session.advance(/* brief= */ true)).isEqualTo(Progress.NEEDS_WORKER);
+    client.session.reset();
+
+    database.beforeRead = () -> {};
+    assertRow(client, 7);
+    assertThat(sessions.opens() - opens).isOne();
   }
 
   @Test
