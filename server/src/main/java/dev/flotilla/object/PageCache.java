@@ -64,7 +64,7 @@ final class PageCache {
   }
 
   private PageRing ringOf(long owner, int number) {
-    long hash = (owner * 0x9e3779b97f4a7c15L >>> Integer.SIZE) + (number - 1) / NEIGHBOURS;
+    long hash = ((owner * 0x9e3779b97f4a7c15L) >>> Integer.SIZE) + (number - 1) / NEIGHBOURS;
     return rings[Math.floorMod(hash, rings.length)];
   }
 }

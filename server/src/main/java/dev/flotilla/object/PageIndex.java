@@ -21,7 +21,7 @@ final class PageIndex {
   /** Four pages in a row share a line of the processor's cache. The hash is never zero. */
   static int hash(long owner, int number) {
     long mixed = (owner * 0xc2b2ae3d27d4eb4fL + ((number - 1) >>> 2)) * 0x9e3779b97f4a7c15L;
-    return (int) (mixed >>> Integer.SIZE) & ~3 | (number - 1) & 3 | Integer.MIN_VALUE;
+    return ((int) (mixed >>> Integer.SIZE) & ~3) | ((number - 1) & 3) | Integer.MIN_VALUE;
   }
 
   /** A slot's number holds until the next {@link #add} or {@link #remove}. */
@@ -90,7 +90,7 @@ final class PageIndex {
   }
 
   private static long word(int hash, int place) {
-    return (long) hash << Integer.SIZE | (long) place << USE_BITS;
+    return ((long) hash << Integer.SIZE) | ((long) place << USE_BITS);
   }
 
   private static int hashOf(long word) {

@@ -119,7 +119,7 @@ final class PageRing {
 
   /** For an offset in the slab that is being filled. */
   private int placeOf(int offset) {
-    return filling << LINE_BITS | offset / PageSlab.LINE_BYTES;
+    return (filling << LINE_BITS) | (offset / PageSlab.LINE_BYTES);
   }
 
   private PageSlab slabOf(int place) {

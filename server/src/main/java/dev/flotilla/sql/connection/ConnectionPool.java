@@ -29,12 +29,6 @@ public final class ConnectionPool {
   /** The search for the least recently used connection looks at this many. */
   private static final int SAMPLE = 8;
 
-  /**
-   * A connection is stale once it has lain unused while one in this many of the pool's were
-   * replaced. An account that has none gets a new one, so the pool follows the traffic.
-   */
-  private static final int STALE_SHARE = 4;
-
   /** The connections that have loaded one schema, or that will before their next statement. */
   static final class Bucket {
     final Schema schema;
@@ -128,9 +122,21 @@ public final class ConnectionPool {
     return runner;
   }
 
+  /**
+   * Each miss also looks at one connection of any account. If that has been idle for over twice as
+   * long as the family's own, a new connection is to replace it. So the pool follows the traffic.
+   */
   private synchronized @Nullable Runner takeStale(Family family, long miss) {
-    boolean isFull = !members.isEmpty() && bytes + 2 * bytes / members.size() > limitBytes;
-    return isFull ? takeOldest(family.members, miss - members.size() / STALE_SHARE) : null;
+    if (members.isEmpty() || bytes + 2 * bytes / members.size() <= limitBytes) {
+      return null;
+    }
+    Entry any = members.getFirst();
+    long leastIdle = any.bucket == null ? 0 : (miss - any.usedAtMiss) / 2;
+    Runner stale = takeOldest(family.members, miss - leastIdle + 1);
+    if (stale != null) {
+      members.addLast(members.removeFirst());
+    }
+    return stale;
   }
 
   void give(Runner runner, Bucket bucket) {

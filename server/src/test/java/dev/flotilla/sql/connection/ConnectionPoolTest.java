@@ -96,6 +96,9 @@ class ConnectionPoolTest extends SessionFixture {
     overfill(100, _ -> 1);
     List<Client> clients =
         IntStream.range(0, 5).mapToObj(value -> newDatabase(2, "a, b" + value, value)).toList();
+    for (int round = 0; round < 5; round++) {
+      opensToRead(clients);
+    }
     long loads = sessions.schemaLoads();
     assertThat(opensToRead(clients)).isZero();
     assertThat(sessions.schemaLoads()).isEqualTo(loads);
