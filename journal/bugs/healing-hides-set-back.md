@@ -11,3 +11,7 @@ The sequencer healed the shard. 350 confirmed writes were gone under a clean sta
 **Cause.** The witness and the uploader took every later era for an operator's consent.
 
 **Fix.** The membership that begins a healed era names the era of the last override or restore, and both now judge by that. The sequencer also heals no shard that has a halted member, or that lacks its own sighting.
+
+**The same mistake, twice more.** A second independent test found two more places that took a healed era for an override. Both failed loudly.
+The healed leader went through the catch-up after a loss, which marked a database that was waiting to move as unavailable. It now skips that.
+And a restore refused a backup that ended before a healing. The placement now names the era of the last override, as the membership does.

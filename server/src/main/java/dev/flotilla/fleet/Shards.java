@@ -30,6 +30,11 @@ public final class Shards {
     return shard.hasPending() ? shard.getPending().getLedEra() : shard.getEra();
   }
 
+  /** The last of those eras that an override or a restore began, and not a healing. */
+  public static int wholeSinceEra(Placement shard) {
+    return shard.hasHealedFrom() ? shard.getHealedFrom() : ledEra(shard);
+  }
+
   /** The members, and then those that are joining, which may have the best copy or the only one. */
   public static List<String> holders(Placement shard) {
     return Stream.concat(shard.getMembersList().stream(), shard.getWantedMembersList().stream())

@@ -13,6 +13,7 @@ import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Command;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -79,12 +80,14 @@ final class EraStart {
       return;
     }
     catchingUp = true;
+    if (caughtUpEra >= shard.replica().wholeSinceEra()) {
+      // The shard was only healed. It has lost nothing, so its ordinary feed will do.
+      log(new ArrayList<>());
+      return;
+    }
     Store.Snapshot snapshot = context.store().snapshot();
-    // A shard that was only healed has lost no create, so those that it lacks are new.
-    long lostThrough =
-        caughtUpEra >= shard.replica().wholeSinceEra() ? shard.cursor() : feed.getCommitted();
     CatchUp catchUp =
-        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), lostThrough, feed);
+        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), feed.getCommitted(), feed);
     Futures.on(
         context.loop(),
         context.offload(() -> {

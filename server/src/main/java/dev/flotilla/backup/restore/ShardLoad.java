@@ -128,7 +128,7 @@ final class ShardLoad {
             .findFirst()
             .orElseThrow(ShardLoad::noSnapshot);
     Chain chain = archive.latestFrom(snapshot);
-    if (!acceptsOlder && chain.end().era() < feed(Long.MAX_VALUE).getLedEra()) {
+    if (!acceptsOlder && chain.end().era() < feed(Long.MAX_VALUE).getWholeSinceEra()) {
       throw ofEarlierEra(chain);
     }
     load(chain, origin.cut());

@@ -235,7 +235,12 @@ public final class Overrides {
     if (placed.getPlacement().getPending().getFoundsEmpty()) {
       onFoundedEmpty.accept(shard);
     }
-    return relocations.publish(placed.getPlacement().toBuilder().setEra(era).clearPending());
+    Placement before = placed.getPlacement();
+    Placement.Builder closed = before.toBuilder().setEra(era).clearPending().clearHealedFrom();
+    if (before.getPending().getHeals() && era == before.getEra()) {
+      closed.setHealedFrom(Shards.wholeSinceEra(before));
+    }
+    return relocations.publish(closed);
   }
 
   private void resumeIfDue(Placement placement) {

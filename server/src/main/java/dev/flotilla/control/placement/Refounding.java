@@ -59,7 +59,7 @@ final class Refounding {
             .addAllEntries(Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
             .setLast(last)
             .setCommitted(committed)
-            .setLedEra(Shards.ledEra(placement))
+            .setWholeSinceEra(Shards.wholeSinceEra(placement))
             .addAllLeaving(snapshot.leaving(entries))
             .build();
       }

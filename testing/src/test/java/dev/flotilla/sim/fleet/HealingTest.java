@@ -2,12 +2,18 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +63,48 @@ class HealingTest {
     failed.restart();
     shard.awaitThreeCopies();
     assertThat(shard.count()).isEqualTo(9);
+  }
+
+  @Test
+  void aDatabaseWhoseMoveIsHeldUpStillAnswers() {
+    world.network().dropIf(it -> it.method().name().equals("move.pull"));
+    Edge edge = shard.fleet.edge(shard.client);
+    int target =
+        edge.shards().directory().known().stream()
+            .filter(it -> !Shards.isLedger(it.getShard()) && it.getShard() != shard.number)
+            .filter(it ->
+                !it.getMembersList().contains(a.name()) && !it.getMembersList().contains(c.name()))
+            .findFirst()
+            .orElseThrow()
+            .getShard();
+    world.await(
+        edge.management()
+            .databases()
+            .move(shard.account, "app", target, new Deadline(edge.context().loop())));
+    a.crash();
+    c.restart();
+    shard.runSeconds(8);
+
+    assertThat(shard.eraAt(b)).isPositive();
+    assertThat(shard.count()).isEqualTo(8);
+  }
+
+  @Test
+  void aBackupFromBeforeAHealingIsNotTakenForOneFromBeforeAnOverride() {
+    a.crash();
+    c.restart();
+    shard.runSeconds(8);
+
+    FeedQuery query = FeedQuery.newBuilder().setShard(shard.number).build();
+    ShardFeed feed =
+        world.await(
+            shard
+                .client
+                .context()
+                .network()
+                .call(shard.sequencer().name(), BackupCalls.FEED, query, Duration.ofSeconds(1)));
+    assertThat(shard.eraAt(b)).isPositive();
+    assertThat(feed.getWholeSinceEra()).isZero();
   }
 
   @Test
