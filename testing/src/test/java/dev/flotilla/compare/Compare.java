@@ -23,7 +23,6 @@ import picocli.CommandLine.Option;
     description = "Run one Zipf workload, with checked answers, on Flotilla and its peers.")
 final class Compare implements Callable<Integer> {
   private static final Path ROOT = Path.of(System.getProperty("flotilla.root", "."));
-  private static final int CLIENT_CORES = 8;
 
   private interface Starter {
     Target start(Servers servers, Clients clients) throws IOException;
@@ -60,8 +59,19 @@ final class Compare implements Callable<Integer> {
   @Option(
       names = "--cores",
       defaultValue = "4",
-      description = "For all of a system's processes. The client takes up to 8 after them.")
+      description = "For all of a system's processes. The client takes those after them.")
   int cores;
+
+  @Option(
+      names = "--client-cores",
+      defaultValue = "8",
+      description = "The most that the client takes.")
+  int mostClientCores;
+
+  @Option(
+      names = "--small-hosts",
+      description = "Flotilla has a site on each of the cores but the last, which is the centre's.")
+  boolean smallHosts;
 
   @Option(names = "--first-core", defaultValue = "0")
   int firstCore;
@@ -79,7 +89,7 @@ final class Compare implements Callable<Integer> {
     int spare = Runtime.getRuntime().availableProcessors() - firstCore - cores;
     checkArgument(spare > 0, "the client needs a core after the servers'; lower --cores");
     List<Contender> contenders = systems.stream().map(this::contender).toList();
-    Cores clientCores = new Cores(firstCore + cores, Math.min(spare, CLIENT_CORES));
+    Cores clientCores = new Cores(firstCore + cores, Math.min(spare, mostClientCores));
     clientCores.pinThisProcess();
 
     // A quarter of the client's cores are left to its collector and compilers.
@@ -122,7 +132,7 @@ final class Compare implements Callable<Integer> {
   private Contender flotilla(String name, Path checkout) {
     String program = checkout.resolve("bin/flotilla").toString();
     checkArgument(Files.exists(Path.of(program)), "%s is not a checkout of Flotilla", checkout);
-    Cores all = new Cores(0, firstCore + cores + CLIENT_CORES);
+    Cores all = new Cores(0, firstCore + cores + mostClientCores);
     return new Contender(
         name,
         (servers, clients) -> {
@@ -131,7 +141,8 @@ final class Compare implements Callable<Integer> {
           if (Files.notExists(checkout.resolve("target/program/node.aot"))) {
             builder.run(program, "warm");
           }
-          return new FlotillaTarget(checkout, servers, clients, remoteShare);
+          return new FlotillaTarget(
+              checkout, servers, clients, remoteShare, smallHosts ? cores - 1 : 0);
         });
   }
 

@@ -13,8 +13,12 @@ record Cores(int first, int count) {
 
   /** Keeps this process's threads to these cores, and those that it starts later. */
   void pinThisProcess() throws IOException {
+    pin(ProcessHandle.current().pid());
+  }
+
+  void pin(long pid) throws IOException {
     Process taskset =
-        new ProcessBuilder("taskset", "-acp", list(), "" + ProcessHandle.current().pid())
+        new ProcessBuilder("taskset", "-acp", list(), "" + pid)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();
     checkState(taskset.onExit().join().exitValue() == 0, "cannot run on cores %s", list());

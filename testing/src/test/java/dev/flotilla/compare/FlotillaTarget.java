@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class FlotillaTarget implements Target {
   private static final String ORGANIZATION = "compare";
+  private static final int DEFAULT_SITES = 3;
 
   private final Servers servers;
   private final String program;
@@ -31,15 +32,21 @@ final class FlotillaTarget implements Target {
   /**
    * @param checkout the folder of the build to run
    * @param remoteShare the share of queries that enter at another site
+   * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core
    */
-  FlotillaTarget(Path checkout, Servers servers, Clients clients, double remoteShare)
+  FlotillaTarget(
+      Path checkout, Servers servers, Clients clients, double remoteShare, int pinnedHosts)
       throws IOException {
     this.servers = servers;
     this.program = checkout.resolve("bin/flotilla").toString();
     this.dir = servers.dir().resolve("cluster").toString();
     this.remoteShare = remoteShare;
-    servers.run(program, "up", "--detach", "--dir", dir, "--port", "" + servers.firstPort());
+    String sites = "--sites=" + (pinnedHosts == 0 ? DEFAULT_SITES : pinnedHosts);
+    servers.run(program, "up", "--detach", sites, "--dir", dir, "--port", "" + servers.firstPort());
     this.cluster = ClusterFile.read(Path.of(dir));
+    if (pinnedHosts > 0) {
+      pinNodes(pinnedHosts);
+    }
     this.edges =
         cluster.edges().stream().map(it -> new JsonPort(clients, it.url().getPort())).toList();
     this.apiToken =
@@ -65,6 +72,15 @@ final class FlotillaTarget implements Target {
   public void close() {
     management.close();
     servers.run(program, "down", "--dir", dir);
+  }
+
+  /** The control nodes share the core after the hosts'. */
+  private void pinNodes(int hosts) throws IOException {
+    int next = 0;
+    for (ClusterFile.Node node : cluster.nodes()) {
+      int core = node.roles().contains("host") ? next++ : hosts;
+      new Cores(servers.cores().first() + core, 1).pin(node.pid());
+    }
   }
 
   private CompletableFuture<Database> setUp(Tenant tenant, String token) {

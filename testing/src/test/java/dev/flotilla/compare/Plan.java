@@ -48,6 +48,13 @@ final class Plan {
   boolean hot;
 
   @Option(
+      names = "--neighbour",
+      description =
+          "During each open loop, also read the database of this number 200 times a second."
+              + " It has the first one's leader if it is the number of sites.")
+  int neighbour;
+
+  @Option(
       names = "--warm-up",
       defaultValue = "60",
       description = "The most seconds. A warm-up ends once the system's compilers are at rest.")

@@ -9,6 +9,8 @@ import java.text.DecimalFormat;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 final class Trial {
   private static final int CREATORS = 128;
   private static final int HOT_CLIENTS = 64;
+  private static final int NEIGHBOUR_PER_SECOND = 200;
   private static final Duration UNTIL_DONE = Duration.ofHours(2);
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
   private static final Duration SETTLING = Duration.ofSeconds(1);
@@ -100,8 +103,15 @@ final class Trial {
     Supplier<Sent> query = queries(active, writes);
     double perSecond = rate < 1 ? rate * peak : rate;
     OpenLoop.run(meter(), threads, perSecond, SETTLING, query);
-    Measured measured =
-        OpenLoop.run(meter(), threads, perSecond, Duration.ofSeconds(plan.seconds), query);
+    Duration time = Duration.ofSeconds(plan.seconds);
+    Supplier<Sent> beside = () -> new Sent(false, workload.query(plan.neighbour, false));
+    Optional<CompletableFuture<Measured>> neighbour =
+        plan.neighbour == 0
+            ? Optional.empty()
+            : Optional.of(
+                CompletableFuture.supplyAsync(
+                    () -> OpenLoop.run(meter(), threads, NEIGHBOUR_PER_SECOND, time, beside)));
+    Measured measured = OpenLoop.run(meter(), threads, perSecond, time, query);
     String work = "open " + new DecimalFormat("0.##").format(rate);
     if (writes < 1) {
       table.print(active, work + " reads" + variant, 0, measured, measured.reads());
@@ -109,6 +119,9 @@ final class Trial {
     if (writes > 0) {
       table.print(active, work + " writes" + variant, 0, measured, measured.writes());
     }
+    neighbour
+        .map(CompletableFuture::join)
+        .ifPresent(it -> table.print(1, work + " neighbour", 0, it, it.reads()));
   }
 
   private void warmUp(int clients, Supplier<Sent> query) throws IOException {
