@@ -29,6 +29,7 @@ export interface Placement {
   shard: number;
   leader: string;
   replicas: string[];
+  reads_by_copy: Record<string, number>;
 }
 
 export interface Status {

@@ -1865,6 +1865,7 @@ components:
         - parent
         - leader
         - replicas
+        - reads_by_copy
         - history_from
         - configuration
         - usage
@@ -1878,6 +1879,10 @@ components:
         parent: { oneOf: [{ $ref: "#/components/schemas/Parent" }, { type: "null" }] }
         leader: { type: string }
         replicas: { type: array, items: { type: string } }
+        reads_by_copy:
+          type: object
+          additionalProperties: { type: integer }
+          description: While it is hot, the reads a second that each host besides its leader serves.
         history_from: { type: string, format: date-time }
         configuration: { $ref: "#/components/schemas/Configuration" }
         usage: { $ref: "#/components/schemas/Usage" }

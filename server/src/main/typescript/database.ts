@@ -134,6 +134,7 @@ function describe(it: LocatedDatabase) {
         ["Shard", shardLink(it.shard)],
         ["Leader", link(it.leader, "nodes", { filter: it.leader })],
         ["Replicas", it.replicas.join(", ")],
+        ["Reads served by", readers(it)],
         ["History from", time(it.history_from)],
       ]),
     ),
@@ -147,4 +148,9 @@ function describe(it: LocatedDatabase) {
       ]),
     ),
   ];
+}
+
+function readers({ leader, reads_by_copy: copies }: LocatedDatabase) {
+  const others = Object.entries(copies).map(([node, rate]) => `${node} (${count(rate)} a second)`);
+  return [leader, ...others].join(", ");
 }

@@ -119,7 +119,8 @@ class ArchitectureTest {
         List.of(
             List.of("host.state"),
             List.of("host.leader"),
-            List.of("host.move", "host.copy", "host.history", "host.dedup", "host.disk"),
+            List.of(
+                "host.move", "host.copy", "host.history", "host.dedup", "host.disk", "host.read"),
             List.of("host.services"),
             List.of("host.usage"),
             List.of("host.query")));

@@ -13,6 +13,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.QueryPort;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * the node's own.
  */
 public final class ClientLoop {
-  record Reading(QueryCall.Reader reader, QueryScheduler scheduler) {}
+  record Reading(QueryCall.Reader reader, QueryScheduler scheduler) {
+    static Reading on(Loop loop, QueryPort port) {
+      QueryScheduler scheduler = new QueryScheduler(loop);
+      return new Reading(port.newReader(loop, scheduler), scheduler);
+    }
+  }
 
   final Queries queries;
   final LargeMessageLimiter limiter;
@@ -54,7 +60,7 @@ public final class ClientLoop {
     this.reading =
         context.loop().equals(edge.context().loop())
             ? null
-            : new Reading(queries.deliveries.port.newReader(), new QueryScheduler(context.loop()));
+            : Reading.on(context.loop(), queries.deliveries.port);
     this.meter = new QueryMeter(context);
   }
 

@@ -34,7 +34,9 @@ public final class ClientQuery {
     this.clientLoop = clientLoop;
     this.client = client;
     this.crossing =
-        clientLoop.reading == null ? null : new Crossing(clientLoop.bridge(), clientLoop.reading);
+        clientLoop.reading == null
+            ? null
+            : new Crossing(clientLoop.bridge(), clientLoop.reading, endsWithEdge);
     this.routed =
         new RoutedQuery(
             clientLoop.queries, crossing == null ? new Direct() : crossing, endsWithEdge);
@@ -65,9 +67,9 @@ public final class ClientQuery {
     return routed.isReusable();
   }
 
-  private void answer(Route database, Buffer answer) {
+  private void answer(Route database, String servedBy, Buffer answer) {
     clientLoop.meter.onAnswer(startNanos);
-    client.onAnswer(database, answer);
+    client.onAnswer(database, servedBy, answer);
   }
 
   private void fail(Failure failure) {
@@ -87,8 +89,8 @@ public final class ClientQuery {
     }
 
     @Override
-    public void onAnswer(Route database, Buffer answer) {
-      answer(database, answer);
+    public void onAnswer(Route database, String servedBy, Buffer answer) {
+      answer(database, servedBy, answer);
     }
 
     @Override
@@ -106,6 +108,7 @@ public final class ClientQuery {
     Read(QueryCall.Reader reader, Runnable otherwise) {
       this.reader = reader;
       this.otherwise = otherwise;
+      this.edgeNode = clientLoop.context().name();
     }
 
     @Override
@@ -122,24 +125,30 @@ public final class ClientQuery {
     public void run() {
       Route ready = clientLoop.queries.readyRoute(requireNonNull(access));
       route = ready == null ? route : ready;
-      if (ready == null || !reader.tryRead(this)) {
+      if (ready == null || !tryRead()) {
         otherwise.run();
       }
     }
 
+    private boolean tryRead() {
+      return reader.tryAlone(this)
+          || (clientLoop.queries.isReadHere(route) && reader.trySpread(this));
+    }
+
     @Override
     public void refuse(Failure overloaded) {
-      fail(overloaded);
+      ClientQuery.this.fail(overloaded);
     }
 
     @Override
     public void succeed(Buffer answer) {
-      answer(route, answer);
+      answer(route, edgeNode, answer);
     }
 
     @Override
     public void fail(Failure failure) {
-      ClientQuery.this.fail(failure);
+      routed.sendToLeaderOnly();
+      otherwise.run();
     }
   }
 
@@ -152,12 +161,14 @@ public final class ClientQuery {
     private final Buffer small = new Buffer();
     private Buffer answer = small;
     private Route database = Route.getDefaultInstance();
+    private String servedBy = "";
     private @Nullable Failure failure;
 
-    Crossing(Bridge bridge, ClientLoop.Reading reading) {
+    Crossing(Bridge bridge, ClientLoop.Reading reading, boolean endsWithEdge) {
       this.bridge = bridge;
       this.scheduler = reading.scheduler();
       this.read = new Read(reading.reader(), () -> bridge.send(submit));
+      read.endsWithEdge = endsWithEdge;
     }
 
     void start(Access access, String baton, Buffer requests, String idempotencyKey) {
@@ -186,8 +197,9 @@ public final class ClientQuery {
     }
 
     @Override
-    public void onAnswer(Route from, Buffer bytes) {
+    public void onAnswer(Route from, String node, Buffer bytes) {
       database = from;
+      servedBy = node;
       answer =
           bytes.size() > Pool.KEPT_BYTES
               ? bytes.take()
@@ -207,7 +219,7 @@ public final class ClientQuery {
       Buffer bytes = answer;
       answer = small;
       if (failure == null) {
-        answer(database, bytes);
+        answer(database, servedBy, bytes);
       } else {
         fail(failure);
       }

@@ -296,6 +296,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (leadership != null) {
       leadership.restrictions.onWritten(account, commit.command().size());
       leadership.moves.outgoing.onCommit(commit);
+      leadership.hot.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
     }
   }

@@ -14,6 +14,9 @@ import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.QueryGates;
+import dev.flotilla.host.read.HotDatabases;
+import dev.flotilla.host.read.ReadHost;
+import dev.flotilla.host.read.Readers;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
@@ -23,6 +26,7 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
@@ -38,12 +42,15 @@ import dev.flotilla.usage.Ledger;
 import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.usage.Meter;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.placer.HostSummary;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.AwaitEntry;
 import dev.flotilla.wire.shard.Cursor;
 import dev.flotilla.wire.shard.Follow;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import io.netty.util.collection.IntObjectHashMap;
@@ -53,6 +60,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
 public final class Host {
@@ -74,6 +82,7 @@ public final class Host {
   private final Heartbeats heartbeats;
   private final OwnCopies copies;
   private final QueryGates gates;
+  private final Readers readers;
   private int phase;
 
   public Host(
@@ -81,6 +90,7 @@ public final class Host {
       Session.Factory sessions,
       TurnRunners sqlWorkers,
       long objectMemoryBytes,
+      int hotReadsPerSecond,
       Tuning tuning,
       RoutingClient routing,
       ShardClient shardClient,
@@ -102,10 +112,14 @@ public final class Host {
             commitClock,
             new DiskWatch(context, this::diskShares),
             new Quarantine(context),
+            hotReadsPerSecond,
             () -> (int) (objectMemoryBytes / HEAP_PER_CACHED_RECORD / Math.max(1, shards.size())),
             this::rebuild);
     this.replicas = new Replicas(context, new Opener(), tuning);
     this.gates = new QueryGates(services, call -> leader(call.route.getShard(), call.era));
+    this.readers =
+        new Readers(
+            context, sessions, sqlWorkers, awake, shardClient, new ForReads(), objectMemoryBytes);
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
@@ -143,9 +157,8 @@ public final class Host {
     return gates;
   }
 
-  /** For one thread that is not the loop. */
-  public QueryCall.Reader newReader() {
-    return services.awake().newReader(gates::admitsRead);
+  public Readers readers() {
+    return readers;
   }
 
   public void describe(NodeStatus.Builder status) {
@@ -215,6 +228,22 @@ public final class Host {
             leader(settle.getRoute().getShard(), settle.getEra()).deduplicator.settle(settle));
     network.serve(
         ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.descriptions.at(route)));
+    network.serve(
+        ReadCalls.ASK,
+        (from, asked) ->
+            leader(asked.getRoute().getShard(), asked.getEra()).hot.answer(from, asked));
+    network.serve(
+        ReadCalls.FETCH,
+        (from, fetch) -> leader(fetch.getRoute().getShard()).hot.fetch(from, fetch));
+    network.serve(
+        ReadCalls.REPORT,
+        (from, report) ->
+            atRest(
+                report.getDatabase().getRoute(),
+                leader -> {
+                  leader.onReadsOfCopy(from, report);
+                  return completedFuture(Empty.getDefaultInstance());
+                }));
     network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,
@@ -382,6 +411,29 @@ public final class Host {
       throw replicas.notLeader(number);
     }
     return kind.cast(shard);
+  }
+
+  private final class ForReads implements ReadHost {
+    @Override
+    public @Nullable HotDatabases leaderHere(int shard, int era) {
+      if (!(shards.get(shard) instanceof DataShard data)) {
+        return null;
+      }
+      if (data.replica().era() < era) {
+        replicas.enterEra(shard, era);
+      }
+      return data.isServing() ? data.leadership().hot : null;
+    }
+
+    @Override
+    public Testimony testify(int shard, String leader) {
+      return replicas.testify(shard, leader);
+    }
+
+    @Override
+    public boolean admits(Grant grant, Database database) {
+      return gates.admitsRead(grant, database);
+    }
   }
 
   private final class Opener implements StateMachine.Factory {

@@ -16,6 +16,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.ObjectMemory;
@@ -249,6 +250,7 @@ public final class Node {
                 .measuredBy(metrics),
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),
+        HotDatabases.HOT_PER_SECOND,
         Tuning.DEFAULT,
         () -> new JdbcCatalogStore(catalogUrl, fleet.id()),
         fleet.catalogOperationsPerSecond(),

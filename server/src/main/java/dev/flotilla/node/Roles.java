@@ -41,6 +41,7 @@ public final class Roles {
       Supplier<Session.Factory> sessions,
       TurnRunners sqlWorkers,
       long objectMemoryBytes,
+      int hotReadsPerSecond,
       Tuning replication,
       Supplier<CatalogStore> catalog,
       int catalogOperationsPerSecond,
@@ -155,6 +156,7 @@ public final class Roles {
               services.sessions().get(),
               services.sqlWorkers(),
               services.objectMemoryBytes(),
+              services.hotReadsPerSecond(),
               services.replication(),
               routing,
               shards,
@@ -166,7 +168,9 @@ public final class Roles {
       this.host = host;
       port.serve(host.queries());
       port.testifyWith(host.replicas()::testify);
-      port.serveReads(host::newReader);
+
+      port.serveReads(host.readers()::newEngine);
+      handOvers.add(host.readers()::report);
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
       describers.add(directory::describeMissingReplicas);

@@ -2,20 +2,18 @@ package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.PageReader;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
-import dev.flotilla.wire.shard.Grant;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that are awake on a node, and the budget that puts them to sleep. They sleep by the
@@ -88,9 +86,21 @@ public final class AwakeDatabases {
     return node.requests();
   }
 
-  /** For one thread. {@code admits} runs on it, and says whether a grant may read a database. */
-  public QueryCall.Reader newReader(BiPredicate<Grant, Database> admits) {
-    return new LoneReader(node.resources(), byId::get, admits);
+  /** Null unless the database is awake here, on its shard's only voter. For any thread. */
+  public @Nullable DatabaseView viewIfAlone(String id) {
+    OpenDatabase database = byId.get(id);
+    return database != null && database.shard.leadsAlone() ? new StoredView(database) : null;
+  }
+
+  /** Whether that still holds. For any thread. */
+  public boolean isAlone(String id) {
+    OpenDatabase database = byId.get(id);
+    return database != null && database.shard.leadsAlone();
+  }
+
+  /** A content id that no version on this node has had. For any thread. */
+  public long newContentId() {
+    return node.resources().cache.newName();
   }
 
   private void onStopped(DatabaseObject object) {

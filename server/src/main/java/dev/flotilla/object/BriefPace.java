@@ -4,7 +4,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.sql.resource.NeedsWorker;
 
 /** Ends a turn on the loop that is taking too long. */
-final class BriefPace implements TurnRunners.Pace {
+public final class BriefPace implements TurnRunners.Pace {
   private static final long BUDGET_NANOS = 500_000;
 
   /** Most turns make fewer reports of progress than this, and so never read the clock. */
@@ -23,12 +23,12 @@ final class BriefPace implements TurnRunners.Pace {
   private int firstLookStep;
   private long firstLookNanos;
 
-  BriefPace(Loop clock, TurnRunners workers) {
+  public BriefPace(Loop clock, TurnRunners workers) {
     this.clock = clock;
     this.workers = workers;
   }
 
-  BriefPace start() {
+  public BriefPace start() {
     return start(/* isAwaited= */ false);
   }
 

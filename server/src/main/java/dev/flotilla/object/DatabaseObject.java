@@ -101,6 +101,11 @@ public final class DatabaseObject {
     return database.record;
   }
 
+  /** Its last stored version. For any thread. */
+  public DatabaseView view() {
+    return new StoredView(database);
+  }
+
   /**
    * Takes the database's new configuration, from the next statement on. A request that has not
    * finished is dropped if {@code checkAccess} now throws a failure for it.

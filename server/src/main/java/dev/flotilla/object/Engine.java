@@ -54,9 +54,6 @@ final class Engine {
   /** A transaction's keys go into one log entry. */
   private static final int MAX_WRITE_KEYS = 10_000;
 
-  /** A longer pipeline is not tried on the loop. */
-  private static final int MAX_BRIEF_BYTES = 16 << 10;
-
   /** How many waiting writers run in a row, before the loop reads its sockets again. */
   private static final int MAX_GRANTS_IN_A_ROW = 32;
 
@@ -97,9 +94,11 @@ final class Engine {
    * False if the pipeline is long, or is the first since the database woke or changed its schema.
    * That one has the schema to load and every statement to compile, and would mostly run twice.
    */
-  static boolean mayBeBrief(Buffer requests, WorkingCopy pages) {
+  private static boolean mayBeBrief(Buffer requests, WorkingCopy pages) {
     Version stored = pages.stored();
-    return requests.size() <= MAX_BRIEF_BYTES && stored.header != null && stored.schema.isKnown();
+    return requests.size() <= PipelinePeek.MAX_BRIEF_BYTES
+        && stored.header != null
+        && stored.schema.isKnown();
   }
 
   /** Gives a request its next turn. */

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.hrana.Condition;
@@ -13,6 +14,9 @@ import dev.flotilla.wire.hrana.StreamRequest;
 
 /** What can be told of an encoded pipeline without running it. For one thread. */
 public final class PipelinePeek {
+  /** A longer pipeline is not tried on a loop. */
+  static final int MAX_BRIEF_BYTES = 16 << 10;
+
   private static final String[] QUERIES = {"select", "with", "values"};
   private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
@@ -26,6 +30,7 @@ public final class PipelinePeek {
   // What the last guess at a read met. A statement that begins with WITH may be a write.
   private boolean sawWith;
   private boolean sawStatementAfterWith;
+  private boolean leavesTransaction;
 
   public boolean closesStream(Buffer requests) {
     return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
@@ -68,7 +73,26 @@ public final class PipelinePeek {
    * transaction open. A wrong one costs a second run, and never an answer.
    */
   boolean looksLikeRead(Buffer requests) {
-    boolean closes = closesStream(requests);
+    return onlyReads(closesStream(requests));
+  }
+
+  /**
+   * Whether a call looks as if it would only read, on a new stream of which nothing need be kept.
+   * Any host could then answer it. A WebSocket's client may close its stream in a later call.
+   */
+  public boolean isLoneRead(QueryCall call) {
+    if (!call.baton.isEmpty()
+        || !call.idempotencyKey.isEmpty()
+        || call.requests.size() > MAX_BRIEF_BYTES) {
+      return false;
+    }
+    boolean closes = closesStream(call.requests);
+    return onlyReads(/* closes= */ true) && (closes || (call.endsWithEdge && !leavesTransaction));
+  }
+
+  /** Of the pipeline that was opened last. */
+  private boolean onlyReads(boolean closes) {
+    leavesTransaction = false;
     sawWith = false;
     sawStatementAfterWith = false;
     for (pipeline.rewind(); pipeline.next(); ) {
@@ -129,7 +153,11 @@ public final class PipelinePeek {
       return closes;
     }
     sawWith |= startsWithOneOf(at, WITH);
-    return startsWithOneOf(at, QUERIES) || (closes && startsWithOneOf(at, TRANSACTIONS));
+    if (startsWithOneOf(at, QUERIES)) {
+      return true;
+    }
+    leavesTransaction = startsWithOneOf(at, BEGIN);
+    return closes && startsWithOneOf(at, TRANSACTIONS);
   }
 
   private static boolean startsWithOneOf(WireReader text, String[] words) {

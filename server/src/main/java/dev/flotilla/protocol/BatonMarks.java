@@ -33,6 +33,12 @@ public final class BatonMarks {
   /** A new stream with {@code foreign_keys} off. Its name follows. */
   public static final String NEW_WITH_KEYS_OFF = AUTOCOMMIT + KEYS_OFF + "n.";
 
+  /**
+   * The stream has only read, and no host knows of it. Only an edge that keeps its batons gets this
+   * one, and it goes on with none.
+   */
+  public static final String UNUSED = "unused";
+
   /** No stream has it. A client would take no baton as leave to go on in a new stream. */
   public static final String DEAD = "expired";
 

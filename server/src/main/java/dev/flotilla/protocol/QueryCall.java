@@ -22,13 +22,26 @@ public abstract class QueryCall {
     void handle(QueryCall call);
   }
 
-  /** A host, as one thread other than the loop sees it. */
+  /**
+   * A host's reads, as one loop sees them. False means that nothing has happened, and that the call
+   * must go to its shard's leader.
+   */
   public interface Reader {
+    /** That of a node which is no host. */
+    Reader NONE = new Reader() {};
+
+    /** Answers a short read at once, if this host is the only voter of its shard. */
+    default boolean tryAlone(QueryCall call) {
+      return false;
+    }
+
     /**
-     * Answers a short read on the calling thread, if the host can from memory. False means that
-     * nothing has happened, and that the call must go to the {@link Handler}.
+     * Takes a read of a hot database, whoever leads it. The call ends later, on the caller's loop.
+     * If it fails it has done nothing, and must go to the leader.
      */
-    boolean tryRead(QueryCall call);
+    default boolean trySpread(QueryCall call) {
+      return false;
+    }
   }
 
   public Route route = Route.getDefaultInstance();

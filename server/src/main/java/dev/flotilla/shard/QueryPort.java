@@ -5,17 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Pool;
+import dev.flotilla.transport.Network;
 import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +37,11 @@ public final class QueryPort {
   private final QueryCodec codec = new QueryCodec();
   private final Pool<Remote> pool = new Pool<>(Remote::new);
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
-  private Supplier<QueryCall.Reader> readers = () -> _ -> false;
+
   private Followers followers = (_, _) -> Testimony.getDefaultInstance();
+  private BiFunction<Loop, QueryScheduler, QueryCall.Reader> readers =
+      (_, _) -> QueryCall.Reader.NONE;
+  private QueryCall.Reader reader = QueryCall.Reader.NONE;
 
   public QueryPort(NodeContext context) {
     this.context = context;
@@ -45,13 +51,15 @@ public final class QueryPort {
 
   public void serve(QueryCall.Handler handler) {
     host = handler;
-    context.network().serveFlat(ShardCalls.QUERY, this::onRemote);
+    context.network().serveFlat(ShardCalls.QUERY, remote(host));
     context.network().serveFlat(ShardCalls.DETOUR, this::onDetour);
   }
 
-  /** Lets threads other than the loop answer reads. */
-  public void serveReads(Supplier<QueryCall.Reader> source) {
+  /** Lets each of the node's loops answer reads. */
+  public void serveReads(BiFunction<Loop, QueryScheduler, QueryCall.Reader> source) {
     readers = source;
+    reader = source.apply(context.loop(), scheduler);
+    context.network().serveFlat(ReadCalls.READ, remote(this::spread));
   }
 
   public void testifyWith(Followers replicas) {
@@ -63,9 +71,16 @@ public final class QueryPort {
     return followers.testify(shard, leader);
   }
 
-  /** For one thread. */
-  public QueryCall.Reader newReader() {
-    return readers.get();
+  /** For a loop that serves clients. */
+  public QueryCall.Reader newReader(Loop loop, QueryScheduler itsScheduler) {
+    return readers.apply(loop, itsScheduler);
+  }
+
+  /** Gives this host a read of a hot database, once that has had its turn. */
+  public void spread(QueryCall call) {
+    if (!reader.trySpread(call)) {
+      call.fail(Code.UNAVAILABLE.because("the read must go to its leader"));
+    }
   }
 
   public EdgeInquiries inquiries() {
@@ -89,9 +104,16 @@ public final class QueryPort {
     Detours.passOn(context, detour, replies, tag);
   }
 
-  private void onRemote(String from, Buffer request, Replies replies, long tag) throws IOException {
+  private Network.FlatHandler remote(QueryCall.Handler handler) {
+    return (from, request, replies, tag) -> onRemote(handler, from, request, replies, tag);
+  }
+
+  private void onRemote(
+      QueryCall.Handler handler, String from, Buffer request, Replies replies, long tag)
+      throws IOException {
     Remote call = pool.take();
     codec.read(from, request, call);
+    call.handler = handler;
     call.replies = replies;
     call.tag = tag;
     if (call.continuesStream() || scheduler.admitsForwarded(call.account())) {
@@ -102,6 +124,7 @@ public final class QueryPort {
   }
 
   private final class Remote extends QueryCall implements QueryScheduler.Entry {
+    private QueryCall.Handler handler = host;
     private @Nullable Replies replies;
     private long tag;
 
@@ -112,7 +135,7 @@ public final class QueryPort {
 
     @Override
     public void run() {
-      host.handle(this);
+      handler.handle(this);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.flotilla.shard;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
@@ -60,6 +61,11 @@ public final class ShardClient {
     this.caller = caller;
     this.directory = directory;
     this.leaders = new Leaders(context.loop());
+  }
+
+  /** The member that last answered as the shard's leader, or empty. */
+  public String lastLeader(int shard) {
+    return Strings.nullToEmpty(leaders.of(shard));
   }
 
   public Directory directory() {

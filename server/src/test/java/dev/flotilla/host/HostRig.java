@@ -10,6 +10,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
@@ -458,6 +459,7 @@ public final class HostRig {
                   }
                 },
             memoryBytes,
+            HotDatabases.HOT_PER_SECOND,
             Tuning.DEFAULT,
             new RoutingClient(context),
             shards,

@@ -4,6 +4,7 @@ import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.node.Roles;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.sql.pipeline.Sessions;
@@ -21,6 +22,7 @@ public final class PlainServices {
         () -> new Sessions(Sqlite.load(), context.limits(), context.loop()::nanoTime, temporary),
         _ -> context.background(),
         objectMemoryBytes,
+        HotDatabases.HOT_PER_SECOND,
         Tuning.DEFAULT,
         () -> catalog,
         3_000,

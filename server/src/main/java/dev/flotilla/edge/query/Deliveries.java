@@ -2,6 +2,7 @@ package dev.flotilla.edge.query;
 
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.runtime.NumberedTable;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.QueryPort;
@@ -26,6 +27,8 @@ public final class Deliveries implements EdgeInquiries.Edge {
   public final NodeContext context;
   final ShardClient shards;
   public final QueryPort port;
+  final ReadPlans plans;
+  final PipelinePeek peek = new PipelinePeek();
   final Counter settlements;
   final long edge;
 
@@ -42,6 +45,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
     this.context = context;
     this.shards = shards;
     this.port = port;
+    this.plans = new ReadPlans(context);
     this.timeoutNanos = SLACK.plusMillis(context.limits().requestMillis()).toNanos();
     this.settlements = context.metrics().counter("flotilla.edge.settlements");
     this.edge = context.random().nextLong();

@@ -53,7 +53,7 @@ final class Delivery extends QueryCall implements Call {
     @Nullable Failure revocation();
 
     /** It may be called from within the host. See {@link QueryCall#succeed}. */
-    void onDelivered(Buffer answer);
+    void onDelivered(String servedBy, Buffer answer);
 
     void onUndelivered(Failure failure);
 
@@ -240,8 +240,13 @@ final class Delivery extends QueryCall implements Call {
         // Settling ends the stream that it left, unless a repeat has been given the baton too.
         var _ = callSettle();
       }
-      sender.onDelivered(answer);
+      sender.onDelivered(leader(), answer);
     }
+  }
+
+  /** Ask it just after the leader has answered. */
+  private String leader() {
+    return deliveries.shards.lastLeader(route.getShard());
   }
 
   private static boolean leavesWriteLock(Buffer answer) {
@@ -323,7 +328,7 @@ final class Delivery extends QueryCall implements Call {
     long now = loop.nanoTime();
     long elapsed = now - sentNanos;
     if (settlement.getApplied().hasAnswer()) {
-      sender.onDelivered(Buffer.wrap(settlement.getApplied().getAnswer().toByteArray()));
+      sender.onDelivered(leader(), Buffer.wrap(settlement.getApplied().getAnswer().toByteArray()));
     } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
       sender.onUndelivered(unknown);
     } else if (heavy) {

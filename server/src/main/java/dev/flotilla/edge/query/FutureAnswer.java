@@ -29,8 +29,8 @@ public final class FutureAnswer implements QueryListener {
   }
 
   @Override
-  public void onAnswer(Route database, Buffer answer) {
-    Queries.Result taken = new Queries.Result(database, answer.take());
+  public void onAnswer(Route database, String servedBy, Buffer answer) {
+    Queries.Result taken = new Queries.Result(database, servedBy, answer.take());
     loop.execute(() -> result.complete(taken));
   }
 

@@ -52,8 +52,8 @@ public final class Queries {
     }
   }
 
-  /** An object's encoded answer, and the database that gave it. */
-  public record Result(Route database, Buffer answer) {
+  /** An encoded answer, the database that gave it, and the node that ran the query. */
+  public record Result(Route database, String servedBy, Buffer answer) {
     public String databaseId() {
       return database.getId();
     }
@@ -162,6 +162,11 @@ public final class Queries {
     }
     Group group = accounts.freshGroup(access.grant().getAccount(), access.grant().getGroup());
     return group == null || isRotated(access, group) ? null : access.lastRoute;
+  }
+
+  /** Whether a database is hot, and this node's host is to serve its reads. Any thread may ask. */
+  public boolean isReadHere(Route route) {
+    return deliveries.plans.isOwnHost(route);
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */

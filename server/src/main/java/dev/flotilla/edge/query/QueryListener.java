@@ -17,7 +17,7 @@ public interface QueryListener {
   HangUpCheck hangUpCheck();
 
   /** Whoever needs the answer's bytes after this returns calls {@link Buffer#take}. */
-  void onAnswer(Route database, Buffer answer);
+  void onAnswer(Route database, String servedBy, Buffer answer);
 
   void onFailure(Failure failure);
 }

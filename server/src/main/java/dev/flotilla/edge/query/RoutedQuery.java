@@ -25,7 +25,10 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   private final Loop loop;
   private final QueryListener client;
   private final Delivery delivery;
+  private @Nullable SpreadRead spreadRead;
   private @Nullable Access access;
+  private boolean maySpread;
+  private String servedBy = "";
 
   /** During a search, the outcome of the route that is being tried. */
   private @Nullable CompletableFuture<Buffer> trial;
@@ -44,12 +47,18 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   /** If a pipeline with the same key and requests has written, its answer is given again. */
   public void prepare(Access next, String baton, Buffer requests, String idempotencyKey) {
     access = next;
+    maySpread = true;
     delivery.grant = next.grant();
     delivery.baton = baton;
     delivery.requests = requests;
     boolean keyed = !idempotencyKey.isEmpty();
     delivery.idempotencyKey = keyed ? Fingerprints.of(idempotencyKey, requests) : "";
     delivery.formerKey = keyed ? Fingerprints.asSpelled(idempotencyKey, requests) : "";
+  }
+
+  /** This node's host has already given the pipeline up. */
+  public void sendToLeaderOnly() {
+    maySpread = false;
   }
 
   public void submit(long nowNanos) {
@@ -80,11 +89,19 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   @Override
   public void run() {
     Route route = queries.readyRoute(access());
-    if (route != null) {
-      delivery.send(route, loop.nanoTime());
-    } else {
+    if (route == null) {
       search();
+      return;
     }
+    String reader = maySpread ? queries.deliveries.plans.choose(route) : "";
+    if (reader.isEmpty() || !queries.deliveries.peek.isLoneRead(delivery)) {
+      delivery.send(route, loop.nanoTime());
+      return;
+    }
+    if (spreadRead == null) {
+      spreadRead = new SpreadRead(queries.deliveries, delivery, this);
+    }
+    spreadRead.send(route, reader);
   }
 
   @Override
@@ -103,10 +120,11 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   }
 
   @Override
-  public void onDelivered(Buffer answer) {
+  public void onDelivered(String node, Buffer answer) {
     if (trial == null) {
-      client.onAnswer(delivery.route, answer);
+      client.onAnswer(delivery.route, node, answer);
     } else {
+      servedBy = node;
       endTrial().complete(answer.take());
     }
   }
@@ -137,7 +155,7 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
         queries.onObject(access(), this::tryRoute),
         answer -> {
           access().lastRoute = delivery.route;
-          client.onAnswer(delivery.route, answer);
+          client.onAnswer(delivery.route, servedBy, answer);
         },
         failure -> {
           refusal = null;

@@ -247,6 +247,8 @@ final class SocketStream {
   private void onAnswered(List<Pending> pipeline, List<EncodedResult> results) {
     if (baton.isEmpty()) {
       lose("its host has closed it");
+    } else if (baton.equals(BatonMarks.UNUSED)) {
+      baton = "";
     }
     for (int i = 0; i < pipeline.size(); i++) {
       pipeline.get(i).result().complete(results.get(i));

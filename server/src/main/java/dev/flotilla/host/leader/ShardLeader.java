@@ -7,6 +7,7 @@ import dev.flotilla.pages.CommitTime;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.move.IdleStream;
+import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +44,9 @@ public interface ShardLeader {
   void checkLeading();
 
   CompletableFuture<Void> confirmLeadership();
+
+  /** See {@link dev.flotilla.raft.driver.Replica#isConfirmedBy}. */
+  boolean isConfirmedBy(String node, Testimony testimony);
 
   /** Fails, but only as the true leader: one that was deposed unawares judges from old records. */
   <T> CompletableFuture<T> refuse(Throwable refusal);

@@ -3,6 +3,7 @@ package dev.flotilla.host.query;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -10,7 +11,7 @@ import dev.flotilla.wire.shard.ObjectInfo;
 import java.util.concurrent.CompletableFuture;
 
 /** What a leader says of a database to those who manage it. No object wakes for that. */
-public record Descriptions(String node, ShardLeader leader) {
+public record Descriptions(String node, ShardLeader leader, HotDatabases hot) {
   public CompletableFuture<ObjectInfo> at(Route route) {
     return leader.readLatest(() -> info(leader.state().records.require(route)));
   }
@@ -26,6 +27,7 @@ public record Descriptions(String node, ShardLeader leader) {
             ObjectRecords.usage(record).toBuilder()
                 .setRowsRead(record.getRowsRead() + leader.unloggedRowsRead(sequenceOf(record))))
         .setLeader(node)
+        .putAllReadsByCopy(hot.readsByCopy(sequenceOf(record)))
         .addAllReplicas(leader.replicas())
         .setHistoryFromMillis(record.getVolume().getFloor().getTimeMillis())
         .build();

@@ -16,6 +16,7 @@ import dev.flotilla.host.leader.DateLog;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.move.Moves;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.ObjectRecords;
@@ -36,6 +37,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.resource.Restriction;
@@ -50,6 +52,8 @@ import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.placer.HandedStreams;
+import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.read.ReadReport;
 import dev.flotilla.wire.routing.EntriesQuery;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -84,6 +88,8 @@ public final class Leadership implements ShardPort, ShardLeader {
   public final StreamHandoff handoff;
   public final Billing billing;
   public final SlowStatements slowStatements;
+
+  public final HotDatabases hot;
 
   private final Services services;
   private final Shard shard;
@@ -132,11 +138,13 @@ public final class Leadership implements ShardPort, ShardLeader {
             snapshots,
             gate,
             services.awake().writerMark);
-    this.descriptions = new Descriptions(services.context().name(), this);
+    this.hot =
+        new HotDatabases(services.context(), this, this::openObject, services.hotReadsPerSecond());
+    this.descriptions = new Descriptions(services.context().name(), this, hot);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake, moves);
     this.load = new LoadMeter(services.context(), state);
-    this.billing = new Billing(services, this, load);
+    this.billing = new Billing(services, this, load, hot);
     this.slowStatements = new SlowStatements(services.context().loop());
     this.reclaimer = new Reclaimer(services.context(), this, services.retention(), load::onSwept);
     this.totals = new TotalReports(services, this, reclaimer);
@@ -229,6 +237,24 @@ public final class Leadership implements ShardPort, ShardLeader {
     moves.stop();
     uploads.restores.stop();
     handoff.stop();
+  }
+
+  /** Counts a copy's reads like this leader's own. Their database may have been deleted since. */
+  public void onReadsOfCopy(String copy, ReadReport report) {
+    Database database = report.getDatabase();
+    Route route = database.getRoute();
+    Optional<ObjectRecord> frozen = state.records.find(route).filter(ObjectRecords::isFrozen);
+    if (frozen.isPresent()) {
+      throw Forwarding.to(frozen.get().getDeparture().getDestination());
+    }
+    hot.onReport(copy, report);
+    report
+        .getArrivedMap()
+        .forEach((edge, count) -> load.origins.onQueries(route.getSequence(), edge, count));
+    billing.countOfCopy(database, report.getAnswered(), report.getRowsRead());
+    for (ReadReport.Slow slow : report.getSlowList()) {
+      onSlow(database, slow.getSql(), slow.getNanos(), slow.getRowsRead());
+    }
   }
 
   /** Takes up the idle streams of the last leader. */
@@ -360,7 +386,12 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public boolean isConfirmedBy(QueryCall call) {
-    return shard.replica().isConfirmedBy(call.edgeNode, call.testimony);
+    return isConfirmedBy(call.edgeNode, call.testimony);
+  }
+
+  @Override
+  public boolean isConfirmedBy(String node, Testimony testimony) {
+    return shard.replica().isConfirmedBy(node, testimony);
   }
 
   @Override
@@ -478,6 +509,15 @@ public final class Leadership implements ShardPort, ShardLeader {
       throw beingUploaded();
     }
     return wake(record);
+  }
+
+  /** The same, for a read that waits at no gate. */
+  private DatabaseObject openObject(Route route) {
+    if (gate.isClosed(route.getSequence())) {
+      throw Code.UNAVAILABLE.because("the database is between two shards");
+    }
+    services.quarantine().check(route.getId());
+    return objectAt(route);
   }
 
   private DatabaseObject wake(ObjectRecord record) {

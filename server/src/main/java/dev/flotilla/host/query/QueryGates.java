@@ -54,7 +54,8 @@ public final class QueryGates implements QueryCall.Handler {
   }
 
   /**
-   * The gates that a lone read must pass off the loop, where it changes nothing. For any thread.
+   * The gates that a lone read must pass outside its object, where it changes nothing. For any
+   * thread.
    */
   public boolean admitsRead(Grant grant, Database database) {
     try {
@@ -121,7 +122,8 @@ public final class QueryGates implements QueryCall.Handler {
       Futures.on(loop, leader.refuse(refusal), _ -> {}, call::fail);
       return;
     }
-    leader.load.origins.onQuery(sequence, call.edgeNode);
+    leader.load.origins.onQueries(sequence, call.edgeNode, 1);
+    leader.hot.onQuery(call);
     object.query(call);
   }
 

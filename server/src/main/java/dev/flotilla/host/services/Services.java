@@ -17,6 +17,7 @@ import java.util.function.IntSupplier;
 /**
  * What a host's data shards share.
  *
+ * @param hotReadsPerSecond see {@link dev.flotilla.host.read.HotDatabases#HOT_PER_SECOND}
  * @param cachedRecords how many records each may keep in memory
  * @param rebuild discards this node's copy of a shard, and fetches it again from a peer
  */
@@ -32,5 +33,6 @@ public record Services(
     CommitClock commitClock,
     DiskWatch disks,
     Quarantine quarantine,
+    int hotReadsPerSecond,
     IntSupplier cachedRecords,
     IntConsumer rebuild) {}

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.HoldingsScan;
 import dev.flotilla.host.state.ObjectRecords;
@@ -51,6 +52,7 @@ public final class Billing {
   private final HourClock clock;
   private final ShardLeader leader;
   private final LoadMeter load;
+  private final HotDatabases hot;
   private final ReadTally reads;
   private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
   private final ScanTurns turns;
@@ -64,11 +66,12 @@ public final class Billing {
   private int nextSweepHour;
   private boolean sweeping;
 
-  public Billing(Services services, ShardLeader leader, LoadMeter load) {
+  public Billing(Services services, ShardLeader leader, LoadMeter load, HotDatabases hot) {
     this.context = services.context();
     this.clock = services.hourClock();
     this.leader = leader;
     this.load = load;
+    this.hot = hot;
     this.turns =
         new ScanTurns(
             context.loop(),
@@ -103,6 +106,9 @@ public final class Billing {
   /** For any thread. */
   public void onActive(Activity activity) {
     active.add(activity);
+    if (activity.isBusy()) {
+      context.loop().execute(() -> activity.moveTo(this::count));
+    }
   }
 
   /** Those of a database that is leaving may go into its freeze. */
@@ -237,7 +243,15 @@ public final class Billing {
     }
   }
 
+  /** A copy's reads are no load on this host, so the placer is not told of them. */
+  public void countOfCopy(Database database, long requests, long rowsRead) {
+    hot.onAnswers(database.getRoute(), requests, rowsRead);
+    load.origins.onAnswers(database.getRoute().getSequence(), requests);
+    reads.add(database, rowsRead);
+  }
+
   private void count(Database database, long requests, long rowsRead) {
+    hot.onAnswers(database.getRoute(), requests, rowsRead);
     load.onRequests(database.getRoute().getSequence(), requests);
     reads.add(database, rowsRead);
   }

@@ -54,8 +54,8 @@ public final class Origins {
     this.context = context;
   }
 
-  /** Call it when a query arrives. */
-  public void onQuery(long sequence, String edge) {
+  /** Call it when queries arrive. */
+  public void onQueries(long sequence, String edge, int count) {
     String site = context.topology().siteIfFar(edge, context.self());
     if (site == null) {
       return;
@@ -66,7 +66,7 @@ public final class Origins {
       watched.put(sequence, counts);
     }
     if (counts != null) {
-      counts.distantBySite.add(site);
+      counts.distantBySite.add(site, count);
       counts.heardInWindow = true;
     }
   }

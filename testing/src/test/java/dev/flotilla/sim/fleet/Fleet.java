@@ -198,6 +198,7 @@ final class Fleet implements AutoCloseable {
         () -> sessions(context),
         new FickleWorkers(context),
         scenario.objectMemoryBytes(),
+        scenario.hotReadsPerSecond(),
         scenario.tuning(),
         () -> store,
         scenario.catalogOperationsPerSecond(),

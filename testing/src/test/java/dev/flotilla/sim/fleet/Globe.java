@@ -8,6 +8,7 @@ import static dev.flotilla.fleet.Role.ROUTING;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.sim.World;
 import java.time.Duration;
@@ -20,9 +21,13 @@ import java.util.Set;
  * A large fleet with production's settings. Its regions stand in a ring, with the centre beside the
  * first. Every node of a site is an edge and a host, and the first two are routing replicas too.
  */
-record Globe(int regions, int sitesPerRegion, int nodesPerSite) {
+record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerSecond) {
   private static final long MILLISECOND = 1_000_000;
   private static final String CENTRE = "region-0";
+
+  Globe(int regions, int sitesPerRegion, int nodesPerSite) {
+    this(regions, sitesPerRegion, nodesPerSite, HotDatabases.HOT_PER_SECOND);
+  }
 
   /** Boots the fleet, and waits until all of its shards have been founded. */
   Fleet boot(long seed) {
@@ -40,6 +45,7 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite) {
             EnumSet.noneOf(Fault.class),
             Tuning.DEFAULT,
             /* objectMemoryBytes= */ 1 << 30,
+            hotReadsPerSecond,
             /* catalogOperationsPerSecond= */ 3_000,
             Policy.DEFAULT.lostAfter(),
             /* clockDrift= */ 0.0005,

@@ -73,6 +73,24 @@ enum PlantedBug {
       "private final NodeContext context;",
       "private final NodeContext context; java.util.Map<String, Testimony> given = new"
           + " java.util.HashMap<>();"),
+
+  READ_JOINS_A_QUESTION_ALREADY_SENT(
+      "host/read/ReadCopy", "waiting.add(next);", "(asked == null ? waiting : asked).add(next);"),
+  COPY_KEEPS_AN_OLD_PAGE(
+      "host/read/CopyPages",
+      "before != null || (patch.isWhole() && !isFull())",
+      "patch.isWhole() || patch.number() != 2 && before != null"),
+
+  COPY_OUTLIVES_A_DELETE(
+      "host/read/ReadCopy",
+      "_ -> onFailure());",
+      "failure -> { if (view != null && failure.code().httpStatus() == 404) {"
+          + " onNews(pages.news().toBuilder().clearCommits().clearStartsOver().build());"
+          + " } else { onFailure(); } });"),
+  COPY_IGNORES_A_ROTATION(
+      "host/read/ReadEngine", "!node.host.admits(call.grant, view.record())", "false"),
+  QUESTION_IS_NOT_CONFIRMED(
+      "host/read/HotDatabases", "leader.isConfirmedBy(copy, question.getTestimony())", "true"),
   RESTART_FORGETS_VOTE_HOLD(
       "raft/core/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),

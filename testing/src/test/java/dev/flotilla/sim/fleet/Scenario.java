@@ -9,6 +9,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.raft.core.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
  * The fleet and the kinds of fault for one seed. Each seed leaves most kinds out, since a run with
  * all of them seldom gets far enough to test any.
  *
+ * @param hotReadsPerSecond from which a database's reads are spread over copies
  * @param clockDrift the share by which a monotonic clock may run fast or slow
  * @param isLong the storm is long enough for the feed to be trimmed while one node is away
  */
@@ -29,6 +31,7 @@ record Scenario(
     Set<Fault> faults,
     Tuning tuning,
     long objectMemoryBytes,
+    int hotReadsPerSecond,
     int catalogOperationsPerSecond,
     Duration hostLostAfter,
     double clockDrift,
@@ -47,7 +50,25 @@ record Scenario(
         && scenario.topology.with(ROUTING).stream().map(Node::region).distinct().count() >= 3) {
       scenario.faults.add(Fault.ISOLATE_REGIONS);
     }
-    return scenario;
+    return random.nextInt(3) == 0 ? scenario.hotFrom(1 << random.nextInt(5)) : scenario;
+  }
+
+  private Scenario hotFrom(int readsPerSecond) {
+    return new Scenario(
+        topology,
+        faults,
+        tuning,
+        objectMemoryBytes,
+        readsPerSecond,
+        catalogOperationsPerSecond,
+        hostLostAfter,
+        clockDrift,
+        isLong);
+  }
+
+  /** Whether callers can make a database hot. */
+  boolean spreadsReads() {
+    return hotReadsPerSecond < HotDatabases.HOT_PER_SECOND;
   }
 
   private static Scenario drawWithNoOverride(RandomGenerator random) {
@@ -72,6 +93,7 @@ record Scenario(
             : drawTuning(random),
         // The smallest puts objects to sleep all the time.
         1L << random.nextInt(17, 25),
+        HotDatabases.HOT_PER_SECOND,
         random.nextInt(8) == 0 ? 20 : 3_000,
         Duration.ofSeconds(random.nextBoolean() ? random.nextInt(1, 6) : 300),
         random.nextInt(4) == 0 ? 0.04 : 0.0005,

@@ -47,6 +47,7 @@ final class Workload {
   private int accountsTried;
   private int templateBranches;
   private int restores;
+  private Name favourite;
   private boolean running;
   private boolean holdsCreates;
 
@@ -93,6 +94,9 @@ final class Workload {
       weigh(1, 8, () -> mover.move(anyName(0)));
     }
     arrive();
+    if (scenario.spreadsReads()) {
+      readFavourite();
+    }
   }
 
   List<Tenant> tenants() {
@@ -145,6 +149,32 @@ final class Workload {
       }
     }
     world.after(Duration.ofNanos((long) (random.nextExponential() * meanGapNanos)), this::arrive);
+  }
+
+  /** One database at a time is read far more than the rest, and on after its delete. */
+  private void readFavourite() {
+    if (running && !tenants.isEmpty() && client.inFlight() < MAX_IN_FLIGHT / 2) {
+      if (favourite == null || random.nextInt(100) == 0) {
+        favourite = anyName(0);
+      }
+      Machine edge = fleet.anyEdge();
+      Target target = targetIn(favourite);
+      transactions.read(edge, target);
+      // The second may find the first one's question under way, and a write between the two.
+      if (random.nextInt(4) == 0) {
+        transactions
+            .insert(fleet.anyEdge(), target, anySize())
+            .thenRun(() -> readAgain(edge, target));
+      }
+    }
+    world.after(
+        Duration.ofNanos((long) (random.nextExponential() * meanGapNanos)), this::readFavourite);
+  }
+
+  private void readAgain(Machine edge, Target target) {
+    if (running) {
+      transactions.read(edge, target);
+    }
   }
 
   private void create(Name name) {
@@ -266,7 +296,10 @@ final class Workload {
    * A token is mostly the name's latest, and sometimes rotated, or that of a database that is gone.
    */
   private Target anyTarget() {
-    Name name = anyName(0);
+    return targetIn(anyName(0));
+  }
+
+  private Target targetIn(Name name) {
     List<Life> known = name.lives().stream().filter(life -> life.route != null).toList();
     if (known.isEmpty() || random.nextBoolean()) {
       return Target.byName(name);

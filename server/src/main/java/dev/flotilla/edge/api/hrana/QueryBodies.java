@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class QueryBodies {
   static final String DATABASE_ID = "Flotilla-Database-Id";
+  static final String SERVED_BY = "Flotilla-Served-By";
 
   private final ClientLoop clientLoop;
   private final Budget budget;
@@ -67,7 +68,7 @@ final class QueryBodies {
             endpoint.account(),
             requests.array().length,
             () -> clientLoop.run(endpoint.access().checkCurrent(), sent, requests, caller))
-        .thenCompose(result -> respond(endpoint, requests, result.databaseId(), result.answer()))
+        .thenCompose(result -> respond(endpoint, requests, result))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return TrackedTransactions.covers(baton, requests, failure)
@@ -100,11 +101,13 @@ final class QueryBodies {
 
   /** It keeps both buffers. */
   CompletableFuture<Response> respond(
-      QueryEndpoint endpoint, Buffer requests, String databaseId, Buffer answer) {
+      QueryEndpoint endpoint, Buffer requests, Queries.Result result) {
+    Buffer answer = result.answer();
     return completedFuture(answer.size())
         .thenCompose(size ->
             budget.encode(endpoint.account(), size, () -> encode(endpoint, requests, answer)))
-        .thenApply(response -> response.with(DATABASE_ID, databaseId));
+        .thenApply(response ->
+            response.with(DATABASE_ID, result.databaseId()).with(SERVED_BY, result.servedBy()));
   }
 
   private static Response encode(QueryEndpoint endpoint, Buffer requests, Buffer answer) {

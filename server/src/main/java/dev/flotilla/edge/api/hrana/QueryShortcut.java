@@ -25,6 +25,8 @@ final class QueryShortcut implements Shortcut {
   private static final byte[] CONTENT_TYPE = "content-type: ".getBytes(US_ASCII);
   private static final byte[] DATABASE_ID =
       ("\r\n" + QueryBodies.DATABASE_ID + ": ").getBytes(US_ASCII);
+  private static final byte[] SERVED_BY =
+      ("\r\n" + QueryBodies.SERVED_BY + ": ").getBytes(US_ASCII);
 
   /** A smaller request is part of what its connection costs, and so not charged to the budget. */
   private static final int FREE_BYTES = 2 << 10;
@@ -104,22 +106,22 @@ final class QueryShortcut implements Shortcut {
     }
 
     @Override
-    public void onAnswer(Route database, Buffer answer) {
-      String databaseId = database.getId();
+    public void onAnswer(Route database, String servedBy, Buffer answer) {
       QueryEndpoint to = requireNonNull(endpoint);
       Responder way = requireNonNull(responder);
       if (QueryBodies.isLarge(answer)) {
         bodies
-            .respond(to, requests.take(), databaseId, answer.take())
+            .respond(to, requests.take(), new Queries.Result(database, servedBy, answer.take()))
             .exceptionally(thrown -> Response.of(Failure.of(thrown)))
             .thenAccept(way::send);
       } else {
-        sendSmall(to, databaseId, answer, way);
+        sendSmall(to, database.getId(), servedBy, answer, way);
       }
       end();
     }
 
-    private void sendSmall(QueryEndpoint to, String databaseId, Buffer answer, Responder way) {
+    private void sendSmall(
+        QueryEndpoint to, String databaseId, String servedBy, Buffer answer, Responder way) {
       try {
         spelled.clear();
         to.format().write(requests, answer, output);
@@ -129,6 +131,7 @@ final class QueryShortcut implements Shortcut {
       }
       putAscii(fields.clear().put(CONTENT_TYPE), to.format().contentType());
       putAscii(fields.put(DATABASE_ID), databaseId);
+      putAscii(fields.put(SERVED_BY), servedBy);
       way.send(fields.put('\r').put('\n'), spelled);
     }
 

@@ -18,6 +18,7 @@ import dev.flotilla.wire.control.UpdateAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +173,7 @@ public final class OperatorApi {
                 .put("organization", call.get("org"))
                 .put("leader", object.getLeader())
                 .putPOJO("replicas", List.copyOf(object.getReplicasList()))
+                .putPOJO("reads_by_copy", new TreeMap<>(object.getReadsByCopyMap()))
                 .put("history_from", Views.time(object.getHistoryFromMillis()))
                 .putPOJO("configuration", Views.configuration(object.getDatabase()))
                 .putPOJO("usage", Views.usage(object.getUsage())));

@@ -1,0 +1,96 @@
+package dev.flotilla.edge.query;
+
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ReadCalls;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.QueryCodec;
+import dev.flotilla.transport.Call;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Route;
+import java.time.Duration;
+
+/**
+ * Sends a read to the host that its {@link ReadPlans plan} names. Such a host cannot write, so
+ * after any trouble the read simply goes on to its leader. It is used again for one read after
+ * another, on the node's loop.
+ */
+final class SpreadRead extends QueryCall implements Call {
+  /** A copy gives a read up sooner, so only a host that is stuck uses this much. */
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Deliveries deliveries;
+  private final Delivery toLeader;
+  private final Delivery.Sender sender;
+  private String host = "";
+  private long deadlineNanos;
+
+  SpreadRead(Deliveries deliveries, Delivery toLeader, Delivery.Sender sender) {
+    this.deliveries = deliveries;
+    this.toLeader = toLeader;
+    this.sender = sender;
+    this.edgeNode = toLeader.edgeNode;
+    this.endsWithEdge = toLeader.endsWithEdge;
+  }
+
+  /** Sends the pipeline that the delivery has been given. */
+  void send(Route destination, String node) {
+    host = node;
+    route = destination;
+    grant = toLeader.grant;
+    requests = toLeader.requests;
+    toLeader.route = destination;
+    if (node.equals(edgeNode)) {
+      deliveries.port.spread(this);
+    } else {
+      era = deliveries.shards.directory().era(route.getShard());
+      deadlineNanos = deliveries.context.loop().nanoTime() + TIMEOUT_NANOS;
+      deliveries.context.network().call(node, this);
+    }
+  }
+
+  @Override
+  public void succeed(Buffer answer) {
+    sender.onDelivered(host, answer);
+  }
+
+  /** It goes on in a task, because it may be called from within the host. */
+  @Override
+  public void fail(Failure failure) {
+    Loop loop = deliveries.context.loop();
+    loop.execute(() -> toLeader.send(route, loop.nanoTime()));
+  }
+
+  // As a call to another node.
+
+  @Override
+  public Method<?, ?> method() {
+    return ReadCalls.READ;
+  }
+
+  @Override
+  public long deadlineNanos() {
+    return deadlineNanos;
+  }
+
+  @Override
+  public int requestBytes() {
+    return requests.size();
+  }
+
+  @Override
+  public void writeRequest(Buffer out) {
+    QueryCodec.write(this, out);
+  }
+
+  @Override
+  public void onAnswer(Buffer answer) {
+    succeed(answer);
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    fail(failure);
+  }
+}

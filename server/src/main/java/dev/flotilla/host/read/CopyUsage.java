@@ -1,0 +1,85 @@
+package dev.flotilla.host.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.Empty;
+import dev.flotilla.object.Activity;
+import dev.flotilla.protocol.ReadCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.ReadReport;
+import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a copy has done, on its way to the leader. A count is sent once and never again, so trouble
+ * can leave the bill low but not high. It belongs to the loop, but where it says otherwise.
+ */
+final class CopyUsage {
+  private static final int MAX_SLOW = 32;
+
+  /** It outlasts an election. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** For any thread. */
+  final Activity activity;
+
+  private final ShardClient shards;
+  private final Multiset<String> arrived = LinkedHashMultiset.create();
+  private final BlockingQueue<ReadReport.Slow> slow = new ArrayBlockingQueue<>(MAX_SLOW);
+
+  CopyUsage(ShardClient shards, Database database) {
+    this.shards = shards;
+    this.activity = new Activity(database, _ -> {});
+  }
+
+  void onArrived(String edge) {
+    arrived.add(edge);
+  }
+
+  /** For any thread. */
+  void onSlow(String sql, long nanos, long rowsRead) {
+    var _ =
+        slow.offer(
+            ReadReport.Slow.newBuilder().setSql(sql).setNanos(nanos).setRowsRead(rowsRead).build());
+  }
+
+  /** It never fails. */
+  CompletableFuture<?> report() {
+    ReadReport.Builder report = ReadReport.newBuilder();
+    activity.moveTo((database, answered, rowsRead) ->
+        report.setDatabase(database).setAnswered(answered).setRowsRead(rowsRead));
+    if (report.getAnswered() == 0 && arrived.isEmpty()) {
+      return completedFuture(null);
+    }
+    arrived.forEachEntry(report::putArrived);
+    arrived.clear();
+    for (ReadReport.Slow each; (each = slow.poll()) != null; ) {
+      report.addSlow(each);
+    }
+    return send(report).exceptionally(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> send(ReadReport.Builder report) {
+    Route route = report.getDatabase().getRoute();
+    return shards
+        .call(route.getShard(), ReadCalls.REPORT, report.build(), TIMEOUT)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          if (failure.code() != Code.MOVED) {
+            return failedFuture(failure);
+          }
+          report.getDatabaseBuilder().setRoute(Forwarding.follow(route, failure));
+          return send(report);
+        });
+  }
+}

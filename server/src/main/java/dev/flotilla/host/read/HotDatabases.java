@@ -1,0 +1,235 @@
+package dev.flotilla.host.read;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.object.Activity;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.PageReader;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.copy.Pages;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.read.Fetch;
+import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.ReadReport;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's leader, as its hot databases' readers need it, for one term. It notices which those
+ * are, and answers their copies. While none is, it costs a query one look at an empty map.
+ */
+public final class HotDatabases {
+  /**
+   * A database is hot from this {@link Activity#weight} a second, and gets a host for each as much.
+   */
+  public static final int HOT_PER_SECOND = 2_000;
+
+  private static final Duration WINDOW = Duration.ofMillis(200);
+
+  private final NodeContext context;
+  private final ShardLeader leader;
+  private final Function<Route, DatabaseObject> openObject;
+  private final int hotPerSecond;
+  private final PipelinePeek peek = new PipelinePeek();
+
+  /** By sequence number. */
+  private final LongObjectMap<HotDatabase> hot = new LongObjectHashMap<>();
+
+  /** See {@link News}. It is drawn when it is first needed. */
+  private long lineage;
+
+  private long windowStartNanos;
+
+  /** {@code openObject} throws if a read of the database would now be held back or refused. */
+  public HotDatabases(
+      NodeContext context,
+      ShardLeader leader,
+      Function<Route, DatabaseObject> openObject,
+      int hotPerSecond) {
+    this.context = context;
+    this.leader = leader;
+    this.openObject = openObject;
+    this.hotPerSecond = hotPerSecond;
+  }
+
+  /** Call it with each query that goes to an object. */
+  public void onQuery(QueryCall call) {
+    HotDatabase database = find(call.route.getSequence());
+    if (database != null && peek.isLoneRead(call)) {
+      database.heat.byEdge.add(call.edgeNode, 1);
+    }
+  }
+
+  /** Call it with what a database has answered, each second, and sooner if that is much. */
+  public void onAnswers(Route route, long requests, long rowsRead) {
+    boolean mayBeHot = 4 * Activity.weight(requests, rowsRead) >= hotPerSecond;
+    HotDatabase database =
+        mayBeHot && context.topology().with(Role.HOST).size() > 1
+            ? watch(route)
+            : find(route.getSequence());
+    if (database != null) {
+      database.heat.onAnswers(requests, rowsRead);
+    }
+  }
+
+  public void onCommit(CommitEntry commit) {
+    HotDatabase database = find(commit.layer());
+    if (database != null) {
+      database.onCommit(commit);
+    }
+  }
+
+  public void onReport(String copy, ReadReport report) {
+    HotDatabase database = watch(report.getDatabase().getRoute());
+    report.getArrivedMap().forEach(database.heat.byEdge::add);
+    database.heat.byCopy.add(copy, report.getAnswered());
+    database.planner.onReport(copy);
+  }
+
+  /** The reads a second that each copy of a database has lately answered. */
+  public Map<String, Long> readsByCopy(long sequence) {
+    HotDatabase database = find(sequence);
+    return database == null
+        ? Map.of()
+        : Maps.toMap(
+            database.heat.byCopy.nodes(), copy -> (long) Math.ceil(database.heat.byCopy.of(copy)));
+  }
+
+  public CompletableFuture<News> answer(String copy, Question question) {
+    checkNear(copy);
+    Route route = question.getRoute();
+    CompletableFuture<DatabaseObject> confirmed =
+        leader.isConfirmedBy(copy, question.getTestimony())
+            ? completedFuture(openObject.apply(route))
+            : confirm(route);
+    return confirmed.thenApply(object -> watch(route).newsFor(question, object.view(), lineage()));
+  }
+
+  /** A copy checks no page against a later version, so they must be of its own lineage. */
+  public CompletableFuture<Pages> fetch(String copy, Fetch fetch) {
+    checkNear(copy);
+    int count = fetch.getRunsList().stream().mapToInt(Fetch.Run::getCount).sum();
+    checkArgument(count <= CopyCalls.MAX_PAGES, "too many pages");
+    PageReader reader =
+        leader.state().volumes.reader(fetch.getRoute().getSequence(), volumeOf(fetch));
+    return leader.readPages(
+        () -> {
+          ByteBuffer bytes = ByteBuffer.allocate(count * Page.BYTES);
+          for (Fetch.Run run : fetch.getRunsList()) {
+            for (Page page : reader.read(run.getFirst(), run.getCount(), fetch.getVersion())) {
+              bytes.put(page.bytes());
+            }
+          }
+          return Pages.newBuilder()
+              .setBytes(UnsafeByteOperations.unsafeWrap(bytes.array()))
+              .build();
+        },
+        () -> volumeOf(fetch));
+  }
+
+  /** For reads on this host. See {@link ReadSources#confirm}. */
+  CompletableFuture<DatabaseObject> confirm(Route route, List<QueryCall> arrivals) {
+    HotDatabase database = find(route.getSequence());
+    if (database != null) {
+      arrivals.forEach(read -> database.heat.byEdge.add(read.edgeNode, 1));
+    }
+    return confirm(route);
+  }
+
+  /**
+   * The object is looked at after the round, so it has every commit, delete and change of the rules
+   * that was acknowledged before this call.
+   */
+  private CompletableFuture<DatabaseObject> confirm(Route route) {
+    return leader
+        .confirmLeadership()
+        .thenApplyAsync(
+            _ -> {
+              leader.checkLeading();
+              return openObject.apply(route);
+            },
+            context.loop());
+  }
+
+  private void checkNear(String copy) {
+    if (context.topology().siteIfFar(copy, context.self()) != null) {
+      throw Code.UNAVAILABLE.because("a copy must be in its leader's region");
+    }
+  }
+
+  private Volume volumeOf(Fetch fetch) {
+    Volume volume = leader.state().records.require(fetch.getRoute()).getVolume();
+    Revision revision = Revision.newBuilder().setVersion(fetch.getVersion()).build();
+    if (fetch.getLineage() != lineage() || !Volumes.keeps(volume, revision)) {
+      throw Code.CONFLICT.because("the copy's version is gone");
+    }
+    return volume;
+  }
+
+  private long lineage() {
+    while (lineage == 0) {
+      lineage = context.random().nextLong();
+    }
+    return lineage;
+  }
+
+  private @Nullable HotDatabase find(long sequence) {
+    return hot.isEmpty() ? null : hot.get(sequence);
+  }
+
+  private HotDatabase watch(Route route) {
+    HotDatabase database = hot.get(route.getSequence());
+    if (database == null) {
+      if (hot.isEmpty()) {
+        startWindow();
+      }
+      database = new HotDatabase(context, route.getId(), hotPerSecond);
+      hot.put(route.getSequence(), database);
+    }
+    return database;
+  }
+
+  private void startWindow() {
+    windowStartNanos = context.loop().nanoTime();
+    context.loop().schedule(WINDOW, this::endWindow);
+  }
+
+  /** The edges keep their plans when the term ends, so that the next leader is not flooded. */
+  private void endWindow() {
+    if (leader.hasEnded()) {
+      return;
+    }
+    double seconds = (context.loop().nanoTime() - windowStartNanos) / 1e9;
+    for (Long sequence : List.copyOf(hot.keySet())) {
+      if (!requireNonNull(hot.get(sequence)).endWindow(seconds)) {
+        hot.remove(sequence);
+      }
+    }
+    if (!hot.isEmpty()) {
+      startWindow();
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.flotilla.host.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.TurnRunners;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs on workers the reads of copies that are too long for a loop. Such a read keeps its version,
+ * but its leader is asked again afterward, since the database may have been deleted or locked
+ * meanwhile. Use it on the node's loop.
+ */
+final class LongReads {
+  /**
+   * A longer read is left to its leader, which watches its client and its token, and can deal with
+   * a runaway.
+   */
+  private static final Duration LIMIT = Duration.ofMillis(250);
+
+  private static final int MAX_RUNNING = 256;
+
+  private final NodeContext context;
+  private final Session.Factory sessions;
+  private final TurnRunners workers;
+  private final ReadSources sources;
+  private final ReadHost host;
+  private final FairPool places = new FairPool(MAX_RUNNING, FairShare.HALF);
+
+  LongReads(
+      NodeContext context,
+      Session.Factory sessions,
+      TurnRunners workers,
+      ReadSources sources,
+      ReadHost host) {
+    this.context = context;
+    this.sessions = sessions;
+    this.workers = workers;
+    this.sources = sources;
+    this.host = host;
+  }
+
+  /** Gives the session that has the answer, which the caller must release; or else null. */
+  CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
+    return places.draw(call.account(), 1) ? new Read(call, view).start() : completedFuture(null);
+  }
+
+  private final class Read {
+    private final CompletableFuture<@Nullable ViewSession> result = new CompletableFuture<>();
+    private final ViewSession session = new ViewSession(context, sessions);
+    private final DatabaseView view;
+
+    // The call is used again once it has been given up, perhaps while its worker still runs.
+    private final Route route;
+    private final Grant grant;
+    private final Buffer requests;
+
+    Read(QueryCall call, DatabaseView view) {
+      this.view = view;
+      this.route = call.route;
+      this.grant = call.grant;
+      this.requests = call.requests.share();
+    }
+
+    CompletableFuture<@Nullable ViewSession> start() {
+      Loop loop = context.loop();
+      Duration limit = Comparators.min(LIMIT, Duration.ofMillis(context.limits().requestMillis()));
+      long deadlineNanos = loop.nanoTime() + limit.toNanos();
+      Loop.Timer timer = loop.schedule(limit.multipliedBy(2), this::abandon);
+      workers
+          .of(grant.getAccount())
+          .execute(() -> {
+            boolean answers = work(deadlineNanos);
+            loop.execute(() -> {
+              timer.cancel();
+              onWorkerDone(answers);
+            });
+          });
+      return result;
+    }
+
+    private boolean work(long deadlineNanos) {
+      try (TurnRunners.Pace pace = workers.pace()) {
+        return session.run(view, requests, grant, pace, /* brief= */ false, deadlineNanos)
+                == ViewSession.Outcome.ANSWERED
+            && context.loop().nanoTime() - deadlineNanos < 0;
+      }
+    }
+
+    private void abandon() {
+      session.abandon();
+      result.complete(null);
+    }
+
+    private void onWorkerDone(boolean answers) {
+      places.giveBack(grant.getAccount(), 1);
+      if (answers && !result.isDone()) {
+        sources.confirm(route, List.of(), this::end);
+      } else {
+        end(ReadSource.NONE);
+      }
+    }
+
+    private void end(ReadSource source) {
+      DatabaseView latest = source.latest();
+      if (latest != null && host.admits(grant, latest.record())) {
+        result.complete(session);
+      } else {
+        session.release();
+        result.complete(null);
+      }
+    }
+  }
+}

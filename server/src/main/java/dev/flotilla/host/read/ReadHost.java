@@ -1,0 +1,18 @@
+package dev.flotilla.host.read;
+
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.shard.Grant;
+import org.jspecify.annotations.Nullable;
+
+/** What the reads need of their host. */
+public interface ReadHost {
+  /** Null unless this node serves the shard as its leader, in that era or a later one. */
+  @Nullable HotDatabases leaderHere(int shard, int era);
+
+  /** See {@link dev.flotilla.raft.driver.Replica#isConfirmedBy}. */
+  Testimony testify(int shard, String leader);
+
+  /** Whether a grant may read a database now. For any thread. */
+  boolean admits(Grant grant, Database database);
+}

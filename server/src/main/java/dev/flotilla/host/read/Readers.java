@@ -1,0 +1,45 @@
+package dev.flotilla.host.read;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.object.AwakeDatabases;
+import dev.flotilla.object.TurnRunners;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sql.pipeline.Session;
+import java.util.concurrent.CompletableFuture;
+
+/** A host's engines for reads, one for each loop, and its copies. */
+public final class Readers {
+  /** Copies' pages are on the heap, and may take this part as much as the host's objects have. */
+  private static final int MEMORY_DIVISOR = 4;
+
+  private final ReadEngine.Node node;
+
+  public Readers(
+      NodeContext context,
+      Session.Factory sessions,
+      TurnRunners workers,
+      AwakeDatabases awake,
+      ShardClient shards,
+      ReadHost host,
+      long objectMemoryBytes) {
+    ReadCopies copies =
+        new ReadCopies(
+            context, shards, host, awake::newContentId, objectMemoryBytes / MEMORY_DIVISOR);
+    ReadSources sources = new ReadSources(context.loop(), shards, host, copies);
+    LongReads longReads = new LongReads(context, sessions, workers, sources, host);
+    this.node = new ReadEngine.Node(context, sessions, workers, awake, host, sources, longReads);
+  }
+
+  /** For that loop alone. */
+  public QueryCall.Reader newEngine(Loop loop, QueryScheduler scheduler) {
+    return new ReadEngine(node, loop, scheduler);
+  }
+
+  /** Bills what the copies have read, before a planned stop. It never fails. */
+  public CompletableFuture<Void> report() {
+    return node.sources().copies.report();
+  }
+}

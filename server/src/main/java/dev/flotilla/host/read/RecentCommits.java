@@ -1,0 +1,61 @@
+package dev.flotilla.host.read;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.pages.CommitEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A hot database's last commits, as its log had them, from which its copies catch up. */
+final class RecentCommits {
+  /** A copy that is further behind starts over. */
+  private static final int MAX_BYTES = 2 << 20;
+
+  /** Their versions have no gap, and end with {@link #lastVersion}. */
+  private final Deque<ByteString> commits = new ArrayDeque<>();
+
+  private long lastVersion;
+  private long bytes;
+
+  /** A commit in several parts is left out, so the copies start over after it. */
+  void add(CommitEntry commit) {
+    if (commit.hasMore()) {
+      return;
+    }
+    if (commit.part() > 0 || commit.version() != lastVersion + 1) {
+      commits.clear();
+      bytes = 0;
+    }
+    lastVersion = commit.version();
+    if (commit.part() == 0) {
+      // The entry may be a view of a much larger buffer.
+      commits.addLast(ByteString.copyFrom(commit.command().asReadOnlyByteBuffer(), commit.size()));
+      bytes += commit.size();
+    }
+    while (bytes > MAX_BYTES) {
+      bytes -= commits.removeFirst().size();
+    }
+  }
+
+  /** The commits after one version and up to another. Null unless it has them all. */
+  @Nullable List<ByteString> between(long after, long through) {
+    if (after == through) {
+      return List.of();
+    }
+    if (after > through || through > lastVersion || after < lastVersion - commits.size()) {
+      return null;
+    }
+    List<ByteString> found = new ArrayList<>();
+    Iterator<ByteString> newestFirst = commits.descendingIterator();
+    for (long version = lastVersion; version > after; version--) {
+      ByteString commit = newestFirst.next();
+      if (version <= through) {
+        found.add(commit);
+      }
+    }
+    return found.reversed();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.flotilla.object;
+
+import dev.flotilla.pages.Header;
+import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.wire.catalog.Database;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+
+/** The last version that a leader's object has stored. */
+final class StoredView implements DatabaseView {
+  private final OpenDatabase database;
+  private final Version version;
+
+  StoredView(OpenDatabase database) {
+    this.database = database;
+    this.version = database.pages.stored();
+  }
+
+  @Override
+  public Database record() {
+    return database.record;
+  }
+
+  @Override
+  public long version() {
+    return version.number;
+  }
+
+  @Override
+  public int pageCount() {
+    return version.pageCount;
+  }
+
+  @Override
+  public long contentId() {
+    return version.contentId;
+  }
+
+  @Override
+  public SchemaMemo schema() {
+    return version.schema;
+  }
+
+  @Override
+  public boolean copyPage(int number, MemorySegment memory, long offset) {
+    return database.pages.copy(version, number, memory, offset);
+  }
+
+  @Override
+  public byte[] header(Backing reader) {
+    byte[] header = version.header;
+    if (header == null) {
+      header = Arrays.copyOf(reader.read(1), Header.END);
+      version.header = header;
+    }
+    return header;
+  }
+
+  @Override
+  public boolean keepsPages() {
+    return false;
+  }
+
+  @Override
+  public boolean isServing() {
+    return !database.stopped;
+  }
+
+  @Override
+  public void onAnswer(long rowsRead) {
+    database.used = true;
+    database.activity.onAnswer(rowsRead);
+  }
+
+  @Override
+  public void onSlow(String sql, long nanos, long rowsRead) {
+    database.shard.onSlow(database.record, sql, nanos, rowsRead);
+  }
+
+  @Override
+  public List<String> replicas() {
+    return database.replicas();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.flotilla.protocol;
+
+import com.google.protobuf.Empty;
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.copy.Pages;
+import dev.flotilla.wire.read.Fetch;
+import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.ReadPlan;
+import dev.flotilla.wire.read.ReadReport;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
+import java.time.Duration;
+
+/** The calls that spread a hot database's reads. */
+public final class ReadCalls {
+  /**
+   * To any host. It writes nothing, so after any failure the query can go to the shard's leader.
+   */
+  public static final Method<Query, Answer> READ =
+      new Method<>(370, "read.query", Lane.REQUEST, Query.parser(), Answer.parser());
+
+  /** To a leader, which answers once a quorum has confirmed it since the question came. */
+  public static final Method<Question, News> ASK =
+      new Method<>(371, "read.ask", Lane.REQUEST, Question.parser(), News.parser());
+
+  /** To a leader, for at most {@link CopyCalls#MAX_PAGES}. */
+  public static final Method<Fetch, Pages> FETCH =
+      new Method<>(372, "read.fetch", Lane.BULK, Fetch.parser(), Pages.parser());
+
+  /** To a leader, which bills it. It must not be repeated. */
+  public static final Method<ReadReport, Empty> REPORT =
+      new Method<>(373, "read.report", Lane.REQUEST, ReadReport.parser(), Empty.parser());
+
+  /** One-way, from a leader to an edge. */
+  public static final Method<ReadPlan, Empty> PLAN =
+      new Method<>(374, "read.plan", Lane.REQUEST, ReadPlan.parser(), Empty.parser());
+
+  /** A leader repeats each plan this often, and an edge drops one that has missed two turns. */
+  public static final Duration PLAN_RENEWAL = Duration.ofSeconds(1);
+
+  private ReadCalls() {}
+}
