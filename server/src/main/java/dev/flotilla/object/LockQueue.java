@@ -20,6 +20,9 @@ final class LockQueue {
   /** Has let others pass, and so is not passed again. */
   private @Nullable Request passed;
 
+  /** How many requests that may keep the lock have had their turn. */
+  private long transactions;
+
   private volatile int size;
 
   /** For any thread. */
@@ -29,6 +32,7 @@ final class LockQueue {
 
   /** A request whose turn with the lock came to nothing goes {@code first}. */
   void add(Request request, boolean first) {
+    request.transactionsAtParking = transactions;
     if (first) {
       requests.addFirst(request);
     } else {
@@ -39,6 +43,9 @@ final class LockQueue {
 
   boolean remove(Request request) {
     boolean removed = requests.remove(request);
+    if (removed) {
+      countWait(request);
+    }
     size = requests.size();
     return removed;
   }
@@ -61,6 +68,14 @@ final class LockQueue {
     }
     Request next = requests.removeFirst();
     size = requests.size();
+    countWait(next);
+    if (!next.closesStream()) {
+      transactions++;
+    }
     return next;
+  }
+
+  private void countWait(Request request) {
+    request.transactionsAhead += transactions - request.transactionsAtParking;
   }
 }

@@ -92,6 +92,12 @@ final class Request {
   /** Whether it has waited for the lock for longer than it then had left. */
   boolean wasKeptWaiting;
 
+  /** How many requests that may keep the lock have got it while this one waited. */
+  long transactionsAhead;
+
+  /** The {@link LockQueue}'s count of those when it last began to wait. */
+  long transactionsAtParking;
+
   /** The version of its first commit that was handed to the log. */
   long firstCommit = NO_COMMIT;
 

@@ -60,6 +60,7 @@ final class SessionView implements Backing {
   private boolean hasWritten;
   private boolean isAwaited;
   private boolean wasKeptWaiting;
+  private long transactionsAhead;
   private long seenVersion;
   private long committedBytes;
   private boolean published;
@@ -90,7 +91,8 @@ final class SessionView implements Backing {
   }
 
   /** Says how its request has fared at the write lock. It holds until it is said again. */
-  void setQueueing(boolean isAwaited, boolean wasKeptWaiting) {
+  void setQueueing(boolean isAwaited, boolean wasKeptWaiting, long transactionsAhead) {
+    this.transactionsAhead = transactionsAhead;
     this.isAwaited = isAwaited;
     this.wasKeptWaiting = wasKeptWaiting;
   }
@@ -282,6 +284,11 @@ final class SessionView implements Backing {
   @Override
   public boolean wasKeptWaiting() {
     return wasKeptWaiting;
+  }
+
+  @Override
+  public long transactionsAhead() {
+    return transactionsAhead;
   }
 
   @Override

@@ -7,9 +7,14 @@ import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
+import java.util.function.Function;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.hrana.SqlError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +149,47 @@ class WriteLockTest extends OneDatabase {
     world.machine("a").resume();
 
     assertThat(world.await(write).getResults(0).getError().getCode()).isEqualTo("SQLITE_BUSY");
+  }
+
+  @Test
+  void oneThatRunsOutOfTimeBehindManyTransactionsIsToldSo() {
+    queueTransactions(20, Duration.ofMillis(80));
+    var last = rig.send(rig.open(database, "BEGIN IMMEDIATE").setPatienceMillis(2_000));
+
+    SqlError error = world.await(last).getResults(0).getError();
+
+    assertThat(error.getCode()).isEqualTo("SQLITE_BUSY");
+    assertThat(error.getMessage()).containsPattern("while \\d+ interactive transactions").contains("one batch");
+  }
+
+  /** Tasks take no time here, so this shows that a turn waits for no timer, and not for the last commit. */
+  @Test
+  void aTurnTakesUnderAMillisecondMoreThanTwoReadsWould() {
+    Duration think = Duration.ofMillis(80);
+    Duration read = timeOf(() -> IntStream.range(0, 100).forEach(_ -> rig.run(database, "SELECT 1"))).dividedBy(100);
+
+    Duration turn = timeOf(() -> world.await(queueTransactions(100, think))).dividedBy(100);
+
+    assertThat(rig.number(database, COUNT)).isEqualTo(100);
+    assertThat(turn.minus(think.plus(read).multipliedBy(2))).isLessThan(Duration.ofMillis(1));
+  }
+
+  private Duration timeOf(Runnable work) {
+    long startNanos = world.nanos();
+    work.run();
+    return Duration.ofNanos(world.nanos() - startNanos);
+  }
+
+  private CompletableFuture<?> queueTransactions(int count, Duration roundTrip) {
+    Loop loop = world.context("a").loop();
+    Function<Query.Builder, CompletableFuture<Answer>> sendLater =
+        query -> Futures.delay(loop, roundTrip).thenCompose(_ -> rig.send(query));
+    return Futures.all(
+        Stream.generate(() -> rig.send(rig.open(database, "BEGIN IMMEDIATE"))
+                    .thenCompose(it -> sendLater.apply(rig.open(database, INSERT).setBaton(it.getBaton())))
+                    .thenCompose(it -> sendLater.apply(rig.query(database, "COMMIT").setBaton(it.getBaton()))))
+            .limit(count)
+            .toList());
   }
 
   @Test

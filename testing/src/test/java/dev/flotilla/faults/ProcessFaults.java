@@ -8,7 +8,9 @@ import java.util.List;
 
 /** Faults of processes and their clocks. */
 final class ProcessFaults {
-  private static final Duration CLEAN_STOP = Duration.ofSeconds(20);
+  /** A stop waits for the requests under way, and one of those may wait 30 s for a lock. */
+  private static final Duration CLEAN_STOP = Duration.ofSeconds(45);
+
   private static final List<Long> JUMPS_SECONDS = List.of(3L, 90L, 6 * 3_600L);
 
   private ProcessFaults() {}

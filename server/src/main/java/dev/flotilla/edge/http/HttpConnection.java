@@ -143,6 +143,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
     return state != State.IDLE;
   }
 
+  @Override
+  public void onStopping(StopPhase phase) {
+    if (phase == StopPhase.CUT_OFF && !isBusy()) {
+      close();
+    }
+  }
+
   private boolean speaksHttp() {
     return occupant == this;
   }

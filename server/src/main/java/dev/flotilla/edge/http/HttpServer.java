@@ -26,10 +26,12 @@ public final class HttpServer {
   /** In a stop, the time for connections that were in the listener's queue to arrive. */
   private static final Duration ARRIVALS = Duration.ofSeconds(1);
 
-  /** Then the most for clients to use or drop their connections, and then for the last request. */
+  /** Then the most for clients to use or drop their connections. */
   private static final Duration NOTICE = Duration.ofSeconds(4);
 
-  private static final Duration LAST_REQUEST = Duration.ofSeconds(4);
+  /** A request is answered within this long of the end of its time. */
+  private static final Duration LAST_ANSWER = Duration.ofSeconds(5);
+
   private static final Duration STOP_POLL = Duration.ofMillis(50);
 
   private final NodeContext context;
@@ -85,14 +87,16 @@ public final class HttpServer {
    */
   public CompletableFuture<Void> finish() {
     stopping = true;
+    Duration request = Duration.ofMillis(context.limits().requestMillis());
     return Futures.delay(loop(), ARRIVALS)
-        .thenCompose(_ -> untilNone(_ -> true, NOTICE, /* isLastCall= */ false))
-        .thenCompose(_ -> untilNone(Occupant::isBusy, LAST_REQUEST, /* isLastCall= */ true))
+        .thenCompose(_ -> untilNone(_ -> true, NOTICE, StopPhase.NOTICE))
+        .thenCompose(_ -> untilNone(Occupant::isBusy, request, StopPhase.LAST_CALL))
+        .thenCompose(_ -> untilNone(Occupant::isBusy, request.plus(LAST_ANSWER), StopPhase.CUT_OFF))
         .thenRun(() -> {});
   }
 
   private CompletableFuture<Boolean> untilNone(
-      Predicate<Occupant> kind, Duration patience, boolean isLastCall) {
+      Predicate<Occupant> kind, Duration patience, StopPhase phase) {
     return Futures.poll(
         loop(),
         STOP_POLL,
@@ -100,7 +104,7 @@ public final class HttpServer {
         () -> {
           List<Occupant> occupants =
               connections.all().stream().map(HttpConnection::occupant).toList();
-          occupants.forEach(it -> it.onStopping(isLastCall));
+          occupants.forEach(it -> it.onStopping(phase));
           return occupants.stream().noneMatch(kind);
         });
   }

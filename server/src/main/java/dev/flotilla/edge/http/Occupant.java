@@ -15,12 +15,8 @@ public interface Occupant {
   /** Whether the server's exit would now cost the client an answer. */
   boolean isBusy();
 
-  /**
-   * The server is stopping, and says so again and again.
-   *
-   * @param isLastCall what the client keeps open is no longer worth waiting for
-   */
-  default void onStopping(boolean isLastCall) {}
+  /** The server is stopping, and says so again and again. */
+  void onStopping(StopPhase phase);
 
   /** Closes the connection, and gives the reason if the client could be expecting one. */
   void dismiss(Failure reason);

@@ -144,6 +144,17 @@ final class Conversation implements SocketStream.Gate {
     return !streams.isEmpty();
   }
 
+  List<SocketStream> streamsInUse() {
+    return unclosed.stream().filter(SocketStream::isInUse).toList();
+  }
+
+  /** Whether the message closes its stream, or runs on one that the client has closed since. */
+  boolean isOnClosedStream(ClientMessage message) {
+    return message instanceof ClientMessage.Request(_, SocketOperation operation)
+        && (operation instanceof SocketOperation.CloseStream
+            || (operation instanceof SocketOperation.Run(int stream, _) && !streams.containsKey(stream)));
+  }
+
   /** Whether a batch has run whose caller may not know it, since its cursor is still open. */
   boolean hasCursorThatRan() {
     return cursors.values().stream().anyMatch(Cursor::hasRun);

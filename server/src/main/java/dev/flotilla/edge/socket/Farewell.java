@@ -1,21 +1,25 @@
 package dev.flotilla.edge.socket;
 
+import dev.flotilla.edge.http.StopPhase;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the moment to close a WebSocket at a clean stop. Hrana cannot ask a client to send no more,
- * but one that waits for its answers mostly does not. So those are held back for a moment, and if
- * it has then nothing running and nothing open, they leave together with the close.
+ * but a caller that waits for its answer does not. So each caller's last answer is held back for a
+ * moment, while the answers within transactions pass. Once all callers have so come to rest, their
+ * answers leave together with the close.
  */
 final class Farewell {
   /** Longer than a round trip, so that what the client sent before it began to wait has arrived. */
   private static final Duration HOLD = Duration.ofMillis(250);
 
-  /**
-   * Nothing is held this long after the last call began, since the process exits a second later.
-   */
+  /** The last call begins with a hold of up to this long, for callers that overlap. */
   private static final Duration LAST_HOLD = Duration.ofSeconds(3);
 
   private final Loop loop;
@@ -23,11 +27,15 @@ final class Farewell {
   private final BooleanSupplier isQuiet;
   private final Runnable close;
   private final Runnable flush;
+  private final Queue<Runnable> held = new ArrayDeque<>(0);
 
-  private boolean isDue;
-  private boolean isLastCall;
+  private @Nullable StopPhase phase;
   private long lastCallNanos;
   private boolean holds;
+  private boolean releases;
+
+  /** The streams that outlasted the last hold. Later ones are not waited for, or it would never end. */
+  private @Nullable List<SocketStream> awaited;
 
   /** {@code isQuiet} says that each message has its reply, or will never be run. */
   Farewell(
@@ -43,65 +51,95 @@ final class Farewell {
     this.flush = flush;
   }
 
-  /** At the last call, a client that is idle or keeps streams open has to go too. */
-  void onStopping(boolean lastCall) {
-    isDue = true;
-    if (!isLastCall) {
+  void onStopping(StopPhase now) {
+    if (!isLastCall()) {
       lastCallNanos = loop.nanoTime();
     }
-    isLastCall = lastCall;
-    if (!hasTime()) {
-      // It may never be quiet by itself, and the exit would leave a COMMIT's outcome unknown.
-      conversation.freeze();
-    }
-    if (lastCall) {
+    phase = now;
+    if (isInLastHold()) {
       hold();
+    } else if (isLastCall()) {
+      freezeIfDue();
       if (!holds) {
         release();
       }
     }
   }
 
-  /** Call it before a result that the client is sure to wait for is written. */
-  void beforeResult() {
-    if (isDue && mayEndStreams()) {
+  /** Call it before a result is written that its caller waits for, and sends nothing after. */
+  void beforeLastResult() {
+    if (isDue()) {
       hold();
     }
   }
 
+  /** Runs a write now, or when the hold ends. */
+  void writeInTurn(Runnable write) {
+    if (holds) {
+      held.add(write);
+    } else {
+      write.run();
+    }
+  }
+
   boolean isDue() {
-    return isDue;
+    return phase != null;
   }
 
-  /** Whether frames are to be written without a flush. */
-  boolean holdsFrames() {
-    return holds;
+  /** Whether frames are to be written without a flush, so that the client reads them at once. */
+  boolean gathersFrames() {
+    return releases;
   }
 
-  private boolean mayEndStreams() {
-    return isLastCall || !conversation.hasStreams();
+  private boolean isLastCall() {
+    return isDue() && phase != StopPhase.NOTICE;
   }
 
-  private boolean hasTime() {
-    return !isLastCall || loop.nanoTime() - lastCallNanos < LAST_HOLD.toNanos();
+  private boolean isInLastHold() {
+    return phase == StopPhase.LAST_CALL && loop.nanoTime() - lastCallNanos < LAST_HOLD.toNanos();
+  }
+
+  /** It may never be quiet by itself, and the exit would leave a COMMIT's outcome unknown. */
+  private void freezeIfDue() {
+    if (awaited == null) {
+      awaited = conversation.streamsInUse();
+    }
+    if (phase == StopPhase.CUT_OFF || awaited.stream().noneMatch(SocketStream::isInUse)) {
+      conversation.freeze();
+    }
+  }
+
+  private boolean isAtRest() {
+    boolean mayEndStreams =
+        conversation.isFrozen()
+            || !conversation.hasStreams()
+            || (isLastCall() && conversation.streamsInUse().isEmpty());
+    boolean mayEndCursors = phase == StopPhase.CUT_OFF || !conversation.hasCursorThatRan();
+    return isQuiet.getAsBoolean() && mayEndStreams && mayEndCursors;
   }
 
   private void hold() {
-    if (!holds && hasTime()) {
+    if (!holds) {
       holds = true;
       loop.schedule(HOLD, this::release);
     }
   }
 
   private void release() {
-    if (isQuiet.getAsBoolean() && mayEndStreams() && !conversation.hasCursorThatRan()) {
-      close.run();
-    } else if (isLastCall && hasTime() && !conversation.hasStreams()) {
-      // Queries that overlap come to rest only if no caller hears before the last one can.
+    boolean isAtRest = isAtRest();
+    if (!isAtRest && isInLastHold()) {
       loop.schedule(HOLD, this::release);
       return;
     }
     holds = false;
+    releases = true;
+    while (!held.isEmpty()) {
+      held.remove().run();
+    }
+    if (isAtRest) {
+      close.run();
+    }
+    releases = false;
     flush.run();
   }
 }

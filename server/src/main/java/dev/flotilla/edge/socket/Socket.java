@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Occupant;
+import dev.flotilla.edge.http.StopPhase;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Encoding;
@@ -58,6 +59,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** With this much for the client to take, its streams send no further pipeline. */
   private static final int BACKED_UP_BYTES = 1 << 20;
+
+  /** {@code isLast} says that the client has closed the stream that the message answers. */
+  private record Outgoing(ServerMessage message, boolean isLast) {}
 
   private final NodeContext context;
   private final Budget budget;
@@ -202,8 +206,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   @Override
-  public void onStopping(boolean isLastCall) {
-    farewell.onStopping(isLastCall);
+  public void onStopping(StopPhase phase) {
+    farewell.onStopping(phase);
   }
 
   /**
@@ -212,9 +216,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
    * connection.
    */
   private void sayGoodbye() {
+    if (conversation.hasCursorThatRan()) {
+      // Only each request's own error can then say that it was not run.
+      conversation.end();
+      close(WebSocketCloseStatus.SERVICE_RESTART, "this edge is stopping");
+      return;
+    }
     Failure reason =
         Code.UNAVAILABLE.because("this edge is stopping; no request that is unanswered was run");
-    var _ = send(new ServerMessage.HelloError(Conversation.error(reason)));
+    var _ = send(new ServerMessage.HelloError(Conversation.error(reason)), /* mayPass= */ false);
     close(WebSocketCloseStatus.SERVICE_RESTART, reason.getMessage());
   }
 
@@ -232,7 +242,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (unwrittenBytes == 0) {
       activeNanos = context.loop().nanoTime();
     }
-    CompletableFuture<CompletableFuture<ServerMessage>> received =
+    CompletableFuture<CompletableFuture<Outgoing>> received =
         inbound
             .thenCompose(_ -> budget.decode(size, () -> encoding.readMessage(bytes)))
             .thenApply(this::receive);
@@ -245,29 +255,34 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         .thenRun(() -> inflow.countUnanswered(-1, -size));
   }
 
-  private CompletableFuture<ServerMessage> receive(ClientMessage message) {
+  private CompletableFuture<Outgoing> receive(ClientMessage message) {
     if (closing) {
       throw Code.UNAVAILABLE.because("the socket is closing");
     }
-    return conversation.receive(message);
+    return conversation.receive(message).thenApply(reply -> new Outgoing(reply, conversation.isOnClosedStream(message)));
   }
 
-  private CompletableFuture<Void> reply(ServerMessage message) {
+  private CompletableFuture<Void> reply(Outgoing reply) {
+    ServerMessage message = reply.message();
     if (!closing && unwrittenBytes > Budget.SMALL_BYTES) {
       budget.checkRoomForAnswer(conversation.account(), message.sizeBytes(), unwrittenBytes);
     }
-    if (message instanceof ServerMessage.Ran) {
-      farewell.beforeResult();
+    if (reply.isLast() && message instanceof ServerMessage.Ran) {
+      farewell.beforeLastResult();
     }
-    CompletableFuture<Void> taken = send(message);
+    CompletableFuture<Void> taken = send(message, /* mayPass= */ !reply.isLast());
     if (message instanceof ServerMessage.HelloError rejection) {
       close(WebSocketCloseStatus.POLICY_VIOLATION, rejection.error().getMessage());
     }
     return taken;
   }
 
-  /** Completes once the client has taken the message, or never will. */
-  private CompletableFuture<Void> send(ServerMessage message) {
+  /**
+   * Completes once the client has taken the message, or never will.
+   *
+   * @param mayPass it goes ahead of what a {@link Farewell} holds back
+   */
+  private CompletableFuture<Void> send(ServerMessage message, boolean mayPass) {
     if (closing) {
       return completedFuture(null);
     }
@@ -281,7 +296,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         outbound
             .thenCompose(_ -> encoded)
             .thenAccept(write -> {
-              write.get().addListener(_ -> taken.complete(null));
+              Runnable deliver = () -> write.get().addListener(_ -> taken.complete(null));
+              if (mayPass) {
+                deliver.run();
+              } else {
+                farewell.writeInTurn(deliver);
+              }
               pingIfDue();
             })
             .exceptionally(thrown -> {
@@ -309,7 +329,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void write(WebSocketFrame frame) {
-    var _ = hold(frame).get();
+    farewell.writeInTurn(hold(frame)::get);
   }
 
   /** Charges a frame until the client has taken it. The result, which must be called, writes it. */
@@ -324,7 +344,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
     return () -> {
       conversation.unread.onWritten(size);
-      return (farewell.holdsFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
+      return (farewell.gathersFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
           .addListener(_ -> {
             unwrittenBytes -= size;
             budget.releaseAnswer(account, size);

@@ -3,6 +3,7 @@ package dev.flotilla.edge.socket;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.query.Access;
@@ -70,6 +71,7 @@ final class SocketStream {
   private boolean busy;
   private Route answeredBy = Route.getDefaultInstance();
   private long answeredBytes;
+  private long answeredNanos;
   private long keepAliveNanos;
   private boolean hasReminder;
   private @Nullable Failure lost;
@@ -127,6 +129,13 @@ final class SocketStream {
 
   boolean isIdle() {
     return !busy && waiting.isEmpty();
+  }
+
+  /** Whether it has work, or may be in a transaction, which would end at its idle limit. */
+  boolean isInUse() {
+    NodeContext context = clientLoop.context();
+    long idleNanos = context.loop().nanoTime() - answeredNanos;
+    return !isIdle() || (!baton.isEmpty() && idleNanos < MILLISECONDS.toNanos(context.limits().idleTransactionMillis()));
   }
 
   /** It cannot fail: a host ends a stream that it hears no more of. */
@@ -229,6 +238,7 @@ final class SocketStream {
           baton = EncodedResult.batonIn(result.answer());
           answeredBy = result.database();
           answeredBytes += result.answer().size();
+          answeredNanos = clientLoop.context().loop().nanoTime();
           putOffKeepAlive(halfIdleLimit());
           return results;
         })

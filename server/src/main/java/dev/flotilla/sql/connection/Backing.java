@@ -98,6 +98,11 @@ public interface Backing extends DiskUser {
     return false;
   }
 
+  /** How many interactive transactions have got the write lock while the pipeline waited for it. */
+  default long transactionsAhead() {
+    return 0;
+  }
+
   /** What keeps the database from growing, or from being written but for deletes; or null. */
   @Nullable Restriction restriction();
 

@@ -163,7 +163,7 @@ final class Execution {
 
   private static void checkPatience(PipelineTerms terms) {
     if (terms.isOutOfTime()) {
-      throw PipelineTerms.lockedOut();
+      throw terms.lockedOut();
     }
     terms.checkBeforeStatement();
   }

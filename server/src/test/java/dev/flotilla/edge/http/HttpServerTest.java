@@ -135,6 +135,28 @@ class HttpServerTest {
   }
 
   @Test
+  void andForASlowRequest() {
+    rig.peers.queryTime = Duration.ofSeconds(25);
+    wire.send(query("slow"));
+    CompletableFuture<Void> finished = rig.stop();
+    wire.runFor(Duration.ofSeconds(24));
+    assertThat(finished).isNotDone();
+
+    assertThat(wire.receive().status()).isEqualTo(200);
+    wire.runFor(Duration.ofMillis(100));
+    assertThat(finished).isDone();
+  }
+
+  @Test
+  void butTakesNoRequestThatItsExitCouldCutOff() {
+    CompletableFuture<Void> finished = rig.stop();
+    wire.runFor(Duration.ofMillis(5_100));
+
+    assertThat(finished).isDone();
+    assertThat(wire.channel.isOpen()).isFalse();
+  }
+
+  @Test
   void aDownloadWhoseClientLeftBeforeItBeganIsClosed() {
     CompletableFuture<Response> answer = new CompletableFuture<>();
     CompletableFuture<Void> closed = new CompletableFuture<>();

@@ -340,16 +340,63 @@ class SocketTest {
   void aCleanStopWaitsForARequestUnderWay() {
     greet();
     rig.peers.queryTime = Duration.ofSeconds(7);
-    send(OPEN, execute("a"));
+    send(OPEN, execute("a"), CLOSE_STREAM);
     receive();
     var stopped = rig.stop();
 
     wire.runFor(Duration.ofSeconds(6));
     assertThat(stopped).isNotDone();
     wire.runFor(Duration.ofSeconds(2));
-    assertThat(receive().get("type").asText()).isEqualTo("response_ok");
+    assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
     assertGoodbye();
     assertThat(stopped).isCompleted();
+  }
+
+  @Test
+  void andForATransactionThatGoesOn() {
+    greet();
+    rig.peers.batonMark = BatonMarks.WRITING;
+    send(OPEN, execute("BEGIN IMMEDIATE"));
+    receive(2);
+    var stopped = rig.stop();
+    useStreamFor(25);
+
+    send(execute("COMMIT"), CLOSE_STREAM);
+    assertThat(receive(2)).noneMatch(reply -> reply.has("error"));
+    assertGoodbye();
+    wire.runFor(Duration.ofMillis(100));
+    assertThat(stopped).isCompleted();
+  }
+
+  @Test
+  void butNotForAStreamThatIsIdleForLongerThanATransactionMayBe() {
+    greet();
+    send(OPEN, execute("a"));
+    receive(2);
+    var stopped = rig.stop();
+    wire.runFor(Duration.ofMillis(10_100));
+
+    assertThat(stopped).isCompleted();
+    assertGoodbye();
+  }
+
+  @Test
+  void aCallerThatIsDoneWaitsWhileAnotherFinishesItsTransaction() {
+    greet();
+    var _ = rig.stop();
+    wire.runFor(Duration.ofMillis(4_900));
+    send(OPEN, execute("BEGIN"), on(2, OPEN), on(2, execute("BEGIN")));
+    receive(4);
+    wire.runFor(Duration.ofMillis(200));
+
+    send(execute("COMMIT"), CLOSE_STREAM);
+    wire.runFor(Duration.ofSeconds(1));
+    send(on(2, execute("INSERT")));
+    assertThat(receive().get("request_id").asInt()).isEqualTo(lastId);
+    send(on(2, execute("COMMIT")), on(2, CLOSE_STREAM));
+
+    assertThat(receive(4)).noneMatch(reply -> reply.has("error"));
+    assertGoodbye();
   }
 
   @Test
@@ -535,18 +582,16 @@ class SocketTest {
     send(OPEN, execute("BEGIN"));
     receive(2);
     var _ = rig.stop();
+    useStreamFor(30);
     rig.peers.queryTime = Duration.ofSeconds(20);
     send(on(2, OPEN), on(2, execute("waits for the lock")));
-    wire.runFor(Duration.ofMillis(8_800));
+    wire.runFor(Duration.ofMillis(5_800));
 
     rig.peers.queryTime = Duration.ofSeconds(1);
     send(execute("COMMIT"));
-    wire.runFor(Duration.ofMillis(100));
-
-    List<String> begun = List.copyOf(statements());
     wire.runFor(Duration.ofSeconds(15));
 
-    assertThat(begun).as("what was begun too late to be answered").doesNotContain("COMMIT");
+    assertThat(statements()).as("what was begun too late to be answered").doesNotContain("COMMIT");
   }
 
   @Test
@@ -556,24 +601,27 @@ class SocketTest {
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     var stopped = rig.stop();
-    rig.peers.queryTime = Duration.ofMillis(8_500);
+    useStreamFor(30);
+    queries.clear();
+    int before = lastId;
+    rig.peers.queryTime = Duration.ofMillis(5_500);
     send(on(2, OPEN), on(2, execute("waits for the lock")));
     send(on(2, execute("COMMIT")), on(2, CLOSE_STREAM));
     wire.runFor(Duration.ofSeconds(1));
     rig.peers.queryTime = Duration.ofSeconds(2);
-    wire.runFor(Duration.ofMillis(7_200));
-    assertThat(queries.getLast().getBaton()).isEqualTo("w.baton-1");
+    wire.runFor(Duration.ofMillis(4_200));
+    assertThat(queries.getLast().getBaton()).startsWith(BatonMarks.WRITING);
     assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
 
     send(on(3, OPEN), on(3, execute("too late")), on(3, CLOSE_STREAM));
-    wire.runFor(Duration.ofMillis(600));
+    wire.runFor(Duration.ofMillis(700));
 
     assertThat(stopped).isCompleted();
     assertThat(receive(5))
-        .extracting(reply -> reply.get("request_id") + " " + reply.at("/error/code").asText())
-        .containsExactly("3 ", "7 ", "4 ", "5 STREAM_EXPIRED", "6 ");
+        .extracting(reply -> reply.get("request_id").asInt() - before + " " + reply.at("/error/code").asText())
+        .containsExactly("1 ", "5 ", "2 ", "3 STREAM_EXPIRED", "4 ");
     assertGoodbye();
-    assertThat(statements()).containsExactly("BEGIN IMMEDIATE", "waits for the lock");
+    assertThat(statements()).containsExactly("waits for the lock");
     wire.runFor(Duration.ofSeconds(3));
   }
 
@@ -583,7 +631,7 @@ class SocketTest {
     var stopped = rig.stop();
     wire.runFor(Duration.ofMillis(4_900));
     rig.peers.queryTime = Duration.ofMillis(300);
-    for (int stream = 1; stream <= 38; stream++) {
+    for (int stream = 1; stream <= 42; stream++) {
       send(on(stream, OPEN), on(stream, execute("INSERT")), on(stream, CLOSE_STREAM));
       wire.runFor(Duration.ofMillis(100));
     }
@@ -598,20 +646,19 @@ class SocketTest {
   }
 
   @Test
-  @ExpectedToFail("what the client heard before the exit")
-  void evenIfOneOfThemOutlastsTheStop() {
+  void aSlowRequestIsAnsweredAndSoAreThoseBesideIt() {
     greet();
-    rig.peers.queryTime = Duration.ofSeconds(12);
+    rig.peers.queryTime = Duration.ofSeconds(25);
     send(OPEN, execute("slow"), CLOSE_STREAM);
-    var _ = rig.stop();
+    var stopped = rig.stop();
     wire.runFor(Duration.ofMillis(8_500));
-    send(on(2, OPEN), on(2, execute("held back")), on(2, CLOSE_STREAM));
-    wire.runFor(Duration.ofMillis(450));
-    wire.channel.close();
-    String heard = wire.awaitClose();
-    wire.runFor(Duration.ofSeconds(10));
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(on(2, OPEN), on(2, execute("later")), on(2, CLOSE_STREAM));
+    wire.runFor(Duration.ofSeconds(16));
+    assertThat(stopped).isNotDone();
 
-    assertThat(heard).as("what the client heard before the exit").contains("UNAVAILABLE");
+    assertThat(receive(6)).noneMatch(reply -> reply.has("error"));
+    assertGoodbye();
   }
 
   @Test
@@ -628,6 +675,8 @@ class SocketTest {
     send("{'type':'fetch_cursor','cursor_id':2,'max_count':9}");
     assertThat(receive().at("/response/done").asBoolean()).isTrue();
     wire.runFor(Duration.ofMillis(200));
+    wire.runFor(Duration.ofSeconds(11));
+    assertThat(stopped).isNotDone();
     send("{'type':'close_cursor','cursor_id':2}", open);
 
     assertThat(receive().at("/response/type").asText()).isEqualTo("close_cursor");
@@ -636,22 +685,31 @@ class SocketTest {
   }
 
   @Test
-  @ExpectedToFail("what the client heard before the exit")
   void aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun() {
     greet();
     send(
         OPEN,
         "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}");
     receive(2);
-    var _ = rig.stop();
-    wire.runFor(Duration.ofMillis(8_500));
-    send(on(2, OPEN), on(2, execute("held back")), on(2, CLOSE_STREAM));
-    wire.runFor(Duration.ofMillis(450));
-    wire.channel.close();
-    String heard = wire.awaitClose();
-    wire.runFor(Duration.ofSeconds(10));
+    var stopped = rig.stop();
+    wire.runFor(Duration.ofSeconds(11));
+    send(on(2, OPEN), on(2, execute("held back")));
+    wire.runFor(Duration.ofSeconds(25));
 
-    assertThat(heard).as("what the client heard before the exit").contains("UNAVAILABLE");
+    assertThat(stopped).isCompleted();
+    assertThat(receive(2).getLast().at("/error/code").asText()).isEqualTo("UNAVAILABLE");
+    assertThat(takeFrame(CLOSE).toStringUtf8()).contains("stopping").doesNotContain("was run");
+    assertThat(statements()).doesNotContain("held back");
+  }
+
+  /** Keeps stream 1 from its idle limit. */
+  private void useStreamFor(int seconds) {
+    long endNanos = rig.world.nanos() + Duration.ofSeconds(seconds).toNanos();
+    for (int left = seconds - 5; left >= 0; left -= 5) {
+      send(execute("INSERT"));
+      assertThat(receive().get("type").asText()).isEqualTo("response_ok");
+      wire.runFor(Duration.ofNanos(endNanos - rig.world.nanos()).minusSeconds(left));
+    }
   }
 
   private void assertGoodbye() {
