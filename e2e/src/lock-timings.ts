@@ -9,8 +9,8 @@ import { ok } from "./support/http.js";
 import { times } from "./support/wait.js";
 
 const CLIENTS = 8;
-const TURNS = 2_000;
-const WARM_UP_ROUNDS = 3;
+const TURNS = 1_000;
+const WARM_UP_ROUNDS = 2;
 
 const execute = (sql: string) => ({ type: "execute", stmt: { sql } });
 const cluster = await Cluster.start("lock-timings");

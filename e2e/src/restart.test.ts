@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { createClient } from "@libsql/client";
+import { createClient, type Client } from "@libsql/client";
 import { Cluster } from "./support/cluster.js";
 import { eventually, times } from "./support/wait.js";
 import { LOG_TABLE } from "./support/writers.js";
@@ -60,12 +60,26 @@ it("a WebSocket's queries are answered until its edge refuses the next socket", 
   const url = database.url(cluster.edgeAt(node)).replace("http", "ws");
   let written = 0;
 
-  const callers = [1, 1, 4].flatMap((count) => {
+  const insert = "INSERT INTO log DEFAULT VALUES";
+  const alone = (client: Client) => client.execute(insert);
+  const interactively = async (client: Client) => {
+    const transaction = await client.transaction("write");
+    await transaction.execute(insert);
+    await transaction.commit();
+  };
+
+  const sockets = [
+    { count: 1, write: alone },
+    { count: 1, write: alone },
+    { count: 4, write: alone },
+    { count: 4, write: interactively },
+  ];
+  const callers = sockets.flatMap(({ count, write }) => {
     const client = createClient({ url, authToken: database.token });
     return Array.from({ length: count }, () =>
       assert.rejects(async () => {
         for (;;) {
-          await client.execute("INSERT INTO log DEFAULT VALUES");
+          await write(client);
           written++;
         }
       }, wasRefused),
