@@ -21,6 +21,22 @@ Six `@libsql/client`s with 20 callers in all, each sending one insert after anot
 | The last answers in one write with a close frame | 20. The library gives its caller the answer before it sees the close. |
 | The same, with a `hello_error` between them | 0 |
 
+**Second fix: the exit waits, and transactions finish.** An edge exited after 9 s, though a request may take 30, and at 5 s it closed a socket between two statements of a transaction.
+Holding answers could not bring callers in transactions to rest, because it held the answers that they needed to go on.
+
+- Only a caller's last answer is held now, which is one on a stream that the client has closed. The others pass it.
+- A stream that has been used within the idle limit of a transaction is waited for, until 35 s. Requests that run then have 35 s more.
+- Idle HTTP connections are closed before the last wait. Before, one could begin a request just as another loop let the process exit.
+- Beside a cursor that stays open, each request that was held back gets its own error.
+
+`SocketTest.andForATransactionThatGoesOn`, `aCallerThatIsDoneWaitsWhileAnotherFinishesItsTransaction`, `aSlowRequestIsAnsweredAndSoAreThoseBesideIt` and `HttpServerTest.andForASlowRequest` show these.
+The cost is a longer stop for an edge that has such work.
+
+| Set aside, by reasoning | Why |
+|---|---|
+| Wait for every open stream until 35 s | A socket whose transactions always overlap would hold every stop for that long. Only those open at 8 s are waited for. |
+| Advertise a short `Keep-Alive` time | Node's `fetch` already drops a connection after 4 idle seconds, and clients that ignore the header gain nothing. Those that heed it would pay a handshake after each pause, all year. |
+
 **What is left, and why no fix is possible.**
 
 - A request can cross the close of a connection that was idle, over HTTP or WebSocket. A process that exits must close it at some moment, and the client learns of that one trip later.

@@ -296,7 +296,8 @@ final class Engine {
     // One that ends a transaction and may leave the next one open queues again between the two.
     boolean yields = request.connection.isWriting() && parked.size() > 0 && !request.closesStream();
     request.connection.beginTurn(version, /* mayWrite= */ !yields);
-    request.connection.setQueueing(request.granted, request.wasKeptWaiting, request.transactionsAhead);
+    request.connection.setQueueing(
+        request.granted, request.wasKeptWaiting, request.transactionsAhead);
     return Math.min(version.number, pages.stored().number);
   }
 

@@ -3,17 +3,17 @@ package dev.flotilla.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
-import java.util.function.Function;
-import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.Futures;
-import dev.flotilla.wire.hrana.SqlError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -159,14 +159,21 @@ class WriteLockTest extends OneDatabase {
     SqlError error = world.await(last).getResults(0).getError();
 
     assertThat(error.getCode()).isEqualTo("SQLITE_BUSY");
-    assertThat(error.getMessage()).containsPattern("while \\d+ interactive transactions").contains("one batch");
+    assertThat(error.getMessage())
+        .containsPattern("while \\d+ interactive transactions")
+        .contains("one batch");
   }
 
-  /** Tasks take no time here, so this shows that a turn waits for no timer, and not for the last commit. */
+  /**
+   * Tasks take no time here, so this shows that a turn waits for no timer, and not for the last
+   * commit.
+   */
   @Test
   void aTurnTakesUnderAMillisecondMoreThanTwoReadsWould() {
     Duration think = Duration.ofMillis(80);
-    Duration read = timeOf(() -> IntStream.range(0, 100).forEach(_ -> rig.run(database, "SELECT 1"))).dividedBy(100);
+    Duration read =
+        timeOf(() -> IntStream.range(0, 100).forEach(_ -> rig.run(database, "SELECT 1")))
+            .dividedBy(100);
 
     Duration turn = timeOf(() -> world.await(queueTransactions(100, think))).dividedBy(100);
 
@@ -185,9 +192,12 @@ class WriteLockTest extends OneDatabase {
     Function<Query.Builder, CompletableFuture<Answer>> sendLater =
         query -> Futures.delay(loop, roundTrip).thenCompose(_ -> rig.send(query));
     return Futures.all(
-        Stream.generate(() -> rig.send(rig.open(database, "BEGIN IMMEDIATE"))
-                    .thenCompose(it -> sendLater.apply(rig.open(database, INSERT).setBaton(it.getBaton())))
-                    .thenCompose(it -> sendLater.apply(rig.query(database, "COMMIT").setBaton(it.getBaton()))))
+        Stream.generate(() ->
+                rig.send(rig.open(database, "BEGIN IMMEDIATE"))
+                    .thenCompose(
+                        it -> sendLater.apply(rig.open(database, INSERT).setBaton(it.getBaton())))
+                    .thenCompose(it ->
+                        sendLater.apply(rig.query(database, "COMMIT").setBaton(it.getBaton()))))
             .limit(count)
             .toList());
   }

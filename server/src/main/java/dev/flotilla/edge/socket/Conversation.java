@@ -152,7 +152,8 @@ final class Conversation implements SocketStream.Gate {
   boolean isOnClosedStream(ClientMessage message) {
     return message instanceof ClientMessage.Request(_, SocketOperation operation)
         && (operation instanceof SocketOperation.CloseStream
-            || (operation instanceof SocketOperation.Run(int stream, _) && !streams.containsKey(stream)));
+            || (operation instanceof SocketOperation.Run(int stream, _)
+                && !streams.containsKey(stream)));
   }
 
   /** Whether a batch has run whose caller may not know it, since its cursor is still open. */

@@ -34,7 +34,9 @@ final class Farewell {
   private boolean holds;
   private boolean releases;
 
-  /** The streams that outlasted the last hold. Later ones are not waited for, or it would never end. */
+  /**
+   * The streams that outlasted the last hold. Later ones are not waited for, or it would never end.
+   */
   private @Nullable List<SocketStream> awaited;
 
   /** {@code isQuiet} says that each message has its reply, or will never be run. */

@@ -259,7 +259,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (closing) {
       throw Code.UNAVAILABLE.because("the socket is closing");
     }
-    return conversation.receive(message).thenApply(reply -> new Outgoing(reply, conversation.isOnClosedStream(message)));
+    return conversation
+        .receive(message)
+        .thenApply(reply -> new Outgoing(reply, conversation.isOnClosedStream(message)));
   }
 
   private CompletableFuture<Void> reply(Outgoing reply) {
@@ -329,7 +331,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void write(WebSocketFrame frame) {
-    farewell.writeInTurn(hold(frame)::get);
+    Supplier<ChannelFuture> write = hold(frame);
+    farewell.writeInTurn(() -> {
+      var _ = write.get();
+    });
   }
 
   /** Charges a frame until the client has taken it. The result, which must be called, writes it. */

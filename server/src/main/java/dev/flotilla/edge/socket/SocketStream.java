@@ -135,7 +135,9 @@ final class SocketStream {
   boolean isInUse() {
     NodeContext context = clientLoop.context();
     long idleNanos = context.loop().nanoTime() - answeredNanos;
-    return !isIdle() || (!baton.isEmpty() && idleNanos < MILLISECONDS.toNanos(context.limits().idleTransactionMillis()));
+    return !isIdle()
+        || (!baton.isEmpty()
+            && idleNanos < MILLISECONDS.toNanos(context.limits().idleTransactionMillis()));
   }
 
   /** It cannot fail: a host ends a stream that it hears no more of. */

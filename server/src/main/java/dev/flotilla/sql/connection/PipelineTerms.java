@@ -198,8 +198,12 @@ public final class PipelineTerms {
     long ahead = backing.transactionsAhead();
     return SQLITE_BUSY.because(
         ahead > 1
-            ? ("database is locked: this request ran out of time while %s interactive transactions had the write lock before it. Each keeps the lock over its client's round trips, and they come faster than that; send each as one batch").formatted(ahead)
-            : "database is locked: another stream held the write lock until this request ran out of time");
+            ? ("database is locked: this request ran out of time while %s interactive transactions"
+                    + " had the write lock before it. Each keeps the lock over its client's round"
+                    + " trips, and they come faster than that; send each as one batch")
+                .formatted(ahead)
+            : "database is locked: another stream held the write lock until this request ran out of"
+                + " time");
   }
 
   private void checkInterrupt() {

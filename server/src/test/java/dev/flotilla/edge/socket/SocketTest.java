@@ -618,7 +618,8 @@ class SocketTest {
 
     assertThat(stopped).isCompleted();
     assertThat(receive(5))
-        .extracting(reply -> reply.get("request_id").asInt() - before + " " + reply.at("/error/code").asText())
+        .extracting(reply ->
+            reply.get("request_id").asInt() - before + " " + reply.at("/error/code").asText())
         .containsExactly("1 ", "5 ", "2 ", "3 STREAM_EXPIRED", "4 ");
     assertGoodbye();
     assertThat(statements()).containsExactly("waits for the lock");

@@ -122,7 +122,9 @@ final class Transactions {
       fromPool(draft, draft::overSocket);
     } else {
       Sql begin = draw < 95 ? BEGIN : BEGIN_IMMEDIATE;
-      fromPool(draft, () -> draft.interactive(begin, Transactions::think, draft.writes(), Transactions::think));
+      fromPool(
+          draft,
+          () -> draft.interactive(begin, Transactions::think, draft.writes(), Transactions::think));
     }
   }
 
