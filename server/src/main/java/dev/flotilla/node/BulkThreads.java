@@ -6,23 +6,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
- * The libraries' threads that want a core for seconds on end: the JVM's second compiler, and
- * RocksDB's compactions. Where cores are few, the loops would wait for them at every wake-up. See
- * journal/write-queue.md and journal/main-job.md.
+ * The threads that want a core for long, and that no query waits for: the JVM's second compiler,
+ * the collector's concurrent work, and the store's checkpoints, flushes and compactions. Where cores
+ * are few, each would otherwise halve the loop's speed while it runs. See journal/slowest-percent.md.
  */
 public final class BulkThreads {
   /** They still get some of a busy core, since a pause of the JVM, or a flush, may wait for one. */
   private static final int WEIGHT_DIVISOR = 9;
 
   /** Linux keeps 15 bytes of a thread's name. */
-  private static final Set<String> NAMES = Set.of("C2 CompilerThre", "rocksdb:low");
+  private static final Pattern NAMES =
+      Pattern.compile("C2 CompilerThre|G1 (Conc|Refine)#\\d+|checkpoint|rocksdb:(low|high)");
 
   private BulkThreads() {}
 
-  /** Lowers their priority. With the node's JVM options, all exist once its store is open. */
+  /** Lowers their priority. With the node's JVM options, the first of each kind exists once its store is open. */
   public static void giveWay() throws IOException {
     for (int threadId : threadIds()) {
       new Niceness(threadId).shareWith(WEIGHT_DIVISOR);
@@ -43,7 +44,7 @@ public final class BulkThreads {
 
   private static boolean isBulk(Path thread) {
     try {
-      return NAMES.contains(Files.readString(thread.resolve("comm")).strip());
+      return NAMES.matcher(Files.readString(thread.resolve("comm")).strip()).matches();
     } catch (IOException ended) {
       return false;
     }

@@ -12,12 +12,13 @@ import org.junit.jupiter.api.Test;
 class BulkThreadsTest {
   /** In a JVM of its own, because a priority cannot be raised again. */
   @Test
-  void theCompilerAloneLosesPriority() throws IOException, InterruptedException {
+  void bulkThreadsAloneLosePriority() throws IOException, InterruptedException {
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:TieredStopAtLevel=4",
+                "-XX:+UseSerialGC",
                 "-XX:-UseDynamicNumberOfCompilerThreads",
                 "-XX:CICompilerCount=2",
                 "-cp",
