@@ -10,8 +10,9 @@ import java.util.regex.Pattern;
 
 /**
  * The threads that want a core for long, and that no query waits for: the JVM's second compiler,
- * the collector's concurrent work, and the store's checkpoints, flushes and compactions. Where cores
- * are few, each would otherwise halve the loop's speed while it runs. See journal/slowest-percent.md.
+ * the collector's concurrent work, and the store's checkpoints, flushes and compactions. Where
+ * cores are few, each would otherwise halve the loop's speed while it runs. See
+ * journal/slowest-percent.md.
  */
 public final class BulkThreads {
   /** They still get some of a busy core, since a pause of the JVM, or a flush, may wait for one. */
@@ -23,7 +24,10 @@ public final class BulkThreads {
 
   private BulkThreads() {}
 
-  /** Lowers their priority. With the node's JVM options, the first of each kind exists once its store is open. */
+  /**
+   * Lowers their priority. With the node's JVM options, the first of each kind exists once its
+   * store is open.
+   */
   public static void giveWay() throws IOException {
     for (int threadId : threadIds()) {
       new Niceness(threadId).shareWith(WEIGHT_DIVISOR);

@@ -92,8 +92,9 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
 
     /** A timer of the loop may still hand it work once the store has been closed. */
     private static ExecutorService thread(String name) {
-      ThreadPoolExecutor executor = new ThreadPoolExecutor(
-          1, 1, 0, SECONDS, new LinkedBlockingQueue<>(), named(name), new DiscardPolicy());
+      ThreadPoolExecutor executor =
+          new ThreadPoolExecutor(
+              1, 1, 0, SECONDS, new LinkedBlockingQueue<>(), named(name), new DiscardPolicy());
       executor.prestartCoreThread(); // BulkThreads looks for it when the node starts.
       return executor;
     }

@@ -9,10 +9,9 @@ import dev.flotilla.bench.load.Workers;
 import dev.flotilla.bench.load.Workload;
 import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.bench.measure.Tally;
-import dev.flotilla.client.ClusterFile.Node;
+import dev.flotilla.bench.scenario.LocalFleet;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -27,7 +26,7 @@ final class Driver {
   private final Workers workers;
   private final Workload workload;
   private final Population population;
-  private final List<Node> hosts;
+  private final LocalFleet fleet;
   private final Consumer<Sample> witness;
   private final long startNanos = System.nanoTime();
 
@@ -36,12 +35,12 @@ final class Driver {
       Workers workers,
       Workload workload,
       Population population,
-      List<Node> hosts,
+      LocalFleet fleet,
       Consumer<Sample> witness) {
     this.workers = workers;
     this.workload = workload;
     this.population = population;
-    this.hosts = hosts;
+    this.fleet = fleet;
     this.witness = witness;
   }
 
@@ -62,18 +61,17 @@ final class Driver {
       throws IOException, InterruptedException {
     Tally tally = new Tally(workload.timeout());
     LongAdder late = new LongAdder();
-    HostsCpu before = HostsCpu.read(hosts);
+    HostsCpu before = HostsCpu.read(fleet);
     tally.begin();
     long beganNanos = System.nanoTime();
     Load load =
         start(
-            workers,
+            doors(),
             rate,
             lifecycles,
             tally,
             sample -> {
-              if (sample.kind().isQuery()
-                  && sample.chargedNanos(workload.timeout()) > LATE.toNanos()) {
+              if (sample.kind().isQuery() && isLate(sample)) {
                 late.increment();
               }
             });
@@ -82,21 +80,38 @@ final class Driver {
     }
     double offered = secondsSince(beganNanos);
     load.stop();
-    return new Span(rate, offered, tally.summary(), late.sum(), HostsCpu.read(hosts).since(before));
+    return new Span(rate, offered, tally.summary(), late.sum(), HostsCpu.read(fleet).since(before));
+  }
+
+  Doors doors() {
+    return Doors.everywhere(workers.edges(), workload.remote);
+  }
+
+  /** Starts a load that the caller stops. */
+  Load start(Doors doors, double rate, Consumer<Sample> samples) {
+    return start(doors, rate, rate * LIFECYCLES_A_QUERY, new Tally(workload.timeout()), samples);
+  }
+
+  Duration timeout() {
+    return workload.timeout();
+  }
+
+  boolean isLate(Sample sample) {
+    return sample.chargedNanos(workload.timeout()) > LATE.toNanos();
   }
 
   private Load start(
-      Workers through, double rate, double lifecycles, Tally tally, Consumer<Sample> samples) {
+      Doors doors, double rate, double lifecycles, Tally tally, Consumer<Sample> samples) {
     workload.seed = System.nanoTime();
     Popularity popularity =
         new Popularity(population.databases().size(), workload.zipf, workload.drift);
     double drifted = secondsSince(startNanos);
     return new Load(
-        through,
+        workers,
         workload,
         population,
         (random, seconds) -> popularity.draw(random, drifted + seconds),
-        Doors.everywhere(through.edges(), workload.remote),
+        doors,
         Rates.steady(rate, lifecycles),
         samples.andThen(tally).andThen(witness),
         tally::sentLate);

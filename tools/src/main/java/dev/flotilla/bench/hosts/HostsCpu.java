@@ -3,7 +3,6 @@ package dev.flotilla.bench.hosts;
 import dev.flotilla.bench.scenario.LocalFleet;
 import dev.flotilla.client.ClusterFile.Node;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -13,13 +12,12 @@ import java.util.TreeMap;
  * @param residentMib of the host that has most
  */
 record HostsCpu(long nanos, Map<String, Long> nanosByThread, long residentMib) {
-  static HostsCpu read(List<Node> hosts) throws IOException {
+  static HostsCpu read(LocalFleet fleet) throws IOException {
     long nanos = 0;
     long residentMib = 0;
     Map<String, Long> byThread = new TreeMap<>();
-    for (Node host : hosts) {
-      ProcessHandle process =
-          ProcessHandle.of(host.pid()).orElseGet(() -> LocalFleet.process(host));
+    for (Node host : fleet.withRole("host")) {
+      ProcessHandle process = LocalFleet.process(host);
       nanos += process.info().totalCpuDuration().orElseThrow().toNanos();
       residentMib = Math.max(residentMib, ProcFiles.residentMib(ProcFiles.of(process)));
       ProcFiles.nanosByThread(ProcFiles.of(process))

@@ -24,7 +24,14 @@ record PinnedCluster(Path program, Path dir, Cores cores) {
   ClusterFile start(int port, int sites) throws IOException, InterruptedException {
     stop();
     flotilla("warm");
-    flotilla("up", "--detach", "--node-tls", "--dir=" + dir, "--port=" + port, "--sites=" + sites);
+    flotilla(
+        "up",
+        "--detach",
+        "--node-tls",
+        "--dir=" + dir,
+        "--port=" + port,
+        "--sites=" + sites,
+        "--nodes-per-site=" + cores.hosts().size() / sites);
     // A JVM counts its cores once, so the nodes are started anew.
     stop();
     ClusterFile unpinned = ClusterFile.read(dir);

@@ -10,6 +10,7 @@ import dev.flotilla.bench.load.Population;
 import dev.flotilla.bench.load.Workers;
 import dev.flotilla.bench.load.Workload;
 import dev.flotilla.bench.measure.Tally;
+import dev.flotilla.bench.scenario.LocalFleet;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,12 +29,12 @@ import picocli.CommandLine.Parameters;
     name = "small-hosts",
     description = {
       "Start three hosts of one core each, fill them, and measure a realistic load.",
-      "The hosts take the caller's first three cores. Control and the generator share the rest."
+      "The hosts take the caller's first cores. Control and the generator share the rest."
     },
     showDefaultValues = true,
     sortOptions = false)
 public final class SmallHosts implements Callable<Integer> {
-  private static final int HOSTS = 3;
+  private static final int SITES = 3;
   private static final int LARGE_WRITES_AT_ONCE = 12;
 
   @Parameters(index = "0", paramLabel = "LOAD", description = "usual, wide or full.")
@@ -47,7 +48,8 @@ public final class SmallHosts implements Callable<Integer> {
         "What to measure, in order. Each takes :SECONDS, and lasts a minute without.",
         "RATE: that many queries a second, and a lifecycle for every 83.",
         "peak: find the highest rate with 99.99%% answered within a second.",
-        "N%%: that share of the peak. lifecycles: 200 a second, and no query."
+        "N%%: that share of the peak. lifecycles: 200 a second, and no query.",
+        "crash: at the last rate, kill and start every node. kill: kill one host."
       })
   List<Step> steps = List.of(Step.CUSTOMER, Step.CUSTOMER);
 
@@ -57,8 +59,11 @@ public final class SmallHosts implements Callable<Integer> {
       description = "The cluster's folder: empty, or kept by an earlier run.")
   Path dir = Path.of("");
 
-  @Option(names = "--port", description = "The first of its 13 ports.")
+  @Option(names = "--port", description = "The first of its ports.")
   int port = 7001;
+
+  @Option(names = "--hosts-per-site", description = "Hosts in each of the three sites.")
+  int hostsPerSite = 1;
 
   @Option(
       names = "--servers",
@@ -95,14 +100,14 @@ public final class SmallHosts implements Callable<Integer> {
         servers == null
             ? Path.of(System.getProperty("flotilla.command", "flotilla"))
             : servers.resolve("bin/flotilla");
-    PinnedCluster pinned = new PinnedCluster(program, dir, Cores.ofCaller(HOSTS));
+    PinnedCluster pinned = new PinnedCluster(program, dir, Cores.ofCaller(SITES * hostsPerSite));
     Thread cleanUp = new Thread(() -> delete(pinned));
     Runtime.getRuntime().addShutdownHook(cleanUp);
     if (filled && keep) {
       Runtime.getRuntime().removeShutdownHook(cleanUp);
     }
     ClusterFile cluster =
-        filled && !restart ? pinned.recordPids(ClusterFile.read(dir)) : pinned.start(port, HOSTS);
+        filled && !restart ? pinned.recordPids(ClusterFile.read(dir)) : pinned.start(port, SITES);
     pinned.standAside();
     Workload workload = shape.workload(requireNonNullElse(databases, shape.databases));
     int threads = Math.clamp(pinned.cores().rest().size() - 1, 1, 4);
@@ -144,16 +149,16 @@ public final class SmallHosts implements Callable<Integer> {
     Tally all = new Tally(workload.timeout());
     Audit audit = new Audit(workers, population, all);
     Map<String, Long> countedBefore = usedBefore ? audit.counted() : Map.of();
-    List<ClusterFile.Node> hosts =
-        cluster.nodes().stream().filter(node -> node.roles().contains("host")).toList();
     SlowQueries slow = new SlowQueries();
-    StepRunner run =
-        new StepRunner(
-            new Driver(
-                workers, workload, population, hosts, slowFile == null ? all : all.andThen(slow)),
-            System.out);
-    for (Step step : steps) {
-      run.take(step);
+    try (LocalFleet fleet = new LocalFleet(cluster)) {
+      Driver driver =
+          new Driver(
+              workers, workload, population, fleet, slowFile == null ? all : all.andThen(slow));
+      StepRunner runner =
+          new StepRunner(driver, new Outages(driver, cluster, fleet, population), System.out);
+      for (Step step : steps) {
+        runner.take(step);
+      }
     }
     if (slowFile != null) {
       slow.write(slowFile);

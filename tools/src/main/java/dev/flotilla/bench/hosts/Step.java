@@ -17,13 +17,15 @@ record Step(Kind kind, int number, int seconds) {
     RATE,
     SHARE_OF_PEAK,
     PEAK,
-    LIFECYCLES
+    LIFECYCLES,
+    CRASH,
+    KILL
   }
 
   static final class Parser implements ITypeConverter<Step> {
     private static final Pattern STEP =
         Pattern.compile(
-            "(?:(?<word>peak|lifecycles)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
+            "(?:(?<word>peak|lifecycles|crash|kill)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
 
     @Override
     public Step convert(String text) {

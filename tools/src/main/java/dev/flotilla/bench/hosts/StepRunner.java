@@ -10,15 +10,17 @@ final class StepRunner {
   private static final int LIFECYCLES_ALONE = 200;
 
   private final Driver driver;
+  private final Outages outages;
   private final PrintStream out;
 
-  /** The search for the peak starts from the last rate that was offered. */
+  /** The search for the peak starts from the last rate that was offered, and outages come at it. */
   private double lastRate = Driver.CUSTOMER_RATE;
 
   private double peak;
 
-  StepRunner(Driver driver, PrintStream out) {
+  StepRunner(Driver driver, Outages outages, PrintStream out) {
     this.driver = driver;
+    this.outages = outages;
     this.out = out;
   }
 
@@ -30,7 +32,8 @@ final class StepRunner {
       }
       case SHARE_OF_PEAK -> {
         checkArgument(peak > 0, "a share of the peak needs a step that has found the peak");
-        print(step.number() + "%", driver.offer(peak * step.number() / 100, step.seconds()));
+        lastRate = peak * step.number() / 100;
+        print(step.number() + "%", driver.offer(lastRate, step.seconds()));
       }
       case PEAK -> {
         peak = Peak.find(lastRate, step.seconds(), this::holds);
@@ -38,6 +41,8 @@ final class StepRunner {
       }
       case LIFECYCLES ->
           print("lifecycles", driver.lifecyclesAlone(LIFECYCLES_ALONE, step.seconds()));
+      case CRASH -> out.println(outages.killAll(lastRate, step.seconds()));
+      case KILL -> out.println(outages.killOneHost(lastRate, step.seconds()));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.flotilla.bench.app.Apps;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.client.AccountClient;
+import dev.flotilla.client.AdminClient;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
@@ -14,9 +15,11 @@ import dev.flotilla.client.Sql;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -167,6 +170,21 @@ public final class Population {
   private static boolean alreadyExists(Reply<Answer> reply) {
     return reply.ok()
         && reply.value().failure().filter(e -> EXISTS.matcher(e.message()).find()).isPresent();
+  }
+
+  /** The shard of each database, by its name. */
+  public Map<String, Integer> shards(String adminToken) {
+    Map<String, Integer> shards = new ConcurrentHashMap<>();
+    workers.forEach(
+        databases.length,
+        index -> {
+          Database database = databases[index];
+          AdminClient admin = home(index).admin(adminToken);
+          return workers
+              .insist(index, () -> admin.locate(database.account.slug(), database.name))
+              .thenAccept(reply -> shards.put(database.name, reply.value().shard()));
+        });
+    return shards;
   }
 
   /** Deletes every database. The API has no way to delete the accounts. */

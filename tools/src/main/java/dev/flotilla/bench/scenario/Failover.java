@@ -3,16 +3,13 @@ package dev.flotilla.bench.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
-import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Audit;
 import dev.flotilla.bench.load.Load;
 import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.bench.measure.Tally;
 import dev.flotilla.bench.measure.Waits;
-import dev.flotilla.client.AdminClient;
 import dev.flotilla.client.ClusterFile.Node;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
@@ -77,7 +73,7 @@ public final class Failover extends Scenario {
     List<Node> hosts = stage.fleet().withRole("host");
     checkArgument(hosts.stream().map(Node::site).distinct().count() >= 3, "it needs three sites");
     fill(stage);
-    stage.workers().forEach(workload.databases, index -> locate(stage, index));
+    shardOf.putAll(stage.population().shards(stage.cluster().adminToken()));
 
     Totals killed = newTotals();
     Totals paused = newTotals();
@@ -103,23 +99,10 @@ public final class Failover extends Scenario {
     return new Totals(new Waits(), new Tally(workload.timeout()), new Tally(workload.timeout()));
   }
 
-  private CompletableFuture<?> locate(Stage stage, int index) {
-    Database database = stage.population().database(index);
-    AdminClient admin = stage.population().home(index).admin(stage.cluster().adminToken());
-    return stage
-        .workers()
-        .insist(index, () -> admin.locate(database.account.slug(), database.name))
-        .thenAccept(reply -> shardOf.put(database.name, reply.value().shard()));
-  }
-
   private void runTrial(Stage stage, Fault fault, Node victim, Totals totals)
       throws IOException, InterruptedException {
     LocalFleet fleet = stage.fleet();
-    Set<Integer> led =
-        LocalFleet.dataShards(fleet.status())
-            .filter(shard -> shard.required("leader").asText().equals(victim.name()))
-            .map(shard -> shard.required("shard").asInt())
-            .collect(toSet());
+    Set<Integer> led = fleet.shardsLedBy(victim);
     Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     totals.ledThere.begin();
     totals.ledElsewhere.begin();

@@ -17,9 +17,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The processes of a cluster on this machine, which scenarios kill, pause and start again. */
@@ -122,6 +124,14 @@ public final class LocalFleet implements AutoCloseable {
     return tryStatus().value();
   }
 
+  /** The data shards that a node leads now. */
+  public Set<Integer> shardsLedBy(Node node) {
+    return dataShards(status())
+        .filter(shard -> shard.required("leader").asText().equals(node.name()))
+        .map(shard -> shard.required("shard").asInt())
+        .collect(Collectors.toSet());
+  }
+
   private Reply<JsonNode> tryStatus() {
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), CALL);
     return edge.admin(cluster.adminToken()).status().join();
@@ -136,7 +146,7 @@ public final class LocalFleet implements AutoCloseable {
   }
 
   /** Waits until a load balancer would use every edge. */
-  void awaitEdges() throws InterruptedException {
+  public void awaitEdges() throws InterruptedException {
     for (ClusterFile.Edge edge : cluster.edges()) {
       await("an edge to answer", () -> new EdgeClient(http, edge.url(), CALL).health().join().ok());
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.bench.app.App;
+import dev.flotilla.bench.app.Verdict;
+import dev.flotilla.bench.measure.Sample;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -38,6 +41,19 @@ class SmallHostsTest {
     assertThat(bytes.getSum()).isBetween(4_900_000_000L, 5_100_000_000L);
     assertThat(bytes.getMin()).isBetween(950_000L, 1_000_000L);
     assertThat(bytes.getMax()).isBetween(49_000_000L, 50_000_000L);
+  }
+
+  @Test
+  void recoveryEndsAfterTheLastBadSecond() {
+    List<Sample> samples = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      boolean fails = i < 200 || i == 450 || i == 451 || i == 750;
+      Verdict verdict =
+          fails ? new Verdict.Failed("503", /* mayHaveApplied= */ false) : Verdict.RIGHT;
+      samples.add(new Sample(Sample.Kind.WARM_READ, "app", i * 10_000_000L, verdict));
+    }
+    assertThat(Aftermath.of(samples, 0, 10).secondsUntil(it -> it.verdict().equals(Verdict.RIGHT)))
+        .isEqualTo(5);
   }
 
   @Test

@@ -1,0 +1,50 @@
+package dev.flotilla.bench.hosts;
+
+import com.google.common.collect.Lists;
+import dev.flotilla.bench.measure.Sample;
+import dev.flotilla.bench.measure.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The queries that followed an outage, by the second in which they were due. */
+record Aftermath(List<List<Sample>> seconds) {
+  static Aftermath of(Collection<Sample> samples, long fromNanos, int length) {
+    List<List<Sample>> seconds =
+        Stream.<List<Sample>>generate(ArrayList::new).limit(length).toList();
+    for (Sample sample : samples) {
+      long second = Math.floorDiv(sample.dueNanos() - fromNanos, 1_000_000_000);
+      if (sample.kind().isQuery() && second >= 0 && second < length) {
+        seconds.get((int) second).add(sample);
+      }
+    }
+    return new Aftermath(seconds);
+  }
+
+  /** The end of the last second in which more than 1% were not good. */
+  int secondsUntil(Predicate<Sample> isGood) {
+    int end = seconds.size();
+    while (end > 0 && isNearlyAll(seconds.get(end - 1), isGood)) {
+      end--;
+    }
+    return end;
+  }
+
+  private static boolean isNearlyAll(List<Sample> samples, Predicate<Sample> isGood) {
+    return samples.stream().filter(isGood).count() >= 0.99 * samples.size();
+  }
+
+  /** The p99 of each ten seconds, in ms. */
+  List<Long> p99sOfTens(Duration timeout) {
+    List<Long> p99s = new ArrayList<>();
+    for (List<List<Sample>> ten : Lists.partition(seconds, 10)) {
+      Waits waits = new Waits();
+      ten.stream().flatMap(List::stream).forEach(sample -> waits.add(sample.chargedNanos(timeout)));
+      p99s.add(Math.round(waits.summary().p99Ms()));
+    }
+    return p99s;
+  }
+}

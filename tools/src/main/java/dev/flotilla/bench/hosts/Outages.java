@@ -1,0 +1,106 @@
+package dev.flotilla.bench.hosts;
+
+import dev.flotilla.bench.app.Database;
+import dev.flotilla.bench.app.Verdict;
+import dev.flotilla.bench.load.Doors;
+import dev.flotilla.bench.load.Load;
+import dev.flotilla.bench.load.Population;
+import dev.flotilla.bench.measure.Sample;
+import dev.flotilla.bench.measure.Waits;
+import dev.flotilla.bench.scenario.LocalFleet;
+import dev.flotilla.client.ClusterFile;
+import dev.flotilla.client.ClusterFile.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.random.RandomGenerator;
+
+/** Kills nodes under the load, and says how the queries fared. */
+record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population population) {
+  private static final Duration LEAD_IN = Duration.ofSeconds(3);
+
+  /** Says from which second on 99% of each second's queries were answered. */
+  String killAll(double rate, int seconds) throws IOException, InterruptedException {
+    Queue<Sample> samples = new ConcurrentLinkedQueue<>();
+    Load load = driver.start(driver.doors(), rate, samples::add);
+    Thread.sleep(LEAD_IN);
+    long killedNanos = System.nanoTime();
+    fleet.kill(cluster.nodes());
+    fleet.start(cluster.nodes());
+    Thread.sleep(Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - killedNanos));
+    load.stop();
+    fleet.awaitHealth();
+    Aftermath aftermath = Aftermath.of(samples, killedNanos, seconds);
+    return String.format(
+        Locale.ROOT,
+        "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s; p99 ms"
+            + " of each 10 s: %s",
+        rate,
+        seconds,
+        aftermath.secondsUntil(sample -> sample.verdict() instanceof Verdict.Right),
+        aftermath.secondsUntil(sample -> !driver.isLate(sample)),
+        aftermath.p99sOfTens(driver.timeout()));
+  }
+
+  /** The host's edge dies with it, so its clients use the next edge, as behind a load balancer. */
+  String killOneHost(double rate, int seconds) throws IOException, InterruptedException {
+    Node victim = fleet.withRole("host").getFirst();
+    Map<String, Integer> shards = population.shards(cluster.adminToken());
+    Set<Integer> led = fleet.shardsLedBy(victim);
+    Waits ledThere = new Waits();
+    Waits ledElsewhere = new Waits();
+    Load load =
+        driver.start(
+            new WithoutFirstEdge(driver.doors()),
+            rate,
+            sample -> {
+              if (sample.kind().isQuery()) {
+                (led.contains(shards.get(sample.database())) ? ledThere : ledElsewhere)
+                    .add(sample.chargedNanos(driver.timeout()));
+              }
+            });
+    Thread.sleep(LEAD_IN);
+    fleet.kill(List.of(victim));
+    Thread.sleep(Duration.ofSeconds(seconds).minus(LEAD_IN));
+    load.stop();
+    fleet.start(List.of(victim));
+    fleet.awaitEdges();
+    fleet.awaitHealth();
+    return String.format(
+        Locale.ROOT,
+        "kill %.0f/s for %s s: p99 ms of databases led elsewhere %.1f, and led there %.1f; longest"
+            + " %.0f",
+        rate,
+        seconds,
+        ledElsewhere.summary().p99Ms(),
+        ledThere.summary().p99Ms(),
+        ledThere.summary().maxMs());
+  }
+
+  private record WithoutFirstEdge(Doors doors) implements Doors {
+    @Override
+    public int home(int index) {
+      return Math.max(1, doors.home(index));
+    }
+
+    @Override
+    public int homeOrElsewhere(int home, RandomGenerator random) {
+      return Math.max(1, doors.homeOrElsewhere(home, random));
+    }
+
+    @Override
+    public int entry(int index, RandomGenerator random) {
+      return Math.max(1, doors.entry(index, random));
+    }
+
+    @Override
+    public long detourNanos(Database database) {
+      return doors.detourNanos(database);
+    }
+  }
+}
