@@ -268,6 +268,16 @@ public final class CheckRun implements AutoCloseable {
       clients.start(() -> moving.run(() -> anyDatabase().name(), end));
       clients.start(() -> moving.run(this::anyOddity, end));
       clients.start(() -> moving.run(limitCycle::anyDatabase, end));
+      clients.start(() -> Heating.run(edges, databases::getFirst, end));
+      clients.start(() -> Heating.run(edges, () -> byName(anyOddity()), end));
+    }
+
+    private CheckedDatabase byName(Name name) {
+      return tenants.stream()
+          .filter(tenant -> tenant.name(name.database()).equals(name))
+          .findFirst()
+          .orElseThrow()
+          .byName(name, "");
     }
 
     /** A database to which something besides queries is likely to happen soon. */
