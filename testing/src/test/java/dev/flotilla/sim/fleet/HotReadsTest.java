@@ -119,6 +119,26 @@ class HotReadsTest {
   }
 
   @Test
+  void aPageThatIsWrittenWhileItIsFetchedArrivesUpToDate() {
+    ask(home, "CREATE TABLE wide (n, padding)");
+    ask(
+        home,
+        "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 400) INSERT INTO wide"
+            + " SELECT 0, zeroblob(3000) FROM n");
+    ask(home, "SELECT sum(n) FROM wide");
+    heat();
+    home.setBackgroundTime(ofMillis(300));
+
+    for (int row = 50; row <= 400; row += 50) {
+      String read = "SELECT n FROM wide WHERE rowid = " + row;
+      ask(near, read);
+      world.runFor(PAUSE);
+      ask(home, "UPDATE wide SET n = 1 WHERE rowid = " + row);
+      assertThat(fromCopy(read)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aWriteThatLooksLikeAReadIsAppliedOnceByTheLeader() {
     heat();
 
