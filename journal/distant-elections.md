@@ -44,7 +44,8 @@ The price is in the rows of pauses: the median is 0.1 to 0.2 s longer. At 150 ms
 | Needless elections in 40 minutes, at 2% loss; at 5% | 6; 37 | 0; 2 |
 | Median seconds until a restarted home leads again, at 2%; at 5% | 29; over 60 | 12; 14 |
 
-On real processes, with 150 ms and 5% of real packets lost, 15 kills each took one election. Reads were back after 1.3 to 3.9 s. That run shared its three cores with a build.
+On real processes, with 150 ms and 5% of real packets lost, two runs of 15 kills needed one second election between them. Reads were back after 1.3 to 3.9 s in the first,
+which shared its three cores with a build, and after 1.6 to 2.8 s in the second. Both are from a busy machine.
 
 ## The problem after a restart
 
@@ -68,3 +69,17 @@ These are six shards on three simulated nodes, killed under load, over 20 seeds.
 | 6 s | 48; 68 | 3.4; 3.4 | 18.2; 4.8 |
 | 2 s, after a power cut | 58; 120 | 2.6; 2.2 | 15.8; 2.2 |
 | 0.3 s, and one node stays away | 52; 80 of a possible 80 | 0.9; 0.8 | 14.1; 0.8 |
+
+On real processes, every node was killed under 5,000 queries a second over 3,000 databases, and started again on one core each. A query timed out after 3 s.
+Three runs of 1c38517e and ba9c2b94 alternated on an otherwise idle machine. The second commit also has the timing by round trips. No answer was wrong.
+
+| Each run in turn | Before | After |
+|---|---|---|
+| The hosts' data shards at 15 s | 0/6/6; 6/3/3; 0/10/2 | 4/4/4 in each |
+| The last change of leader, in seconds from the start | 26.0; 25.6; 27.8, when the watch ended | 9.1; 9.5; 14.0 |
+| Terms begun or ended, by the hosts' logs | 37; 65; 77 | 25; 17; 27 |
+| Queries answered, of 140,000 in 28 s | 72,087; 81,616; 58,587 | 86,722; 83,449; 72,242 |
+
+The leaders settle far sooner, but the gain in answers is within the spread of the old runs. The first leaders come after 5 s, and the hosts' cores are full of cold code throughout.
+A host that is that busy can still be some seconds late for its shards. On three cores shared with other work, five cold nodes under load had no leader for 20 s and more, with
+their loops standing still for up to 1.5 s. We did not run the old code there, or look for the cause.
