@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { chromium, type Page } from "playwright-core";
+import { chromium, type Locator, type Page } from "playwright-core";
 import type { Cluster } from "./cluster.js";
 
 const FLAGS = ["--disable-gpu", "--disable-quic", "--disable-sync"];
@@ -17,9 +17,13 @@ function findChromium(): string {
 
 /**
  * Runs `use` on the console's first page, in headless Chromium. It fails if a script throws, if the
- * page's policy blocks anything, or if anything is asked of another host than the page's edge.
+ * page's policy blocks anything, or if anything is asked of another host. `use` may move the page to
+ * another edge, by passing a link to `follow`.
  */
-export async function inConsole(cluster: Cluster, use: (page: Page) => Promise<void>) {
+export async function inConsole(
+  cluster: Cluster,
+  use: (page: Page, follow: (link: Locator) => Promise<void>) => Promise<void>,
+) {
   const browser = await chromium.launch({ executablePath: findChromium(), args: FLAGS });
   try {
     const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
@@ -32,16 +36,21 @@ export async function inConsole(cluster: Cluster, use: (page: Page) => Promise<v
       }
     });
     let edge = cluster.edge(0);
+    let nextEdge = edge;
     page.on("request", (request) => {
-      if (request.isNavigationRequest()) {
-        edge = cluster.edges.find((it) => request.url().startsWith(`${it}/`)) ?? edge;
+      if (request.isNavigationRequest() && request.url().startsWith(`${nextEdge}/`)) {
+        edge = nextEdge;
       }
       if (!request.url().startsWith(`${edge}/`)) {
         faults.push(`a request for ${request.url()}`);
       }
     });
     await page.goto(`${cluster.edge(0)}/console`);
-    await use(page);
+    await use(page, async (link) => {
+      const target = (await link.getAttribute("href")) ?? "";
+      nextEdge = cluster.edges.find((it) => target.startsWith(`${it}/`)) ?? edge;
+      await link.click();
+    });
     assert.deepEqual(faults, []);
   } finally {
     await browser.close();

@@ -67,7 +67,7 @@ describe("as nodes fail", () => {
     }));
 
   it("a write whose edge died is applied once, if it is repeated at the edge that is linked", () =>
-    inConsole(cluster, async (page) => {
+    inConsole(cluster, async (page, follow) => {
       const database = await cluster.newDatabase("CREATE TABLE t (a)");
       const insert = "INSERT INTO t VALUES ('a secret')";
       const write = async (sql: string, button: string) => {
@@ -88,7 +88,7 @@ describe("as nodes fail", () => {
       const warning = page.getByRole("alert").filter({ hasText: "Go to another edge" });
       const link = warning.getByRole("link", { name: second.name });
       assert.doesNotMatch((await link.getAttribute("href")) ?? "", /secret/);
-      await link.click();
+      await follow(link);
       await first.start();
       await cluster.healthy();
       await signIn(page, cluster.file.admin_token);

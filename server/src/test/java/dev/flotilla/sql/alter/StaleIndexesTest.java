@@ -48,6 +48,9 @@ class StaleIndexesTest extends SessionFixture {
     assertThat(client.error(Requests.sequence(sql))).contains("Run REINDEX \"by_size\"");
     client.run("VACUUM", "BEGIN", "CREATE TABLE other (x)", "UPDATE t SET note = 'a'");
     assertThat(client.error(sql)).contains("DROP INDEX \"by_size\"");
+    // As in SQLite, a write of rows that fails has changed none.
+    assertThat(client.query("SELECT changes()"))
+        .isEqualTo(sql.matches("(INSERT|DELETE) .*") ? "0" : "1");
     client.run("COMMIT");
 
     assertThat(client.query("SELECT note FROM t")).isEqualTo("a");
