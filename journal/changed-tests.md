@@ -222,3 +222,36 @@ A review by a non-author read these diffs, the manual's and the bug files'. It r
 Each bug that these commits leave open or partly fixed has a test that is expected to fail and a row in the known issues. Four cases had no test. Each now has one that fails as expected (*run*): that last rowid, that `UPDATE`, the open cursor, and usage that most clocks misplace.
 The first and the last had no row either, and their bugs are now partly fixed. The row on a replaced backup lacked ledger shards and the bounds of the look back.
 No test shows those bounds, the catalog's part of that bug, or a backup's place that was changed before the upgrade from 0.2.0. The manual keeps no diary.
+
+## Tests changed after 702dbc66, up to d18063f7
+
+A review by a non-author read every change to a test, a rig, a judge or a workload. It ran only the cases marked *run*. No judge of `flotilla check` changed. The tests that it added have had no second review.
+
+| Test | Verdict |
+|---|---|
+| `StaleIndexesTest.aStatementThatUsesOneIsRefusedAndItsTransactionGoesOn` | **Weaker:** 74a4a511 dropped its check of `changes()`, and gave no reason. A refused write now leaves 0, as a failed write does in SQLite. The test demands that, and 1 after the other statements (*run*). |
+| `ConversionTest`, three tests of older stored values | **Weaker:** they looked for the protecting triggers, which are gone, and nothing then showed that an imported value is protected. `ImportedStoredValuesTest` does, for a file and for dumps (*run*). |
+| `e2e/src/support/browser.ts` | **Weaker:** any test's page could go to another edge unnoticed. Now only a link that the test follows may lead there. |
+| The simulator's `Operator` | **Weaker, and forced.** A storm in which a shard was surveyed now ends only once the fleet is healthy, so the centre is not lost in mid-recovery there. An open override or healing needs the centre. A narrower rule, which waited only for an open one, passed 240 seeds (*run*). It was not kept, since it cannot see an override that is stored and not yet published. |
+| The simulator's `Nemesis`, `Scenario` and `Workload` | More faults and layouts, so a seed means another run. Creates stop in a storm with an operator's override, because that may mark an unconfirmed create as lost. On real processes it did so twice, and never to a confirmed one. |
+| The simulator's `FeedInvariants` | **Weaker, and forced:** the sequencer now answers before the shard has a create or a delete. The entry's number must still mean that change, and a planted bug covers the edge's wait. |
+| The simulator's `RaftInvariants`; `HealingTest` and `ReplicationTest` | Sound: they leave out only the keys of terms. No replica may halt, which is stricter. |
+| Three of `consensus.KnownBugsTest`, now in `WitnessTest` and `LoneHostTest` | They were expected to fail, and now pass, but **demand less**: a 503 after 10 or 20 s, where they demanded that no leader ever lacks a write. The guarantees state that window. `SetBack` bounds it at 1.5 s. |
+| `OverrideLimitsTest`, now `OverrideStepsTest`; `OverrideErasTest`; `OverrideInMoveTest` | Stricter: all six cases remain, three more must pass, and one no longer needs a second override. |
+| `OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer` | Sound: the centre is lost after the order, since an override now needs it. The assertions are the same, with one more. |
+| `CatalogEraTest.anEdgeDeposesOneWhoseHostsHaveNotHeardFromTheCatalog` | Sound: a partition keeps the era from the hosts until the query is sent. A deposed leader that answered would fail it. |
+| `CommitWitnessTest`, deleted; `UploaderTest`; `backup.RestoreTest`; `TrimmingTest` | Sound: their subject was replaced by the ids of terms. The two cases that were expected to fail cannot arise, and the archive's four endings are new. |
+| `RaftTest`, on a contradicted entry | Sound: the replica halts and keeps its log, where it threw. |
+| `RandomFaultsTest`, `CatalogFaultsTest` | Stricter: each has a new form, and the old ones keep their seeds and faults. |
+| `LimitsTest`, on a request's time | As strict: four speeds of the clock include the earlier three, and the assertions are the same. Deep brackets may succeed only on Arm's SQLite. |
+| `IndexUpgradeTest.noStatementUsesAnIndexUntilItHasBeenRebuilt` | Stricter for answers, with a stale index that shows and many more speeds. It **demands less** of progress: the owner may have to run `REINDEX`, which is a known issue. |
+| `IndexUpgradeTest`, the rest; `StoredColumnsTest` | Sound: they check the refusal where they checked the trigger. `DROP INDEX` ahead of a failed rebuild is now in `StaleIndexesTest`. `@NeedsLongReals` skips nothing on x86. |
+| Three of `session.KnownBugsTest`, now in `SqliteLimitsTest` | They now assert what SQLite does, and the SQL page states each limit. That is a **change of a promise**, and no fix. |
+| `host.RestoreTest.startSlowRestore` | Sound: the restore is slowed again after it was made faster, and must still outlast 5 s. |
+| `AuditTest`, `AuditOfFleetTest`, and the end-to-end tests of the audit list | Stricter for losses. The end-to-end tests now wait for an entry, as the manual's "normally within a second" allows. `aCallIsListedAtOnceAtAnotherEdge` bounds that in virtual time. |
+| `e2e/known/backup-fleet-rotation.mjs`, deleted; `backup.test.ts`; `backup-refusals.test.ts` | Stricter: the rotation must get 504 and be in force, and an older backup is refused until it is accepted. |
+| `Workload.light` | Sound: only the test of forty sites uses it. The full workload has all its clients and accounts. |
+| `bin/test`, the fault harness, and all others | New stages, options, signatures or cases. No expectation changed. |
+
+The testers' script `disk-known-override-delete` cannot run, since it overrides with no centre. Its replacement orders the override with the centre down, and again with a centre that dies during it.
+No query at any edge may succeed from the restart to the end, and none did (*run*).
