@@ -491,6 +491,7 @@ Each was made by a model that had written none of the code, on real processes.
 | | The fixes of the override | 3, `core11-*`, one brought by them | Four runs of two overrides, with wrong clocks; usage, tokens and limits afterward | The check for a majority after a move that was cut short; a second era within a recount |
 | | The fixes of streams and `RELEASE` | None | 47,000 statements with savepoints beside SQLite; 1,983 writes of the serverless driver under faults; six stops | `ROLLBACK TO` may still use up the news of lost settings; temporary tables after a late refusal |
 | | The fix for a clock's jump | 3, `record11-*` | 28,000 writes and 1,344 branches to a time | A move may log a slow spell from a provisional time |
+| Seventh, on d18063f7, an hour | Overrides, healings, the backup's identity, the witness and the catalog's regions | 3: [a restore that was cut short](restore-cut-short-looks-like-copy.md) lost databases; after a healing, a waiting move got 503, and a restore was refused. The same scripts passed on the fixes. | 25,298 writes and 3,369 creates through 158 healings and overrides, with a crash or a pause among the steps; 7 restores of a region under 573 moves; 9 set-backs of a shard and 2 of a fleet; 886 creates through lost regions and an emptied centre, with three regions and with five | An override still founds a shard with no copy empty, though it has a backup. Partitions; S3; a shard with a joiner. A follower died once in 44 runs of `tenant-repeats-copy-answer`, and left no log. |
 
 The four fixes that answered those tests had no independent test of their own: 3a22092c, 0ddf409b, 6dacbce2 and e00d114c.
 
