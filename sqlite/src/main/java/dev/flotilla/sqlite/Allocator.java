@@ -7,72 +7,54 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /**
- * Stands in front of {@link Jemalloc}, and charges each block to the connection that asked for it.
+ * Stands in front of {@link Jemalloc}, so that the connection that asks for a block may refuse it.
  * SQLite's own heap limit is shared by all connections, and takes a global mutex.
+ *
+ * <p>A call into Java costs several times what the allocator does, so freeing makes none. A
+ * connection learns of it from jemalloc's counts, in {@link CallingThread#settleMemory}.
  */
-record Allocator(
-    NativeFunction ownAllocate,
-    NativeFunction ownFree,
-    NativeFunction ownReallocate,
-    NativeFunction size) {
-  /** The fields of a {@code sqlite3_mem_methods}, whose first are this record's. */
+record Allocator(NativeFunction ownAllocate, NativeFunction ownReallocate, NativeFunction size) {
+  /** The fields of a {@code sqlite3_mem_methods}. */
   static final int FIELDS = 8;
+
+  private static final int ALLOCATE = 0;
+  private static final int REALLOCATE = 2 * WORD_BYTES;
+  private static final int SIZE = 3 * WORD_BYTES;
 
   /** Changes the library's {@code sqlite3_mem_methods} so that they come through here. */
   static void intercept(long methods) {
     Allocator allocator =
-        new Allocator(field(methods, 0), field(methods, 1), field(methods, 2), field(methods, 3));
+        new Allocator(at(methods + ALLOCATE), at(methods + REALLOCATE), at(methods + SIZE));
     Upcalls upcalls = new Upcalls(MethodHandles.lookup());
-    Memory.putLong(methods, upcalls.pointer(allocator, "allocate"));
-    Memory.putLong(methods + WORD_BYTES, upcalls.pointer(allocator, "free"));
-    Memory.putLong(methods + 2L * WORD_BYTES, upcalls.pointer(allocator, "reallocate"));
+    Memory.putLong(methods + ALLOCATE, upcalls.pointer(allocator, "allocate"));
+    Memory.putLong(methods + REALLOCATE, upcalls.pointer(allocator, "reallocate"));
   }
 
-  private static NativeFunction field(long methods, long index) {
-    return new NativeFunction(
-        MemorySegment.ofAddress(Memory.getLong(methods + index * WORD_BYTES)));
+  private static NativeFunction at(long field) {
+    return new NativeFunction(MemorySegment.ofAddress(Memory.getLong(field)));
   }
 
   long allocate(int bytes) {
-    CallingThread thread = CallingThread.current();
-    Connection connection = thread.connection;
-    if (connection != null) {
-      connection.beforeAllocating(bytes);
-    }
+    CallingThread thread = beforeAllocating(bytes);
     long block = ownAllocate.callLeaf(bytes, 0);
     if (thread.firstBlock == NULL) {
       thread.firstBlock = block;
-    }
-    if (connection != null) {
-      connection.supervisor().allocated(bytesOf(block));
     }
     return block;
   }
 
   long reallocate(long block, int bytes) {
-    Connection connection = CallingThread.current().connection;
-    if (connection == null) {
-      return ownReallocate.call(block, bytes);
-    }
-    long before = bytesOf(block);
-    connection.beforeAllocating(bytes - before);
-    long moved = ownReallocate.call(block, bytes);
-    if (moved != NULL) {
-      connection.supervisor().allocated(bytesOf(moved) - before);
-    }
-    return moved;
+    var _ = beforeAllocating(bytes - size.callLeaf(block, 0));
+    return ownReallocate.call(block, bytes);
   }
 
-  void free(long block) {
-    long bytes = bytesOf(block);
-    ownFree.callLeaf(block, 0);
-    Connection connection = CallingThread.current().connection;
+  private static CallingThread beforeAllocating(long bytes) {
+    CallingThread thread = CallingThread.current();
+    Connection connection = thread.connection;
     if (connection != null) {
-      connection.supervisor().allocated(-bytes);
+      thread.settleMemory();
+      connection.beforeAllocating(bytes);
     }
-  }
-
-  private long bytesOf(long block) {
-    return block == NULL ? 0 : size.callLeaf(block, 0);
+    return thread;
   }
 }

@@ -39,6 +39,10 @@ final class CallingThread {
   /** Room for a call's arguments and results. It holds nothing between calls. */
   final MemorySegment scratch = Arena.ofAuto().allocate(SCRATCH_BYTES, Memory.WORD_BYTES);
 
+  private final long allocatedCounter = Jemalloc.counter("allocated");
+  private final long freedCounter = Jemalloc.counter("deallocated");
+  private long settledBytes;
+
   private final long stackFloor;
   private long stackPosition;
 
@@ -62,6 +66,18 @@ final class CallingThread {
   /** The connection on whose behalf SQLite is calling back. */
   static Connection caller() {
     return requireNonNull(current().connection);
+  }
+
+  /**
+   * Tells the connection what this thread has allocated and freed since the last time. Its next
+   * call may be on another thread, so this must follow every call, or run of calls, that does either.
+   */
+  void settleMemory() {
+    long bytes = Memory.getLong(allocatedCounter) - Memory.getLong(freedCounter);
+    if (connection != null && bytes != settledBytes) {
+      connection.supervisor().allocated(bytes - settledBytes);
+    }
+    settledBytes = bytes;
   }
 
   /**

@@ -337,6 +337,7 @@ public final class Connection implements AutoCloseable {
       // SQLite carried on regardless, as it does when it cannot load a schema's statistics.
       SqliteException failure = error(ResultCode.INTERRUPT);
       api.finalizeStatement.call(statement);
+      CallingThread.current().settleMemory();
       throw failure;
     }
     return statement == NULL ? null : new Statement(this, statement);
@@ -598,7 +599,7 @@ public final class Connection implements AutoCloseable {
   /** Frees the cached pages that are not in use. */
   public void releaseMemory() {
     enter();
-    api.dbReleaseMemory.call(handle);
+    check(api.dbReleaseMemory.call(handle));
   }
 
   /** Rolls back any transaction. Every statement must have been closed. */
@@ -610,6 +611,7 @@ public final class Connection implements AutoCloseable {
     costlyFunctions.close();
     patterns = null;
     handle = NULL;
+    thread.settleMemory();
     thread.connection = null;
   }
 
@@ -617,6 +619,7 @@ public final class Connection implements AutoCloseable {
   CallingThread enter() {
     CallingThread thread = CallingThread.current();
     if (!equals(thread.connection)) {
+      thread.settleMemory();
       thread.connection = this;
     }
     if (patterns != null) {
@@ -627,7 +630,9 @@ public final class Connection implements AutoCloseable {
     return thread;
   }
 
+  /** For the result of a call that has just returned. */
   void check(long result) {
+    CallingThread.current().settleMemory();
     if ((int) result != OK) {
       throw error((int) result);
     }
@@ -635,6 +640,7 @@ public final class Connection implements AutoCloseable {
 
   SqliteException error(int code) {
     String message = Memory.getString(api.errmsg.call(handle));
+    CallingThread.current().settleMemory();
     try {
       if (refusesPatterns) {
         supervisor.checkProgress();

@@ -1,5 +1,6 @@
 package dev.flotilla.sqlite;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static dev.flotilla.sqlite.Memory.NULL;
 import static dev.flotilla.sqlite.Memory.WORD_BYTES;
 import static dev.flotilla.sqlite.NativeFunction.find;
@@ -36,6 +37,22 @@ final class Jemalloc {
     for (int field = 0; field < METHODS.size(); field++) {
       Memory.putLong(
           methods + (long) field * WORD_BYTES, LIBRARY.findOrThrow(METHODS.get(field)).address());
+    }
+  }
+
+  /**
+   * The address of this thread's count of the bytes that it has {@code allocated} or {@code
+   * deallocated}. Connections are charged by these, so nothing but SQLite may use the library.
+   */
+  static long counter(String verb) {
+    try (Arena arena = Arena.ofConfined()) {
+      long result = arena.allocate(JAVA_LONG).address();
+      long size = arena.allocateFrom(JAVA_LONG, WORD_BYTES).address();
+      long name = arena.allocateFrom("thread." + verb + "p").address();
+      if ((int) find(LIBRARY, "je_mallctl").call(name, result, size, NULL, 0, 0) != 0) {
+        throw new IllegalStateException("jemalloc does not count what a thread has " + verb);
+      }
+      return Memory.getLong(result);
     }
   }
 

@@ -137,8 +137,9 @@ public final class Statement implements AutoCloseable {
   }
 
   public Step step() {
-    connection.enter();
+    CallingThread thread = connection.enter();
     int code = (int) api.step.call(handle);
+    thread.settleMemory();
     if ((code == ResultCode.ROW || code == ResultCode.DONE) && connection.hasFailedCallback()) {
       // SQLite carried on regardless, as an integrity check does past a page that it cannot read.
       SqliteException failure = connection.error(ResultCode.INTERRUPT);
@@ -279,12 +280,13 @@ public final class Statement implements AutoCloseable {
 
   /** Makes the statement ready to run again, and frees its arguments. Bind all of them anew. */
   public void reset() {
-    connection.enter();
+    CallingThread thread = connection.enter();
     api.reset.call(handle);
     if (holdsBytes) {
       holdsBytes = false;
       api.clearBindings.call(handle);
     }
+    thread.settleMemory();
   }
 
   long handle() {
@@ -293,8 +295,9 @@ public final class Statement implements AutoCloseable {
 
   @Override
   public void close() {
-    connection.enter();
+    CallingThread thread = connection.enter();
     api.finalizeStatement.call(handle);
+    thread.settleMemory();
     handle = NULL;
   }
 }
