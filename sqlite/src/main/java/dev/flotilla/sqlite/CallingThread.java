@@ -70,7 +70,8 @@ final class CallingThread {
 
   /**
    * Tells the connection what this thread has allocated and freed since the last time. Its next
-   * call may be on another thread, so this must follow every call, or run of calls, that does either.
+   * call may be on another thread, so this must follow every call, or run of calls, that does
+   * either.
    */
   void settleMemory() {
     long bytes = Memory.getLong(allocatedCounter) - Memory.getLong(freedCounter);

@@ -1,9 +1,9 @@
 package dev.flotilla.sqlite;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static dev.flotilla.sqlite.Memory.NULL;
 import static dev.flotilla.sqlite.Memory.WORD_BYTES;
 import static dev.flotilla.sqlite.NativeFunction.find;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.io.InputStream;

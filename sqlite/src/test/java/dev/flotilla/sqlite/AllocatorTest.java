@@ -45,7 +45,8 @@ class AllocatorTest {
       counter.limit = 4 << 20;
       String rows = "WITH RECURSIVE n AS (SELECT 1 UNION ALL SELECT 1 FROM n LIMIT 50) SELECT ";
       connection.execute(rows + "sum(length(hex(randomblob(300000)))) FROM n");
-      assertThatThrownBy(() -> connection.execute(rows + "group_concat(hex(randomblob(300000))) FROM n"))
+      assertThatThrownBy(
+              () -> connection.execute(rows + "group_concat(hex(randomblob(300000))) FROM n"))
           .hasRootCauseMessage("over the limit");
     }
   }

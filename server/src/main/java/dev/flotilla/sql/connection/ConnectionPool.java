@@ -9,13 +9,18 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's idle connections. Opening one, parsing a schema and compiling a statement cost fifty
- * times a point read, and an account's databases often have the very same schema. When the pool is
- * full, a schema that has no connection takes a stale one of its account, which saves opening one
- * and closing another. No two accounts ever share a connection. Thread-safe.
+ * times a point read, and an account's databases often have the very same schema. No two accounts
+ * ever share a connection. Thread-safe.
+ *
+ * <p>When the pool is full, a schema that has no connection takes another of its account, which
+ * saves opening one and closing one. Unless that schema has missed lately, it is only a
+ * <em>visitor</em>: it displaces no other, and is dropped as its stream ends, while its memory is
+ * still in the processor's cache. The connection is then a spare for the next miss.
  *
  * <p>A warm request locks only its bucket. The pool's own lock is for misses, and for connections
  * that come, go or change their size.
@@ -29,6 +34,11 @@ public final class ConnectionPool {
   /** The search for the least recently used connection looks at this many. */
   private static final int SAMPLE = 8;
 
+  /** A schema stays if its last two misses are this many times closer than another's last use. */
+  private static final int ADMISSION_MARGIN = 4;
+
+  private static final long NEVER = Long.MIN_VALUE / 2 / ADMISSION_MARGIN;
+
   /** The connections that have loaded one schema, or that will before their next statement. */
   static final class Bucket {
     final Schema schema;
@@ -37,9 +47,17 @@ public final class ConnectionPool {
     /** The most recently used is last. */
     private final ArrayDeque<Runner> idle = new ArrayDeque<>(1);
 
+    /** The pool's lock guards it. */
+    private long lastMiss = NEVER;
+
     private Bucket(Family family, Schema schema) {
       this.family = family;
       this.schema = schema;
+    }
+
+    /** Where its family keeps the connections that have no schema. */
+    Bucket spares() {
+      return family.spares;
     }
 
     private synchronized @Nullable Runner poll() {
@@ -58,6 +76,7 @@ public final class ConnectionPool {
   /** The connections that may take over one another's schemas. The pool's lock guards it. */
   private static final class Family {
     final Deque<Entry> members = new ArrayDeque<>(1);
+    final Bucket spares = new Bucket(this, Schema.UNKNOWN);
   }
 
   /** The pool's notes on one connection. Others read them with no lock, and only as hints. */
@@ -70,6 +89,9 @@ public final class ConnectionPool {
 
     private long countedBytes;
     private long usedAtMiss;
+
+    /** For the stream that has the connection. */
+    boolean hasVisitor;
 
     Entry(Runner runner, Bucket first) {
       this.runner = runner;
@@ -108,35 +130,54 @@ public final class ConnectionPool {
         : buckets.computeIfAbsent(new BucketKey(account, hash), _ -> new Bucket(family, schema));
   }
 
-  /** A connection of this bucket, or else of its family. Null if the caller is to open one. */
   @Nullable Runner take(Bucket bucket) {
     Runner runner = bucket.poll();
-    if (runner == null) {
-      runner = takeStale(bucket.family, misses.incrementAndGet());
-    }
-    if (runner == null) {
-      opens.incrementAndGet();
-    } else {
+    if (runner != null) {
       runner.poolEntry().bucket = null;
     }
     return runner;
   }
 
-  /**
-   * Each miss also looks at one connection of any account. If that has been idle for over twice as
-   * long as the family's own, a new connection is to replace it. So the pool follows the traffic.
-   */
-  private synchronized @Nullable Runner takeStale(Family family, long miss) {
-    if (members.isEmpty() || bytes + 2 * bytes / members.size() <= limitBytes) {
-      return null;
+  /** For a bucket that has none: another connection of its family, or else a new one. */
+  Runner takeOther(Bucket bucket, Supplier<Runner> open) {
+    boolean isVisitor = onMiss(bucket);
+    Runner runner = take(bucket.spares());
+    if (runner == null) {
+      runner = takeStale(bucket.family);
     }
+    if (runner == null) {
+      opens.incrementAndGet();
+      runner = open.get();
+    }
+    runner.poolEntry().hasVisitor = isVisitor;
+    return runner;
+  }
+
+  /** Whether the schema is to be a visitor. */
+  private synchronized boolean onMiss(Bucket bucket) {
+    long miss = misses.incrementAndGet();
+    long sinceLast = miss - bucket.lastMiss;
+    bucket.lastMiss = miss;
+    if (!isFull()) {
+      return false;
+    }
+    members.addLast(members.removeFirst());
+    return sinceLast * ADMISSION_MARGIN > idleMissesOfAny();
+  }
+
+  /** Null if a new connection had better replace one of another account, which is far staler. */
+  private synchronized @Nullable Runner takeStale(Family family) {
+    return isFull() ? takeOldest(family.members, misses.get() - idleMissesOfAny() / 2 + 1) : null;
+  }
+
+  private boolean isFull() {
+    return !members.isEmpty() && bytes + 2 * bytes / members.size() > limitBytes;
+  }
+
+  /** The age of the connection that eviction visits next, which stands for all of them. */
+  private long idleMissesOfAny() {
     Entry any = members.getFirst();
-    long leastIdle = any.bucket == null ? 0 : (miss - any.usedAtMiss) / 2;
-    Runner stale = takeOldest(family.members, miss - leastIdle + 1);
-    if (stale != null) {
-      members.addLast(members.removeFirst());
-    }
-    return stale;
+    return any.bucket == null ? 0 : misses.get() - any.usedAtMiss;
   }
 
   void give(Runner runner, Bucket bucket) {

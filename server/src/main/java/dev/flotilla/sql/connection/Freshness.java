@@ -49,6 +49,9 @@ final class Freshness {
   /** False from when it comes to a bucket until it has loaded all of that one's schema. */
   private boolean loaded;
 
+  /** Whether it has loaded nothing at all. */
+  private boolean blank = true;
+
   private long generation;
 
   // What the open transaction has done.
@@ -76,12 +79,14 @@ final class Freshness {
   void unload(Bucket next) {
     bucket = next;
     loaded = false;
-    if (generation++ > 0) {
+    if (!blank) {
       forget();
+      blank = true;
     }
   }
 
   void load() {
+    blank = false;
     connection.loadSchema();
     loaded = true;
   }

@@ -92,14 +92,17 @@ public final class Runner {
     }
     Runner runner = shared.connections().take(bucket);
     if (runner == null) {
-      Sandbox sandbox = new Sandbox(shared, backing, terms, memo);
-      if (pageCount == 0) {
-        // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
-        sandbox.guard().spend();
-      }
-      runner = new Runner(shared, sandbox, bucket);
-    } else {
-      runner.sandbox.attach(backing, terms, memo);
+      runner =
+          shared
+              .connections()
+              .takeOther(
+                  bucket,
+                  () -> new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket));
+    }
+    runner.sandbox.attach(backing, terms, memo);
+    if (pageCount == 0) {
+      // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
+      runner.sandbox.guard().spend();
     }
     if (!runner.freshness.hasLoaded(bucket)) {
       runner.load(bucket);
@@ -120,7 +123,7 @@ public final class Runner {
       throw SqlFailure.of(e, limits);
     } finally {
       if (!loaded) {
-        giveBack(/* sound= */ gaveUp);
+        giveBack(/* sound= */ gaveUp, /* runsAgain= */ true);
       }
     }
   }
@@ -144,11 +147,15 @@ public final class Runner {
     connection.setLimit(Limit.PARAMETERS, Math.max(least, limits.parameters()));
   }
 
-  /** Ends the stream. The connection goes to the pool only if it is sound, and holds nothing. */
-  public void giveBack(boolean sound) {
+  /**
+   * Ends the stream. The connection goes to the pool only if it is sound, and holds nothing.
+   *
+   * @param runsAgain the stream's turn was thrown away, so it will want the schema again at once
+   */
+  public void giveBack(boolean sound, boolean runsAgain) {
     Bucket bucket = null;
     try {
-      bucket = sound ? detach() : null;
+      bucket = sound ? detach(runsAgain) : null;
     } finally {
       if (bucket == null) {
         pool.close(this);
@@ -159,7 +166,7 @@ public final class Runner {
     }
   }
 
-  private @Nullable Bucket detach() {
+  private @Nullable Bucket detach(boolean runsAgain) {
     if (sandbox.guard().isSpent() || connection.hasTemporaryDatabase()) {
       return null;
     }
@@ -168,6 +175,10 @@ public final class Runner {
     connection.forgetHistory();
     sandbox.guard().setForeignKeysOn(true);
     Bucket bucket = freshness.detach();
+    if (bucket != null && poolEntry.hasVisitor && !runsAgain) {
+      bucket = bucket.spares();
+      freshness.unload(bucket);
+    }
     shed(pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : IDLE_PAGES);
     sandbox.trim();
     return bucket;

@@ -194,6 +194,7 @@ final class SqlSession implements Session {
       runner = null;
       abandoned = false;
     }
+    boolean runsAgain = state != State.IDLE;
     state = State.IDLE;
     terms.endDeferral();
     carried = null;
@@ -201,7 +202,7 @@ final class SqlSession implements Session {
     pipeline.drop();
     if (open != null) {
       try {
-        open.giveBack(sound);
+        open.giveBack(sound, runsAgain);
       } catch (RuntimeException e) {
         LOG.error("A SQLite connection failed as its stream ended, and is not used again", e);
       }

@@ -83,7 +83,18 @@ class ConnectionPoolTest extends SessionFixture {
     List<Client> clients = overfill(100, _ -> 1);
     long loads = sessions.schemaLoads();
     assertThat(opensToRead(clients)).isZero();
-    assertThat(sessions.schemaLoads() - loads).isEqualTo(100);
+    assertThat(sessions.schemaLoads() - loads).isGreaterThan(85);
+  }
+
+  @Test
+  void schemasThatAreSeldomUsedDisplaceNoOther() {
+    List<Client> seldom = overfill(100, _ -> 1);
+    Client often = newDatabase(1, "a", 7);
+    assertRow(often, 7);
+    opensToRead(seldom);
+    long loads = sessions.schemaLoads();
+    assertRow(often, 7);
+    assertThat(sessions.schemaLoads()).isEqualTo(loads);
   }
 
   @Test
