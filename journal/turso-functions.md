@@ -29,3 +29,13 @@ RE2/J puts no bound on a compiled pattern, and `((a{1000}){1000}){1000}` would f
 - They showed three faults of ours. `regexp_replace` split an emoji at an empty match, because RE2/J moves on by one `char`. `translit` gave two question marks for an emoji. `text_last_index` of the empty text was off by one.
 - The rest of the differences are sqlean's: `jaro_winkler('m', 'm')` is 0.3 there, `caverphone('Lee')` lacks its L, `osa_distance` is sometimes one too low, and `text_like('%a%', 'aB_')` is false. We kept the published definitions.
 - With `ß` among the inputs, sqlean's `text_upper` lost characters and then ended the process, so that letter was left out of the comparison.
+
+## Statements that SQLite's parser refuses
+
+Our SQLite lists `ENABLE_UPDATE_DELETE_LIMIT` among its options, and still refuses `DELETE … LIMIT`: the option must be set when the parser is generated, and the published source has a parser without it.
+So a statement that fails with a syntax error is translated, and the translation is compiled and cached in its place. Other statements pay nothing.
+
+- The clauses move into a subquery on the row's key. That puts `LIMIT ?` before `RETURNING ?`, which would swap two arguments. The subquery therefore mentions `RETURNING`'s parameters first, in a condition that is always true.
+- The subquery names the table with its schema. Otherwise a `WITH` clause of the same name would choose the rows.
+- `RANDOM ROWID` is dropped. A trigger that renumbers the row, or a key with a random default, would give a `last_insert_rowid()` that is not the row's id, which is a wrong answer.
+- A file in Turso's MVCC mode is refused. Nothing in the file says whether its log has been checkpointed.

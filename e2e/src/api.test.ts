@@ -9,6 +9,7 @@ import "./api/sockets.js";
 import "./api/branches.js";
 import "./api/expiry.js";
 import "./api/foreign-dumps.js";
+import "./api/turso-sql.js";
 import "./api/configuration.js";
 import "./api/streams.js";
 import "./api/reuse.js";

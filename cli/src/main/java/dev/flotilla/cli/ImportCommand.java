@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
 import dev.flotilla.storage.FileChecks;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
@@ -19,10 +20,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "import",
-    description = "Create a database from a SQLite file or a SQL dump.",
+    description = "Create a database from a SQLite file, a SQL dump or a CSV file.",
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla db import shop shop.db",
+      "  flotilla db import crm customers.csv",
       "  gunzip -c shop.sql.gz | flotilla db import shop -"
     })
 final class ImportCommand implements Callable<Integer> {
@@ -34,6 +36,8 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--group", paramLabel = "GROUP", description = "Its group.")
   private @Nullable String group;
+
+  @Mixin private CsvOptions csv = new CsvOptions();
 
   @Mixin private Target target;
 
@@ -47,6 +51,10 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (csv.isCsv || file.matches("(?is).*\\.[ct]sv")) {
+      importCsv();
+      return 0;
+    }
     if (file.equals("-")) {
       importFrom(System.in, 0);
       return 0;
@@ -65,6 +73,26 @@ final class ImportCommand implements Callable<Integer> {
       Files.delete(copy);
     }
     return 0;
+  }
+
+  private void importCsv() throws IOException {
+    boolean isPiped = file.equals("-");
+    String table =
+        csv.table != null
+            ? csv.table
+            : isPiped ? name : MoreFiles.getNameWithoutExtension(Path.of(file));
+    Path folder = Files.createTempDirectory("flotilla-import");
+    // The rows are read twice, which a pipe would not allow.
+    try (InputStream input = isPiped ? System.in : Files.newInputStream(Path.of(file))) {
+      Files.copy(input, folder.resolve("rows"));
+      CsvTable rows = new CsvTable(new CsvRows(folder.resolve("rows"), csv));
+      rows.writeTo(folder.resolve("table"), table);
+      System.err.println(
+          Table.printable("Table %s has the columns %s.".formatted(table, rows.columns())));
+      importFrom(folder.resolve("table"));
+    } finally {
+      MoreFiles.deleteRecursively(folder);
+    }
   }
 
   void importFrom(Path path) throws IOException {

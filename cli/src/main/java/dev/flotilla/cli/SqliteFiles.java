@@ -43,6 +43,10 @@ final class SqliteFiles {
   }
 
   static void copy(Path path, Path copy) throws IOException {
+    if (header(path).startsWith("\377", READ_VERSION)) {
+      copyBytes(path, copy); // SQLite cannot open it, and the edge will say why.
+      return;
+    }
     if (header(path).startsWith("\2", READ_VERSION) && copyAtRest(path, copy)) {
       return;
     }

@@ -23,12 +23,14 @@ final class DatabaseCheck {
       return file;
     }
     FileHeader.refuseIfCutShort(file);
+    FileHeader.refuseIfMvcc(file);
     FileHeader.leaveWalMode(file);
     String subject = isFile ? "the SQLite file" : "the database that the dump makes";
     // A dump's tables may have been filled behind SQLite's back, so its writer vouches for nothing.
     WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
     Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
     try {
+      RandomRowidImport.dropOption(scratch, file);
       VectorImport.adoptIndexes(scratch, file);
       integrity.checkOrdinaryTables();
       integrity.tryExtras();

@@ -1,9 +1,11 @@
 package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.schema.ForeignSyntax;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
@@ -15,6 +17,7 @@ import dev.flotilla.sqlite.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -189,6 +192,15 @@ final class DumpLoader {
       runWithInfinities(statement);
       return statementOffset + statement.length();
     }
+    Optional<String> translated =
+        ForeignSyntax.mayExplain(error)
+            ? ForeignSyntax.translate(connection, new String(statement.getBytes(ISO_8859_1), UTF_8))
+            : Optional.empty();
+    if (translated.isPresent()) {
+      endOwnTransaction();
+      runInstead(translated.get().getBytes(UTF_8));
+      return statementOffset + statement.length();
+    }
     boolean isEarly =
         error.getMessage().startsWith("no such table")
             && NEEDS_A_TABLE
@@ -196,7 +208,7 @@ final class DumpLoader {
                 .lookingAt();
     if (isEarly && postponed.size() < MAX_POSTPONED) {
       postponed.add(new Span(statementOffset, statement.length()));
-    } else if (!internals.isNeedless(error)) {
+    } else if (!internals.isNeedless(error) && !internals.isCopiedLater(error, statement)) {
       throw error;
     }
     statements++;
@@ -218,12 +230,15 @@ final class DumpLoader {
         copied = tokens.previousEnd();
       }
     }
-    byte[] bytes =
-        spelled.append(statement, copied, statement.length()).toString().getBytes(ISO_8859_1);
+    runInstead(
+        spelled.append(statement, copied, statement.length()).toString().getBytes(ISO_8859_1));
+  }
+
+  private void runInstead(byte[] sql) {
     effects = new Effects();
-    try (Script script = Script.of(bytes, 0, bytes.length);
-        Statement insert = requireNonNull(connection.prepareNext(script))) {
-      execute(insert, effects.fills, "");
+    try (Script script = Script.of(sql, 0, sql.length);
+        Statement statement = requireNonNull(connection.prepareNext(script))) {
+      execute(statement, effects.fills, effects.creates);
     }
   }
 

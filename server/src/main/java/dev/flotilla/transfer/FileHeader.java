@@ -24,6 +24,7 @@ public final class FileHeader {
   private static final int WRITER_VERSION = 96;
   private static final byte ROLLBACK_FORMAT = 1;
   private static final byte WAL_FORMAT = 2;
+  private static final byte MVCC_FORMAT = (byte) 255;
 
   private FileHeader() {}
 
@@ -45,6 +46,15 @@ public final class FileHeader {
     if (size < expected) {
       throw Code.BAD_REQUEST.because(
           "the SQLite file is cut short: it ends at byte %s of %s".formatted(size, expected));
+    }
+  }
+
+  /** Its last commits may be in a log beside it, and nothing in the file tells whether they are. */
+  static void refuseIfMvcc(DiskFile file) throws IOException {
+    if (Arrays.equals(file.read(FORMAT_VERSIONS, 2), new byte[] {MVCC_FORMAT, MVCC_FORMAT})) {
+      throw Code.BAD_REQUEST.because(
+          "the file is in Turso's MVCC mode, which keeps commits in a log beside it; import a dump"
+              + " of it instead");
     }
   }
 

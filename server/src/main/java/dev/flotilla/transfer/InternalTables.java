@@ -55,6 +55,22 @@ final class InternalTables {
         || (exists.matches() && isShadow(exists.group(1)));
   }
 
+  /**
+   * Python's {@code iterdump()} declares a virtual table through {@code writable_schema}, and lists
+   * its rows before the tables behind it, which have them too. True for an INSERT of such a row.
+   */
+  boolean isCopiedLater(SqliteException error, String statement) {
+    String table = error.getMessage().replaceFirst("^no such table: ", "");
+    return table.length() < error.getMessage().length()
+        && !targetOf(statement).isEmpty()
+        && database
+            .column(
+                "SELECT rootpage FROM sqlite_schema WHERE type = 'table' AND (name = ?1 OR"
+                    + " instr(name, ?1 || '_') = 1)",
+                table)
+            .equals(List.of("0"));
+  }
+
   /** Makes the one whose lack failed a statement. False if that was not the cause. */
   boolean supply(SqliteException error) {
     Matcher missing = MISSING.matcher(error.getMessage());

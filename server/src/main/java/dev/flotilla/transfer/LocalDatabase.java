@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** SQLite on a scratch file whose bytes or SQL are a stranger's: bounded in time and memory. */
@@ -63,6 +64,19 @@ final class LocalDatabase implements Supervisor, Closeable {
 
   /** The time that it may take grows with {@code inputBytes}. */
   LocalDatabase(TransferSpace scratch, VfsFile file, long inputBytes) {
+    this(scratch, file, inputBytes, scratch.library()::open);
+  }
+
+  /** The same, for a file whose schema may need mending before SQLite can load it. */
+  static LocalDatabase unread(TransferSpace scratch, DiskFile file) throws IOException {
+    return new LocalDatabase(scratch, file, file.size(), scratch.library()::connect);
+  }
+
+  private LocalDatabase(
+      TransferSpace scratch,
+      VfsFile file,
+      long inputBytes,
+      Function<Supervisor, Connection> opener) {
     Limits limits = scratch.limits();
     this.scratch = scratch;
     this.file = file;
@@ -70,7 +84,7 @@ final class LocalDatabase implements Supervisor, Closeable {
     this.memory = scratch.newMemory();
     restartClock();
     try {
-      this.connection = scratch.library().open(this);
+      this.connection = opener.apply(this);
     } catch (RuntimeException e) {
       memory.release();
       throw e;

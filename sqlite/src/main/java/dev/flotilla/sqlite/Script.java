@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -78,10 +79,20 @@ public final class Script implements AutoCloseable {
     return position - start;
   }
 
+  public long bytesLeft() {
+    return end - position;
+  }
+
   /** Up to this many bytes of what has not been prepared. */
   public String peek(int bytes) {
     return new String(
         Memory.getBytes(position, (int) Math.min(bytes, end - position)), StandardCharsets.UTF_8);
+  }
+
+  public boolean continuesWith(String sql) {
+    byte[] utf8 = sql.getBytes(StandardCharsets.UTF_8);
+    return utf8.length <= bytesLeft()
+        && Arrays.equals(utf8, Memory.getBytes(position, utf8.length));
   }
 
   public void skip(int bytes) {

@@ -5,19 +5,23 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQL_MANY_STATEMENTS;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQL_NO_STATEMENT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.sandbox.Guard;
 import dev.flotilla.sql.sandbox.Planning;
 import dev.flotilla.sql.sandbox.Traits;
+import dev.flotilla.sql.schema.ForeignSyntax;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.VectorIndex;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +179,32 @@ final class Compiler {
     if (script.isFinished()) {
       return null;
     }
+    try {
+      return compileAsItIs(script, applySettings, keep);
+    } catch (SqliteException e) {
+      String sql = ForeignSyntax.mayExplain(e) ? nextText(script) : "";
+      try (Script translated =
+          Script.of(ForeignSyntax.translate(connection, sql).orElseThrow(() -> e))) {
+        Prepared prepared = compileAsItIs(translated, applySettings, keep);
+        script.skip(Utf8.encodedLength(sql));
+        return prepared;
+      }
+    }
+  }
+
+  /** The text of a script's next statement. It is empty if that is too long, or is not UTF-8. */
+  private String nextText(Script script) {
+    for (int bytes = MAX_BRIEF_BYTES; bytes / 2 <= limits.statementBytes(); bytes *= 2) {
+      Optional<String> found =
+          SqlTokens.firstStatement(script.peek(bytes), bytes >= script.bytesLeft());
+      if (found.isPresent()) {
+        return found.filter(script::continuesWith).orElse("");
+      }
+    }
+    return "";
+  }
+
+  private @Nullable Prepared compileAsItIs(Script script, boolean applySettings, boolean keep) {
     return connection.<@Nullable Prepared>withIndexedPatterns(
         () -> prepare(script, applySettings, keep));
   }

@@ -3,7 +3,6 @@ package dev.flotilla.sql.schema;
 import static dev.flotilla.sqlite.SqlFunction.error;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import dev.flotilla.sql.text.VectorIndexText;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DeclaredColumn;
@@ -18,8 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * An index on {@code libsql_vector_idx(column)}, in the schema that a connection has loaded.
@@ -98,33 +95,15 @@ public record VectorIndex(Connection connection, VectorIndexText text) {
 
   /** What a search gives for a row, as SQL: its rowid, or else its primary key. */
   public String key() {
-    List<String> columns = columnNames();
-    Optional<String> rowid =
-        Stream.of("rowid", "_rowid_", "oid")
-            .filter(name -> !columns.contains(name) && find(name).isPresent())
-            .findFirst();
-    if (rowid.isPresent()) {
-      return rowid.get();
-    }
-    List<String> key =
-        columns.stream().filter(name -> find(name).orElseThrow().isInPrimaryKey()).toList();
+    List<String> key = RowKey.of(connection, text.schema(), text.table());
     if (key.size() != 1) {
       throw error("vector index: unsupported for tables without ROWID and composite primary key");
     }
-    return Quote.name(key.getFirst());
+    return key.getFirst();
   }
 
   private Shape shapeOfColumn() {
     return Shape.ofColumn(find(text.column()).orElseThrow(VectorIndexText::notAColumn).type());
-  }
-
-  /** A pragma would tell more, but would keep the connection from serving another stream. */
-  private List<String> columnNames() {
-    try (Statement all = connection.prepare("SELECT * FROM " + table())) {
-      return IntStream.range(0, all.columnCount())
-          .mapToObj(column -> Ascii.toLowerCase(all.columnName(column)))
-          .toList();
-    }
   }
 
   private Optional<DeclaredColumn> find(String column) {

@@ -3,6 +3,7 @@ package dev.flotilla.sql.text;
 import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -65,6 +66,22 @@ public final class SqlTokens {
             .matcher(cut ? sql.substring(0, SHOWN_CHARS) : sql)
             .replaceAll(it -> it.start("skipped") >= 0 ? " " : it.start("kept") >= 0 ? "$0" : "?");
     return shown.strip() + (cut ? "..." : "");
+  }
+
+  /**
+   * The first statement of a text, up to its semicolon, which must be no trigger. Empty if the text
+   * may have been cut off before that.
+   */
+  public static Optional<String> firstStatement(String sql, boolean isWhole) {
+    SqlTokens tokens = ofStatement(sql);
+    // A quote is a token by itself only if nothing closes it.
+    while (!tokens.isAtAny("", ";", "'", "\"", "`", "[")) {
+      tokens.next();
+    }
+    if (tokens.skip(";")) {
+      return Optional.of(sql.substring(0, tokens.previousEnd()));
+    }
+    return isWhole ? Optional.of(sql) : Optional.empty();
   }
 
   /** Moves on, and gives the token that it leaves. Past the last, tokens are empty. */

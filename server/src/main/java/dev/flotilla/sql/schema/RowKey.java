@@ -1,0 +1,45 @@
+package dev.flotilla.sql.schema;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.DeclaredColumn;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.Statement;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What tells a table's rows apart. */
+public final class RowKey {
+  private RowKey() {}
+
+  /**
+   * A name of its rowid, or else the columns of its primary key, as SQL. A view has neither. It
+   * uses no pragma, which would keep the connection from serving another stream.
+   *
+   * @param schema empty to look for the table as a query would
+   */
+  public static List<String> of(Connection connection, String schema, String table) {
+    String name = (schema.isEmpty() ? "" : Quote.name(schema) + ".") + Quote.name(table);
+    List<String> columns;
+    try (Statement all = connection.prepare("SELECT * FROM " + name)) {
+      columns =
+          IntStream.range(0, all.columnCount())
+              .mapToObj(column -> Ascii.toLowerCase(all.columnName(column)))
+              .toList();
+    }
+    return Stream.of("rowid", "_rowid_", "oid")
+        .filter(rowid -> !columns.contains(rowid))
+        .filter(rowid -> DeclaredColumn.find(connection, schema, table, rowid).isPresent())
+        .findFirst()
+        .map(List::of)
+        .orElseGet(() ->
+            columns.stream()
+                .filter(column ->
+                    DeclaredColumn.find(connection, schema, table, column)
+                        .filter(DeclaredColumn::isInPrimaryKey)
+                        .isPresent())
+                .map(Quote::name)
+                .toList());
+  }
+}
