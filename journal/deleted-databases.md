@@ -1,0 +1,42 @@
+# What a deleted database leaves behind
+
+**Problem.** After 141,000 creates and deletes, a host's heap and tables were still growing, and a group's usage took 456 ms with no database left.
+Each deleted database kept a record for 10,000 hours, and every usage call read them all. At 3,000 deletes a second, a day adds 260 million.
+
+| Option | Verdict |
+|---|---|
+| Keep them for fewer hours | Reasoned only. One hour is still 11 million, and an account that deletes few would lose what it had. |
+| Fold each into its group at the delete | Reasoned only. Nobody could bill a deleted database any more. |
+| Keep each account's latest 1,000 in a shard, and fold the rest | Chosen. Only an account that deletes that many loses anything, and no sum changes. |
+
+A fold adds a database's changes, hour by hour, to its group's record and its account's. So a period's sum needs one scan of hours, whatever was deleted.
+The leader searches off the loop and logs what it found. A replica applies an item only if the record is still as it was read.
+
+The first draft told only the edge that something had been folded. The list then no longer added up to its sum, with no sign of why, so it now has `folded`.
+
+## Measured
+
+One run of the outside checker's churn: three sites on three cores of a busy machine, with 48 clients that each create, write, delete and query.
+
+| Lifecycles | Host's live heap, MiB | Host's tables, MiB | Sequencer's live heap, MiB | A group's usage under that load, ms |
+|---|---|---|---|---|
+| 8,551 | 26 | 5 | 17 | 353 |
+| 59,123 | 38 | 12 | 18 | 97 |
+| 157,229 | 58 | 16 | 18 | 99 |
+| 238,478 | 76 | 27 | 18 | 124 |
+| 313,120 | 89 | 31 | 18 | 83 |
+| The same, at rest | 88 | 31 | 18 | 18 |
+
+The time of the call no longer follows the number of deletes. The heap and the tables had not levelled off by the end of that run:
+
+- By the class histogram, the heap's growth is the edge's caches. That of URLs and tokens had 86,514 of its 131,072 entries, and that of routes stops at 200,000.
+- The tables also hold the audit list, which has two entries for each lifecycle and stops at 128 MiB for each ledger shard.
+
+A count of one host's keys after about 13,000 lifecycles agrees. The audit list had 4.7 MB of the shards' 5.7 MB before compression, and four shards had kept 4,540 deleted databases.
+Of 26,586 writes, 17,346 were folded, and the group's sum equalled the organization's. No run has yet been long enough to show the heap or the tables level: that takes over half a million lifecycles on three sites.
+
+## A run that measured the wrong thing
+
+On a quiet machine of 32 cores, three sites were offered 4,000 lifecycles a second. That is past their capacity: creates waited 9 s, many deletes failed,
+and the heap of 500 MiB ended with 277,000 objects in it. So the run says nothing about growth. The group's sum and the organization's were both 1,208,710 writes at its end, with 989,438 of them folded.
+The generator counted two wrong answers among 940,095 lifecycles, and the script had cut off the lines that name them. It counts any unexpected status as one. Two overloads of 40 s on three cores had none. **They are unexplained.**
