@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * lock. Neighbouring pages go to the same ring, so a small database lies in one place.
  */
 final class PageCache {
+  /** The first this many pages of an owner are in one ring, and so are each further as many. */
+  static final int NEIGHBOURS = 16;
+
   private static final int MAX_RINGS = 64;
   private static final int LEAST_RING_PAGES = 256;
-  private static final int NEIGHBOURS = 8;
 
   private final AtomicLong names = new AtomicLong();
   private final AtomicLong loads = new AtomicLong();
@@ -40,12 +42,19 @@ final class PageCache {
     return names.incrementAndGet();
   }
 
-  /** Copies the page out, unless it is missing or newer than {@code version}. */
-  boolean copy(long owner, int number, long version, MemorySegment memory, long offset) {
-    return ringOf(owner, number).copy(owner, number, version, memory, offset);
+  /**
+   * Copies the page out, unless it is missing or newer than {@code version}.
+   *
+   * @param used how many pages, from this one on, then count as used; all must be neighbours
+   */
+  boolean copy(long owner, int number, long version, int used, MemorySegment memory, long offset) {
+    return ringOf(owner, number).copy(owner, number, version, used, memory, offset);
   }
 
-  /** The same, with what the next commit needs to know of it. Its bytes are {@code into}. */
+  /**
+   * The same with no use, and with what the next commit needs to know of it. Its bytes are {@code
+   * into}.
+   */
   @Nullable Page get(long owner, int number, long version, byte[] into) {
     return ringOf(owner, number).get(owner, number, version, into);
   }

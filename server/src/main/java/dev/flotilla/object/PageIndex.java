@@ -38,8 +38,9 @@ final class PageIndex {
     slots[slot] = word(hashOf(slots[slot]), place) | (slots[slot] & MAX_USES);
   }
 
-  void use(int slot) {
-    if ((slots[slot] & MAX_USES) < MAX_USES) {
+  void use(int hash) {
+    int slot = find(hash);
+    if (slot != MISSING && (slots[slot] & MAX_USES) < MAX_USES) {
       slots[slot]++;
     }
   }

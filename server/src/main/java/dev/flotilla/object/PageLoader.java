@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  * once, and ever longer runs for a scan. A scan that goes on becomes a {@link LongScan}.
  */
 final class PageLoader {
-  private static final int SMALL_DATABASE_PAGES = 16;
   private static final int LONGEST_RUN = 128;
 
   /**
@@ -45,7 +44,7 @@ final class PageLoader {
       scan = new LongScan(pages.reader, version, number);
       return scan.read(number, pace);
     }
-    if (version.pageCount <= SMALL_DATABASE_PAGES && version.number <= pages.stored().number) {
+    if (WorkingCopy.isSmall(version) && version.number <= pages.stored().number) {
       run = pages.load(version, 1, version.pageCount);
       first = 1;
       if (number <= run.length) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A part of the {@link PageCache}, with the same contract. New pages fill one slab after another,
- * round and round. When a slab's turn comes again, its pages that have been read meanwhile move to
- * its front and the others are dropped. So a page that is read often outlasts those of a scan.
+ * round and round. When a slab's turn comes again, its pages that have been used lately move to its
+ * front and the others are dropped. So a page that is read often outlasts those of a scan.
  */
 final class PageRing {
   private static final int MAX_SLAB_PAGES = 32;
@@ -35,16 +35,21 @@ final class PageRing {
     checkArgument(slabs.length <= PageIndex.MAX_PLACES >> LINE_BITS, "the page cache is too large");
   }
 
-  synchronized boolean copy(long owner, int number, long version, MemorySegment into, long offset) {
-    int place = use(owner, number, version);
-    if (place != MISSING) {
-      slabOf(place).copy(offsetOf(place), into, offset);
+  synchronized boolean copy(
+      long owner, int number, long version, int used, MemorySegment into, long offset) {
+    int place = find(owner, number, version);
+    if (place == MISSING) {
+      return false;
     }
-    return place != MISSING;
+    slabOf(place).copy(offsetOf(place), into, offset);
+    for (int each = number; each < number + used; each++) {
+      index.use(PageIndex.hash(owner, each));
+    }
+    return true;
   }
 
   synchronized @Nullable Page get(long owner, int number, long version, byte[] into) {
-    int place = use(owner, number, version);
+    int place = find(owner, number, version);
     return place == MISSING ? null : slabOf(place).page(offsetOf(place), into);
   }
 
@@ -61,17 +66,15 @@ final class PageRing {
     slabOf(place).write(offsetOf(place), page, gap);
   }
 
-  private int use(long owner, int number, long version) {
+  private int find(long owner, int number, long version) {
     int slot = index.find(PageIndex.hash(owner, number));
     if (slot == MISSING) {
       return MISSING;
     }
     int place = index.place(slot);
-    if (!holds(place, owner, number) || slabOf(place).version(offsetOf(place)) > version) {
-      return MISSING;
-    }
-    index.use(slot);
-    return place;
+    return holds(place, owner, number) && slabOf(place).version(offsetOf(place)) <= version
+        ? place
+        : MISSING;
   }
 
   private boolean holds(int place, long owner, int number) {

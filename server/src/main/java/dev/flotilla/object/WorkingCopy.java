@@ -83,7 +83,10 @@ final class WorkingCopy {
   boolean copy(Version version, int number, MemorySegment memory, long offset) {
     Page page = version.unstored(number);
     if (page == null) {
-      return cache.copy(cacheOwner, number, version.number, memory, offset);
+      // A part of a small database would save no load, so all its pages share the fate of the
+      // first.
+      int used = !isSmall(version) ? 1 : number == 1 ? version.pageCount : 0;
+      return cache.copy(cacheOwner, number, version.number, used, memory, offset);
     }
     if (Version.isSpilled(page)) {
       return false;
@@ -126,6 +129,11 @@ final class WorkingCopy {
       }
     }
     return pages;
+  }
+
+  /** Whether the database is loaded whole, which costs little more than one page does. */
+  static boolean isSmall(Version version) {
+    return version.pageCount <= PageCache.NEIGHBOURS;
   }
 
   /** Whether a scan should pass the cache by, since it would only push other pages out. */

@@ -29,7 +29,16 @@ final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   private final List<RocksObject> owned = new ArrayList<>();
-  private final Cache cache = own(new LRUCache(MemoryBudget.STORE_CACHE.bytes()));
+
+  /** Half is kept for indexes, filters and blocks read twice, which pages that miss would evict. */
+  private final Cache cache =
+      own(
+          new LRUCache(
+              MemoryBudget.STORE_CACHE.bytes(),
+              /* numShardBits= */ -1,
+              /* strictCapacityLimit= */ false,
+              /* highPriPoolRatio= */ 0.5));
+
   private final Filter bloom = own(new BloomFilter(10));
 
   /** The size of a table, from which those of memtables, levels and compactions follow. */

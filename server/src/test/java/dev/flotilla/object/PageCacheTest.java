@@ -43,21 +43,26 @@ class PageCacheTest {
     cache.put(owner, 2, page);
     byte[] copy = new byte[Page.BYTES];
 
-    assertThat(cache.copy(owner, 2, 6, MemorySegment.ofArray(copy), 0)).isFalse();
-    assertThat(cache.copy(owner, 3, 7, MemorySegment.ofArray(copy), 0)).isFalse();
-    assertThat(cache.copy(owner, 2, 7, MemorySegment.ofArray(copy), 0)).isTrue();
+    assertThat(cache.copy(owner, 2, 6, 1, MemorySegment.ofArray(copy), 0)).isFalse();
+    assertThat(cache.copy(owner, 3, 7, 1, MemorySegment.ofArray(copy), 0)).isFalse();
+    assertThat(cache.copy(owner, 2, 7, 1, MemorySegment.ofArray(copy), 0)).isTrue();
     assertThat(copy).isEqualTo(page.bytes());
   }
 
   @Test
-  void aPageInUseOutlastsAScan() {
+  void pagesInUseOutlastAScan() {
     long busy = cache.newName();
     long scanned = cache.newName();
-    cache.put(busy, 1, page(1));
+    for (int number = 1; number <= 3; number++) {
+      cache.put(busy, number, page(1));
+    }
+    MemorySegment copy = MemorySegment.ofArray(new byte[Page.BYTES]);
     for (int number = 1; number < 1_000; number++) {
-      assertThat(cache.get(busy, 1, 1, new byte[Page.BYTES])).isNotNull();
+      assertThat(cache.copy(busy, 1, 1, /* used= */ 2, copy, 0)).isTrue();
       cache.put(scanned, number, page(1));
     }
+    assertThat(cache.get(busy, 2, 1, new byte[Page.BYTES])).isNotNull();
+    assertThat(cache.get(busy, 3, 1, new byte[Page.BYTES])).isNull();
   }
 
   @Test
