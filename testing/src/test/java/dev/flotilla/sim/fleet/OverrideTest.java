@@ -265,7 +265,9 @@ class OverrideTest {
     CENTRE.forEach(node -> world.machine(node).crash());
     world.network().heal();
     world.runFor(ofSeconds(5));
-    assertThat(fleet.reports().get(BEHIND).getStuckList())
+    // The heir has just restarted, so it may have handed over to the shard's home already.
+    assertThat(Stream.concat(Stream.of(BEHIND), AHEAD.stream()))
+        .flatMap(node -> fleet.reports().get(node).getStuckList())
         .anyMatch(line -> line.contains("until a sequencer has told it what it missed"));
   }
 
