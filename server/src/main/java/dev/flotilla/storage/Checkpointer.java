@@ -106,7 +106,7 @@ final class Checkpointer {
       timer = null;
     }
     preparing = false;
-    Futures.on(parts.loop(), log.sync(), _ -> write(layer, checkpoint, flush));
+    Futures.on(parts.loop(), log.syncUnhurried(), _ -> write(layer, checkpoint, flush));
   }
 
   private void write(Layer layer, Checkpoint checkpoint, boolean flush) {

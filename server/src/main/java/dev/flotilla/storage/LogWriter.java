@@ -1,6 +1,8 @@
 package dev.flotilla.storage;
 
 import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,15 @@ import java.util.function.BooleanSupplier;
  * make up for that. An only copy instead writes an empty frame after each, before anyone is told.
  */
 final class LogWriter {
+  /** How long an unhurried caller waits for somebody else's sync. See journal/cost-of-a-write.md. */
+  private static final Duration PATIENCE = Duration.ofMillis(4);
+
+  /** If nobody has been in a hurry for this long, there is unlikely to be a sync to share. */
+  private static final long QUIET_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A larger frame costs mostly by its bytes, so little is gained by sharing its sync. */
+  private static final int SMALL_FRAME_BYTES = 64 << 10;
+
   private final Loop loop;
   private final Executor syncThread;
   private final Segments segments;
@@ -35,6 +46,9 @@ final class LogWriter {
   private long lastFrame;
   private SyncPoint point;
   private List<CompletableFuture<Void>> waiting = new ArrayList<>();
+  private boolean isDue;
+  private Loop.@Nullable Timer dueTimer;
+  private long hurriedNanos;
   private boolean busy;
   private boolean held;
   private BooleanSupplier isOnlyCopy = () -> false;
@@ -49,6 +63,7 @@ final class LogWriter {
     this.segments = segments;
     this.logId = logId;
     this.point = first;
+    this.hurriedNanos = loop.nanoTime() - QUIET_NANOS;
     this.lastFrame = position;
     this.position = position + sizes.blockBytes();
     segments.write(position, open.seal(logId, position, first));
@@ -77,7 +92,20 @@ final class LogWriter {
   CompletableFuture<Void> sync() {
     CompletableFuture<Void> synced = new CompletableFuture<>();
     waiting.add(synced);
-    beginSoon();
+    hurriedNanos = loop.nanoTime();
+    makeDue();
+    return synced;
+  }
+
+  /** See {@link Store#syncUnhurried}. */
+  CompletableFuture<Void> syncUnhurried() {
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    waiting.add(synced);
+    if (loop.nanoTime() - hurriedNanos >= QUIET_NANOS || open.length() > SMALL_FRAME_BYTES) {
+      makeDue();
+    } else if (!isDue && dueTimer == null) {
+      dueTimer = loop.schedule(PATIENCE, this::makeDue);
+    }
     return synced;
   }
 
@@ -98,8 +126,17 @@ final class LogWriter {
     }
   }
 
+  private void makeDue() {
+    if (dueTimer != null) {
+      dueTimer.cancel();
+      dueTimer = null;
+    }
+    isDue = true;
+    beginSoon();
+  }
+
   private void beginSoon() {
-    if (!busy && !held && !waiting.isEmpty()) {
+    if (!busy && !held && isDue) {
       busy = true;
       loop.execute(this::begin); // Behind the tasks that are ready, whose writes then join in.
     }
@@ -108,6 +145,7 @@ final class LogWriter {
   private void begin() {
     List<CompletableFuture<Void>> group = waiting;
     waiting = new ArrayList<>();
+    isDue = false;
     if (open.isEmpty()) {
       finish(group);
       return;

@@ -145,6 +145,11 @@ public abstract class LoggedStore implements Store, EntryLog {
   }
 
   @Override
+  public CompletableFuture<Void> syncUnhurried() {
+    return log.syncUnhurried();
+  }
+
+  @Override
   public byte @Nullable [] get(Space space, byte[] key) {
     return overlay.get(space, key);
   }

@@ -37,6 +37,12 @@ public interface Store extends View {
   /** Completes on the loop, in call order, once every earlier write is durable. */
   CompletableFuture<Void> sync();
 
+  /**
+   * The same, for a caller whom no client waits for. While others sync often, it shares their next
+   * sync, and so may take a few milliseconds longer.
+   */
+  CompletableFuture<Void> syncUnhurried();
+
   Snapshot snapshot();
 
   EntryLog entryLog();

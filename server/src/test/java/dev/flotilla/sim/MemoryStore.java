@@ -150,6 +150,12 @@ public final class MemoryStore extends LoggedStore {
   }
 
   @Override
+  public CompletableFuture<Void> syncUnhurried() {
+    Runnable noteSynced = disk.whenSynced();
+    return super.syncUnhurried().thenRun(noteSynced);
+  }
+
+  @Override
   public Map<Integer, Tail> open(Owner owner) {
     this.owner = owner;
     return super.open(owner);

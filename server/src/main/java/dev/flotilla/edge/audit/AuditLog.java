@@ -97,7 +97,7 @@ public final class AuditLog {
 
   private void flush() {
     context.store().write(unwritten);
-    context.store().sync();
+    context.store().syncUnhurried();
     unwritten = new Batch();
     senders.forEach(RingSender::wake);
   }
