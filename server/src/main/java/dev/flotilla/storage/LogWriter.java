@@ -2,12 +2,12 @@ package dev.flotilla.storage;
 
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers records into a frame, and has one frame at a time written by the sync thread. All who ask
@@ -21,7 +21,9 @@ import java.util.function.BooleanSupplier;
  * make up for that. An only copy instead writes an empty frame after each, before anyone is told.
  */
 final class LogWriter {
-  /** How long an unhurried caller waits for somebody else's sync. See journal/cost-of-a-write.md. */
+  /**
+   * How long an unhurried caller waits for somebody else's sync. See journal/cost-of-a-write.md.
+   */
   private static final Duration PATIENCE = Duration.ofMillis(4);
 
   /** If nobody has been in a hurry for this long, there is unlikely to be a sync to share. */

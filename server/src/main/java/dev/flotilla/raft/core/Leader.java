@@ -165,8 +165,26 @@ public final class Leader implements RaftRole {
 
   /** Sends what the turn's proposals and replies have made possible. */
   void flush() {
-    followers.values().forEach(Progress::replicate);
+    for (Progress progress : followers.values()) {
+      if (progress.canSendMore()) {
+        progress.replicate(/* isUnhurried= */ isSpare(progress));
+      }
+    }
     handover.completeIfReady(isEstablished());
+  }
+
+  /**
+   * Whether the next commit is unlikely to wait for this follower: nearer ones make a quorum, and
+   * none of those was passed by the last commit.
+   */
+  private boolean isSpare(Progress progress) {
+    List<Progress> nearest = confirmation.witnesses();
+    for (int i = 0; i < nearest.size(); i++) {
+      if (nearest.get(i) == progress || nearest.get(i).match() < log.commit()) {
+        return false;
+      }
+    }
+    return !nearest.isEmpty();
   }
 
   public boolean canSendMore() {

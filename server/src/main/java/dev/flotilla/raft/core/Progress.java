@@ -296,13 +296,10 @@ public final class Progress {
     refusingTicks = isRefusing() ? refusingTicks + 1 : 0;
   }
 
-  /** Sends one message of entries, if there are any and the window has room. */
-  void replicate() {
-    if (!canSendMore()) {
-      return;
-    }
+  /** Sends one message of entries. Call it only if it {@link #canSendMore}. */
+  void replicate(boolean isUnhurried) {
     List<Entry> entries = log.read(next, log.lastIndex(), raft.node.tuning().appendBytes());
-    send(entries);
+    send(entries, isUnhurried);
     int bytes = 0;
     for (Entry entry : entries) {
       bytes += entry.weight();
@@ -393,7 +390,7 @@ public final class Progress {
   private void ask() {
     quietTicks = 0;
     if (!isBehindLog()) {
-      send(List.of());
+      send(List.of(), /* isUnhurried= */ false);
     }
   }
 
@@ -409,11 +406,12 @@ public final class Progress {
     flightBytes = 0;
   }
 
-  private void send(List<Entry> entries) {
+  private void send(List<Entry> entries, boolean isUnhurried) {
     Position previous = log.positionAt(next - 1);
     Append.Builder append =
         Append.newBuilder()
             .setStream(stream)
+            .setUnhurried(isUnhurried)
             .setPrevious(previous)
             .setPreviousTermId(raft.termIdAt(previous))
             .setCommit(log.commit());

@@ -17,6 +17,7 @@ final class Outbox implements BiConsumer<String, RaftMessage> {
     final Method<Envelope, ?> method;
     final Envelope.Builder envelope = Envelope.newBuilder();
     int bytes;
+    boolean isUnhurried = true;
 
     Parcel(String to, Method<Envelope, ?> method) {
       this.to = to;
@@ -33,10 +34,22 @@ final class Outbox implements BiConsumer<String, RaftMessage> {
     Parcel parcel = parcelFor(to, isUrgent ? PeerCalls.URGENT : PeerCalls.REPLICATE);
     parcel.envelope.addMessages(message);
     parcel.bytes += message.getSerializedSize();
+    parcel.isUnhurried &=
+        message.getAppend().getUnhurried() || message.getAppendReply().getUnhurried();
   }
 
   boolean isEmpty() {
     return parcels.isEmpty();
+  }
+
+  /** Whether no commit, and no election, is expected to wait for any of its messages. */
+  boolean isUnhurried() {
+    for (Parcel parcel : parcels) {
+      if (!parcel.isUnhurried) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Leaves the outbox empty. */

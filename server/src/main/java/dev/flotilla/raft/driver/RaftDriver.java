@@ -8,6 +8,7 @@ import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -175,7 +176,11 @@ public final class RaftDriver {
     early.send(context.network());
     context.store().write(batch);
     if (!written.isEmpty() || !late.isEmpty()) {
-      Futures.on(context.loop(), context.store().sync(), _ -> onSynced(written, late));
+      Store store = context.store();
+      Futures.on(
+          context.loop(),
+          written.isEmpty() && late.isUnhurried() ? store.syncUnhurried() : store.sync(),
+          _ -> onSynced(written, late));
     }
   }
 

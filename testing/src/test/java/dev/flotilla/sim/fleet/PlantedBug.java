@@ -98,7 +98,7 @@ enum PlantedBug {
       "raft/driver/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
   TABLES_RUN_AHEAD_OF_THE_LOG(
       "storage/Checkpointer",
-      "Futures.on(parts.loop(), log.sync(), _ -> write(layer, checkpoint, flush));",
+      "Futures.on(parts.loop(), log.syncUnhurried(), _ -> write(layer, checkpoint, flush));",
       "write(layer, checkpoint, flush);"),
   STALE_FRAME_IS_REPLAYED(
       "storage/LogRecovery",
