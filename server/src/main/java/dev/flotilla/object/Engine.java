@@ -1,7 +1,12 @@
 package dev.flotilla.object;
 
+import com.google.common.primitives.Longs;
 import dev.flotilla.limits.FairShare;
-import dev.flotilla.object.Request.State;
+import dev.flotilla.object.RequestState.Dropped;
+import dev.flotilla.object.RequestState.Finished;
+import dev.flotilla.object.RequestState.OnWorker;
+import dev.flotilla.object.RequestState.Parked;
+import dev.flotilla.object.RequestState.Ready;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -103,7 +108,7 @@ final class Engine {
 
   /** Gives a request its next turn. */
   void run(Request request) {
-    if (request.restartable && !request.started && mayBeBrief(request.requests, pages)) {
+    if (request.isRestartable() && !request.started && mayBeBrief(request.requests, pages)) {
       runOnLoop(request);
     } else {
       runOnWorker(request);
@@ -112,7 +117,7 @@ final class Engine {
 
   /** Gives up a request that has no outcome yet, and reports that once it has stopped running. */
   void drop(Request request, Failure cause) {
-    boolean isRunning = request.state == State.ON_WORKER;
+    boolean isRunning = request.isOnWorker();
     if (abort(request, cause) && !isRunning) {
       reportDropped(request);
     }
@@ -127,7 +132,7 @@ final class Engine {
       return false;
     }
     request.dropped = cause;
-    if (request.state == State.ON_WORKER) {
+    if (request.isOnWorker()) {
       request.connection.session.interrupt();
     } else {
       parked.remove(request);
@@ -148,8 +153,7 @@ final class Engine {
     long leftNanos = request.deadlineNanos - nowNanos;
     if (leftNanos <= (request.started ? 0 : LAST_RUN_NANOS) && parked.remove(request)) {
       request.onUnparked(nowNanos);
-      request.staysWhole = request.keepsCommitsToItself();
-      request.restartable = false;
+      request.onLastRun();
       runOnWorker(request);
     }
   }
@@ -209,9 +213,10 @@ final class Engine {
     if (request.requests == request.call.requests) {
       request.requests = request.requests.share();
     }
-    request.state = State.ON_WORKER;
     request.permit.watchRestriction();
-    request.pinnedVersion = Math.min(request.connection.heldVersion(), beginTurn(request));
+    long version = beginTurn(request).number;
+    long oldest = Longs.min(request.connection.heldVersion(), version, pages.stored().number);
+    request.moveTo(new OnWorker(version, oldest));
     node.workers.of(database.account).execute(() -> work(request));
   }
 
@@ -247,8 +252,7 @@ final class Engine {
         drop(request, refusal);
       }
       if (request.dropped == null) {
-        request.restartable = false;
-        request.granted = false;
+        request.onPublishedPart();
         listener.onCommitted(request, commits);
         failStaleWriters();
       } else {
@@ -262,6 +266,9 @@ final class Engine {
   private void onWorkerDone(Request request, Progress progress, @Nullable Throwable bug) {
     boolean wereDue = grantsDue;
     grantsDue = true;
+    if (!request.hasEnded()) {
+      request.moveTo(new Ready());
+    }
     onTurnEnded(request, progress, bug);
     if (!wereDue) {
       runGrantees();
@@ -282,23 +289,22 @@ final class Engine {
    * linearizable, because no answer that saw a later one has left. So does a request that cannot
    * run afresh, while the head may be dropped, since its stream would go with that.
    */
-  private long beginTurn(Request request) {
+  private Version beginTurn(Request request) {
     Version version = pages.head();
     if (version != pages.stored()
         && !request.started
         && !request.granted
-        && (request.restartable
+        && (request.isRestartable()
             ? request.readOnly || node.peek.looksLikeRead(request.requests)
             : listener.mayLoseHead() && !readsPastStored(request.connection))) {
       version = pages.stored();
     }
-    request.turnVersion = version.number;
     // One that ends a transaction and may leave the next one open queues again between the two.
     boolean yields = request.connection.isWriting() && parked.size() > 0 && !request.closesStream();
     request.connection.beginTurn(version, /* mayWrite= */ !yields);
     request.connection.setQueueing(
         request.granted, request.wasKeptWaiting, request.transactionsAhead);
-    return Math.min(version.number, pages.stored().number);
+    return version;
   }
 
   private boolean readsPastStored(SessionView connection) {
@@ -308,7 +314,6 @@ final class Engine {
 
   private void onTurnEnded(Request request, Progress progress, @Nullable Throwable bug) {
     SessionView connection = request.connection;
-    request.state = request.state == State.ENDED ? State.ENDED : State.READY;
     DamagedPageException damage = connection.damage();
     Throwable broken = damage != null ? damage : bug instanceof OlderSqliteException ? bug : null;
     Failure refusal = refusal(request, connection.commits);
@@ -331,7 +336,7 @@ final class Engine {
                       + " an Idempotency-Key. One on its COMMIT protects all of it")
                   .formatted(MAX_WRITE_KEYS)));
     } else if (request.keepsCommitsToItself()
-        && (request.restartable || !connection.commits.isEmpty())
+        && (request.isRestartable() || !connection.commits.isEmpty())
         && node.loop.nanoTime() - request.deadlineNanos >= 0) {
       drop(
           request,
@@ -344,9 +349,9 @@ final class Engine {
       request.rewind();
       park(request);
     } else {
-      request.restartable &= connection.commits.isEmpty();
-      request.staysWhole &= connection.commits.isEmpty();
-      request.granted &= connection.commits.isEmpty();
+      if (!connection.commits.isEmpty()) {
+        request.onPublishedPart();
+      }
       request.dependOn(connection.seenVersion());
       listener.onTurnKept(request);
       endTurn(connection);
@@ -362,31 +367,34 @@ final class Engine {
               + " the same Idempotency-Key and statements");
     }
     Failure refusal = request.permit.refusal(unpublished);
-    return refusal != null && request.restartable
+    return refusal != null && request.isRestartable()
         ? Code.FENCED.because(refusal.getMessage())
         : refusal;
   }
 
   private void finish(Request request) {
     SessionView connection = request.connection;
-    request.state = State.HELD;
-    request.rowsRead = connection.session.rowsRead();
-    request.committedInLastTurn = !connection.commits.isEmpty();
-    if (!connection.session.closedStream()) {
-      StreamState state = connection.session.inTransaction() ? null : connection.session.pack();
-      request.stream = state == null ? new Stream(connection) : new Stream(database.account, state);
-    }
-    if (request.stream != null && hasShownNothing(request)) {
-      request.stream.unshownVersion = connection.seenVersion();
+    long rowsRead = connection.session.rowsRead();
+    Stream stream = connection.session.closedStream() ? null : streamLeftOn(connection);
+    Finished finished = new Finished(rowsRead, !connection.commits.isEmpty(), stream);
+    request.moveTo(finished);
+    if (stream != null && hasShownNothing(request)) {
+      stream.unshownVersion = connection.seenVersion();
     } else {
       request.dependOn(connection.seenVersion());
     }
-    if (!request.keepsConnection()) {
+    if (!finished.keepsConnection()) {
       connection.session.reset();
     }
     listener.onTurnKept(request);
     endTurn(connection);
     listener.onOutcome(request);
+  }
+
+  /** A stream keeps the connection only if its state cannot be packed. */
+  private Stream streamLeftOn(SessionView connection) {
+    StreamState state = connection.session.inTransaction() ? null : connection.session.pack();
+    return state == null ? new Stream(connection) : new Stream(database.account, state);
   }
 
   /** The answer to a lone BEGIN travels while the commits before it are stored, not after. */
@@ -436,13 +444,12 @@ final class Engine {
       drop(request, refusal);
       return;
     }
-    request.state = State.PARKED;
     if (request.connection.heldVersion() < pages.head().number) {
       // The head moved during its turn.
       runOnWorker(request);
       return;
     }
-    request.parkedNanos = node.loop.nanoTime();
+    request.moveTo(new Parked(node.loop.nanoTime()));
     parked.add(request, /* first= */ request.granted);
     request.granted = false;
     grantIfFree();
@@ -461,7 +468,7 @@ final class Engine {
     lock.passTo(next.connection);
     next.onUnparked(node.loop.nanoTime());
     next.granted = true;
-    next.state = State.READY;
+    next.moveTo(new Ready());
     grantee = next;
     if (!grantsDue) {
       grantsDue = true;
@@ -492,8 +499,7 @@ final class Engine {
 
   /** Others have the lock meanwhile. If its client is there, it then goes first. */
   private void checkClient(Request request) {
-    request.wasClientChecked = true;
-    request.state = State.PARKED;
+    request.startClientCheck();
     unlock(request.connection);
     Futures.on(
         node.loop,
@@ -507,8 +513,8 @@ final class Engine {
 
   /** Its failure waits for what it has committed, so that a repeat finds the receipts. */
   private void reportDropped(Request request) {
-    if (request.state != State.ENDED) {
-      request.state = State.HELD;
+    if (!request.hasEnded()) {
+      request.moveTo(new Dropped());
       boolean hasPublished =
           request.firstCommit != Request.NO_COMMIT || request.lastCommit > pages.stored().number;
       request.awaitedVersion = hasPublished ? pages.head().number : 0;

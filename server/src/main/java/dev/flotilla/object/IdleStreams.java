@@ -27,9 +27,12 @@ final class IdleStreams {
   private final NodeContext context;
   private final long account;
   private final StreamShares shares;
-  private final Batons batons;
+  private final String databaseId;
   private final Consumer<SessionView> close;
   private final Map<String, Stream> streams = new HashMap<>(0);
+
+  /** Most databases never get a stream that outlasts a request. */
+  private @Nullable Batons batons;
 
   /** {@code close} takes the connection of a stream that has expired. */
   IdleStreams(
@@ -40,12 +43,12 @@ final class IdleStreams {
     this.context = context;
     this.account = database.account;
     this.shares = shares;
-    this.batons = new Batons(context, database.id());
+    this.databaseId = database.id();
     this.close = close;
   }
 
   void issueBaton(Stream stream, @Nullable Turn last) {
-    batons.issue(stream, last);
+    batons().issue(stream, last);
   }
 
   /** Keeps a stream that has its baton, until its next request or its time-out. */
@@ -66,13 +69,13 @@ final class IdleStreams {
       remove(stream);
       return stream;
     }
-    StreamState state = batons.revive(baton);
+    StreamState state = batons().revive(baton);
     return state == null ? null : new Stream(account, state);
   }
 
   /** Makes a baton that carries its stream's state good for one more request. */
   void restore(String baton) {
-    StreamState state = batons.stateIn(baton);
+    StreamState state = batons().stateIn(baton);
     if (state != null) {
       adopt(IdleStream.newBuilder().setBaton(baton).setState(state).build());
     }
@@ -85,11 +88,11 @@ final class IdleStreams {
   String batonForRepeat(QueryCall repeat, Receipt first, String left) {
     String own = repeat.baton;
     boolean isResent = first.getBaton() == (own.isEmpty() ? 0 : Batons.hash(own));
-    StreamState after = batons.numbersIn(left);
+    StreamState after = batons().numbersIn(left);
     if (isResent && (!own.isEmpty() || after == null)) {
       return left;
     }
-    StreamState before = batons.numbersIn(own);
+    StreamState before = batons().numbersIn(own);
     boolean isPlain =
         own.isEmpty()
             || before != null
@@ -112,7 +115,7 @@ final class IdleStreams {
     Stream stream = new Stream(account, state.build());
     stream.context = context;
     stream.markFor(own.startsWith(BatonMarks.TRACKED) || left.startsWith(BatonMarks.TRACKED));
-    batons.issue(stream, null);
+    batons().issue(stream, null);
     suspend(stream);
     return stream.baton;
   }
@@ -221,9 +224,16 @@ final class IdleStreams {
     List.copyOf(streams.values()).forEach(this::expire);
   }
 
+  private Batons batons() {
+    if (batons == null) {
+      batons = new Batons(context, databaseId);
+    }
+    return batons;
+  }
+
   private void expire(Stream stream) {
     remove(stream);
-    batons.onForgotten(stream);
+    batons().onForgotten(stream);
     if (stream.connection != null) {
       close.accept(stream.connection);
     }

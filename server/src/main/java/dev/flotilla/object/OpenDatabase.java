@@ -1,9 +1,11 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.CommitTime;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The part of an object that its connections use, on whichever thread they run. */
 final class OpenDatabase implements SqlThread.Subject {
@@ -22,8 +24,8 @@ final class OpenDatabase implements SqlThread.Subject {
    */
   boolean used = true;
 
-  /** Set before anyone hears of the delete, move or new leader that has ended the object. */
-  volatile boolean stopped;
+  /** Why the object has ended. It is set before anyone hears of that delete, move or new leader. */
+  volatile @Nullable Failure stopped;
 
   OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, WriteLock lock) {
     this.account = record.getAccount();

@@ -100,7 +100,7 @@ final class OutputGate {
         request.firstCommit = Math.min(request.firstCommit, version.number);
       }
       request.lastCommit = version.number;
-      boolean hasAnswer = request.state == Request.State.HELD && i == commits.size() - 1;
+      boolean hasAnswer = request.isHeld() && i == commits.size() - 1;
       Spill spill = version.spill;
       if (spill != null) {
         spill.parts.forEach(extent -> unsent.addLast(new OnDisk(request, commit, spill, extent)));
@@ -175,7 +175,7 @@ final class OutputGate {
    * Call it after {@link #dropUnsent}, once those that rested on the dropped commits have ended.
    */
   void releaseRest() {
-    held.removeIf(request -> request.state == Request.State.ENDED);
+    held.removeIf(request -> request.hasEnded());
     releaseDue();
   }
 

@@ -20,6 +20,8 @@ import java.util.List;
 
 /** Encodes the {@link Receipt} that goes with a request's commit. */
 final class ReceiptWriter {
+  static final int MAX_ANSWER_BYTES = 64 << 10;
+
   private ReceiptWriter() {}
 
   /** The log entry. {@code withAnswer} is for the last commit of a request that has finished. */
@@ -34,8 +36,8 @@ final class ReceiptWriter {
   static boolean lacksAnswer(Request request) {
     return !request.call.idempotencyKey.isEmpty()
         && request.firstCommit != Request.NO_COMMIT
-        && !request.committedInLastTurn
-        && request.connection.answer.size() <= DatabaseObject.REPEATED_ANSWER_BYTES;
+        && !request.committedInLastTurn()
+        && request.connection.answer.size() <= MAX_ANSWER_BYTES;
   }
 
   /** The log entry for such an answer. */
@@ -75,9 +77,9 @@ final class ReceiptWriter {
       }
     }
     Buffer results = request.connection.answer;
-    if (withAnswer && results.size() <= DatabaseObject.REPEATED_ANSWER_BYTES) {
+    if (withAnswer && results.size() <= MAX_ANSWER_BYTES) {
       int answer = WireWriter.begin(out, Receipt.ANSWER_FIELD_NUMBER);
-      Stream stream = request.stream;
+      Stream stream = request.stream();
       if (stream != null) {
         String baton = stream.connection == null ? stream.baton : stream.mark + BatonMarks.DEAD;
         WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);

@@ -3,6 +3,12 @@ package dev.flotilla.object;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.object.RequestState.CheckingClient;
+import dev.flotilla.object.RequestState.Ended;
+import dev.flotilla.object.RequestState.Finished;
+import dev.flotilla.object.RequestState.OnWorker;
+import dev.flotilla.object.RequestState.Parked;
+import dev.flotilla.object.RequestState.Ready;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -26,15 +32,29 @@ final class Request {
   /** A hang-up need not be noticed sooner. */
   private static final long UNCHECKED_NANOS = Duration.ofMillis(100).toNanos();
 
-  enum State {
-    /** The loop has it in hand, or will in a moment. */
-    READY,
-    ON_WORKER,
-    /** It waits for the write lock. */
-    PARKED,
-    /** It has its outcome, which waits at the output gate or for a quorum. */
-    HELD,
-    ENDED
+  /** What may still become of the work that it has done. */
+  enum Mode {
+    /** It came with no connection and has published nothing, so it can run afresh. */
+    RESTARTABLE,
+    /**
+     * The same, but a wait or an earlier attempt has taken some of its running time. It publishes
+     * no commit until it finishes, because a timeout must not apply half of a script.
+     */
+    RESTARTABLE_WHOLE,
+    /** It is such a request on its last run, which cannot begin afresh. */
+    WHOLE,
+    /** Its stream or its commits outlast a turn, so it can only go on. */
+    PIECEMEAL
+  }
+
+  /** What is known of the client that waits for it. */
+  private enum Client {
+    /** Its edge would notice a hang-up. */
+    WATCHED,
+    /** Its edge has said that it could hang up unnoticed. */
+    UNSURE,
+    /** Its edge has been asked to look, which is done only once. */
+    CHECKED
   }
 
   /** The caller's, and so not to be looked at once the request has ended. */
@@ -56,26 +76,15 @@ final class Request {
   /** Of its baton, if its stream came with no connection. */
   @Nullable Turn turn;
 
-  State state = State.READY;
+  private RequestState state = new Ready();
+  private Mode mode;
+  private Client client = Client.WATCHED;
 
   /** How many small requests it counts as, once it has outlasted its admission. */
   int weight;
 
-  /** Whether it came with no connection and has published nothing, so that it can run afresh. */
-  boolean restartable;
-
-  /** Whether a wait on its way here, or an earlier attempt, has taken some of its running time. */
-  boolean isShortOfTime;
-
-  /** It is such a request on its last run, which cannot begin afresh, and has published nothing. */
-  boolean staysWhole;
-
+  /** Whether its session has begun the pipeline, and has not been rewound since. */
   boolean started;
-
-  /** Whether its edge has said that its client could hang up unnoticed. */
-  boolean isClientUnsure;
-
-  boolean wasClientChecked;
 
   /** Whether a repeat waits for its answer too. */
   boolean hasTwin;
@@ -85,9 +94,6 @@ final class Request {
 
   /** How long it has run on workers since it last started afresh. */
   volatile long workedNanos;
-
-  /** When it last began to wait for the lock. */
-  long parkedNanos;
 
   /** Whether it has waited for the lock for longer than it then had left. */
   boolean wasKeptWaiting;
@@ -103,20 +109,8 @@ final class Request {
 
   long lastCommit;
 
-  /** The version that its last turn began with. */
-  long turnVersion;
-
-  /** The oldest version that its worker may be reading. */
-  long pinnedVersion = SessionView.NO_SNAPSHOT;
-
   /** Its answer may leave once this version is stored. */
   long awaitedVersion;
-
-  boolean committedInLastTurn;
-  long rowsRead;
-
-  /** What it leaves for its stream's next request. */
-  @Nullable Stream stream;
 
   /** Set if it is to fail, and by then has lost its connection or will at the end of its turn. */
   volatile @Nullable Failure dropped;
@@ -131,9 +125,11 @@ final class Request {
       QueryCall call,
       SessionView connection,
       Permit permit,
+      Mode mode,
       long admittedNanos,
       long deadlineNanos) {
     this.permit = permit;
+    this.mode = mode;
     this.admittedNanos = admittedNanos;
     this.call = call;
     this.connection = connection;
@@ -147,6 +143,62 @@ final class Request {
                 .setKey(call.idempotencyKey)
                 .setContext(Batons.contextOf(call.baton))
                 .build();
+  }
+
+  RequestState state() {
+    return state;
+  }
+
+  /** See {@link RequestState} for the moves that there are. */
+  void moveTo(RequestState next) {
+    checkState(next.mayFollow(state), "a request cannot go from %s to %s", state, next);
+    state = next;
+  }
+
+  boolean isOnWorker() {
+    return state instanceof OnWorker;
+  }
+
+  boolean isWaitingForLock() {
+    return state.isWaitingForLock();
+  }
+
+  boolean isHeld() {
+    return state.isHeld();
+  }
+
+  boolean hasEnded() {
+    return state instanceof Ended;
+  }
+
+  boolean isRestartable() {
+    return mode == Mode.RESTARTABLE || mode == Mode.RESTARTABLE_WHOLE;
+  }
+
+  /** Whether it is to be applied whole or not at all. */
+  boolean keepsCommitsToItself() {
+    return mode == Mode.RESTARTABLE_WHOLE || mode == Mode.WHOLE;
+  }
+
+  /** It has no time left to begin afresh. */
+  void onLastRun() {
+    mode = keepsCommitsToItself() ? Mode.WHOLE : Mode.PIECEMEAL;
+  }
+
+  /** It has published commits before its end. */
+  void onPublishedPart() {
+    mode = Mode.PIECEMEAL;
+    granted = false;
+  }
+
+  /** Whether it has finished with a turn that committed. */
+  boolean committedInLastTurn() {
+    return state instanceof Finished finished && finished.committed();
+  }
+
+  /** What it leaves for its stream's next request, once it has finished. */
+  @Nullable Stream stream() {
+    return state instanceof Finished finished ? finished.stream() : null;
   }
 
   Session.Progress advance(boolean brief) {
@@ -173,20 +225,32 @@ final class Request {
   /** Whether it has made or seen this version or a later one, or its worker may be seeing one. */
   boolean restsOn(long version) {
     boolean reads =
-        state == State.ON_WORKER
-            ? turnVersion >= version
+        state instanceof OnWorker running
+            ? running.turnVersion() >= version
             : heldVersion() >= version && heldVersion() != SessionView.NO_SNAPSHOT;
     return reads || lastCommit >= version || awaitedVersion >= version;
   }
 
   void onUnparked(long nowNanos) {
-    wasKeptWaiting |= nowNanos - parkedNanos > deadlineNanos - nowNanos;
+    wasKeptWaiting |=
+        state instanceof Parked parked && nowNanos - parked.sinceNanos() > deadlineNanos - nowNanos;
+  }
+
+  /** Its edge has said that its client still waits, and whether it could be wrong about that. */
+  void onAwaited(boolean isUnsure) {
+    if (client != Client.CHECKED) {
+      client = isUnsure ? Client.UNSURE : Client.WATCHED;
+    }
+  }
+
+  void startClientCheck() {
+    moveTo(new CheckingClient());
+    client = Client.CHECKED;
   }
 
   /** Whether its edge should look for its client before it uses the lock. */
   boolean needsClientCheck(long nowNanos) {
-    return isClientUnsure
-        && !wasClientChecked
+    return client == Client.UNSURE
         && firstCommit == NO_COMMIT
         && nowNanos - admittedNanos > UNCHECKED_NANOS
         && deadlineNanos - nowNanos > ASK_TIMEOUT.toNanos();
@@ -198,23 +262,15 @@ final class Request {
    */
   boolean shouldWaitAfresh(long nowNanos) {
     boolean hasSnapshot = connection.heldVersion() != SessionView.NO_SNAPSHOT;
-    return restartable
+    return isRestartable()
         && connection.commits.isEmpty()
         && (workedNanos < MAX_RERUN_NANOS
             || (hasSnapshot && workedNanos < deadlineNanos - nowNanos));
   }
 
-  /**
-   * Whether it is to be applied whole or not at all. Running out of time could be no fault of its
-   * own, and must not leave half of a script.
-   */
-  boolean keepsCommitsToItself() {
-    return staysWhole || (isShortOfTime && restartable);
-  }
-
   /** Throws away all that it has done. */
   void rewind() {
-    checkState(restartable, "the request has left a trace");
+    checkState(isRestartable(), "the request has left a trace");
     connection.session.reset();
     connection.session.release();
     connection.answer.clear();
@@ -223,14 +279,9 @@ final class Request {
     workedNanos = 0;
   }
 
-  /** Whether its stream needs the connection for its next request. */
-  boolean keepsConnection() {
-    return stream != null && stream.connection != null;
-  }
-
   /** The oldest version that it may yet read. */
   long oldestSnapshot() {
-    return state == State.ON_WORKER ? pinnedVersion : heldVersion();
+    return state instanceof OnWorker running ? running.pinnedVersion() : heldVersion();
   }
 
   private long heldVersion() {
@@ -254,7 +305,7 @@ final class Request {
   }
 
   void succeed() {
-    end();
+    moveTo(new Ended());
     ByteString copy = outcome == null ? ByteString.EMPTY : connection.answer.toByteString();
     call.succeed(connection.answer);
     connection.answer.clear();
@@ -265,16 +316,11 @@ final class Request {
   }
 
   void fail(Failure cause) {
-    end();
+    moveTo(new Ended());
     connection.session.release();
     call.fail(cause);
     if (outcome != null) {
       outcome.completeExceptionally(cause);
     }
-  }
-
-  private void end() {
-    checkState(state != State.ENDED, "a request ends once");
-    state = State.ENDED;
   }
 }

@@ -65,7 +65,7 @@ final class StoredView implements DatabaseView {
 
   @Override
   public boolean isServing() {
-    return !database.stopped;
+    return database.stopped == null;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.Request.State;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -61,8 +60,7 @@ final class Watchdog {
     }
 
     boolean isOver() {
-      return request.state == State.ENDED
-          || (request.state == State.HELD && request.permit.unsentCommits == 0);
+      return request.hasEnded() || (request.isHeld() && request.permit.unsentCommits == 0);
     }
   }
 
@@ -120,10 +118,10 @@ final class Watchdog {
     Map<String, List<Watched>> inDoubt = new TreeMap<>();
     for (Watched it : List.copyOf(watched)) {
       it.request.permit.watchRestriction();
-      if (it.request.state == State.PARKED) {
+      if (it.request.isWaitingForLock()) {
         it.engine.grantIfFree();
         it.engine.checkDeadline(it.request, nowNanos);
-      } else if (it.request.state == State.ON_WORKER) {
+      } else if (it.request.isOnWorker()) {
         inspectWorker(it, nowNanos);
       }
       if (!it.isOver() && ++it.ticks >= ASK_TICKS && isAskTick) {
@@ -195,7 +193,7 @@ final class Watchdog {
         it.vouchedTick = it.ticks;
       }
       if (awaited.contains(attempt)) {
-        request.isClientUnsure = unsure.contains(attempt);
+        request.onAwaited(unsure.contains(attempt));
         continue;
       }
       boolean isRevoked = revoked.contains(attempt) || it.ticks - it.vouchedTick > UNVOUCHED_TICKS;
@@ -204,10 +202,10 @@ final class Watchdog {
             Code.UNAVAILABLE.because("the request's token is no longer known to be good"));
         request.permit.enforce();
       }
-      if (request.state != State.HELD
+      if (!request.isHeld()
           && (isRevoked
               || request.firstCommit == Request.NO_COMMIT
-              || request.state == State.PARKED)) {
+              || request.isWaitingForLock())) {
         it.engine.drop(request, cause);
       }
     }

@@ -61,7 +61,7 @@ public final class Restores {
   public boolean holdsBack(QueryCall call) {
     long sequence = call.route.getSequence();
     return gate.isClosed(sequence)
-        && leader.awake(sequence).filter(it -> it.isInTransaction(call.baton)).isEmpty();
+        && leader.awake(sequence).filter(it -> it.handOver().isInTransaction(call.baton)).isEmpty();
   }
 
   /** Completes once the restore has ended, and fails if the query's own time ends first. */

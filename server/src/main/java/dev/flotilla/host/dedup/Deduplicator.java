@@ -9,6 +9,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.Repeats;
 import dev.flotilla.object.Turn;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
@@ -64,16 +65,16 @@ public final class Deduplicator {
    * A baton that another leader can take is refused by all once it, or a later one, has written.
    */
   public void checkBatonUnspent(QueryCall call, DatabaseObject object) {
-    Turn turn = object.doubtfulTurn(call.baton).orElse(null);
+    Turn turn = object.repeats().doubtfulTurn(call.baton).orElse(null);
     if (turn != null
-        && (object.isInUse(call.baton)
+        && (object.repeats().isInUse(call.baton)
             || leader
                 .state()
                 .receipts
                 .find(call.route.getSequence(), turn.key())
                 .filter(last -> last.getTurn() >= turn.number())
                 .isPresent())) {
-      throw object.streamExpired();
+      throw object.repeats().streamExpired();
     }
   }
 
@@ -91,7 +92,9 @@ public final class Deduplicator {
   public Optional<CompletableFuture<ByteString>> firstUnderWay(
       QueryCall call, DatabaseObject object) {
     String key = call.idempotencyKey;
-    return key.isEmpty() ? Optional.empty() : object.replyTo(it -> it.idempotencyKey.equals(key));
+    return key.isEmpty()
+        ? Optional.empty()
+        : object.repeats().replyTo(it -> it.idempotencyKey.equals(key));
   }
 
   /**
@@ -105,7 +108,7 @@ public final class Deduplicator {
       return false;
     }
     object.endTransaction(call.baton);
-    long context = DatabaseObject.contextOf(call.baton);
+    long context = Repeats.contextOf(call.baton);
     if (context != 0 && context != receipt.getContext()) {
       throw Code.BAD_REQUEST.because(
           "this Idempotency-Key has been used for the same statements in another transaction, or"
@@ -113,7 +116,7 @@ public final class Deduplicator {
               + " rolled back; give each write a key of its own");
     }
     String left = Records.parse(Answer.parser(), receipt.getAnswer()).getBaton();
-    String baton = left.isEmpty() ? "" : object.batonForRepeat(call, receipt, left);
+    String baton = left.isEmpty() ? "" : object.repeats().batonForRepeat(call, receipt, left);
     Futures.on(
         clock,
         leader.confirmLeadership().thenApply(_ -> answerIn(receipt, call, baton)),
@@ -146,7 +149,8 @@ public final class Deduplicator {
         .thenCompose(_ ->
             leader
                 .awake(settle.getRoute().getSequence())
-                .flatMap(object -> object.replyTo(it -> it.toAttempt().equals(settle.getAttempt())))
+                .flatMap(object ->
+                    object.repeats().replyTo(it -> it.toAttempt().equals(settle.getAttempt())))
                 .map(reply ->
                     reply.handle((answer, thrown) ->
                         thrown == null ? answered(answer) : failed(settle, thrown)))
@@ -178,9 +182,9 @@ public final class Deduplicator {
     leader
         .awake(settle.getRoute().getSequence())
         .ifPresent(object -> {
-          object.endStreamLeftBy(settle.getAttempt());
+          object.repeats().endStreamLeftBy(settle.getAttempt());
           if (!settlement.hasApplied()) {
-            object.restoreBaton(settle.getBaton());
+            object.repeats().restoreBaton(settle.getBaton());
           }
         });
     return settlement;

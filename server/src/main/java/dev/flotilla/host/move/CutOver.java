@@ -150,6 +150,9 @@ final class CutOver {
 
   /** Empty if one of them cannot go on elsewhere. */
   private Optional<List<IdleStream>> idleStreamsOf(long sequence) {
-    return leader.awake(sequence).map(DatabaseObject::packStreams).orElse(Optional.of(List.of()));
+    return leader
+        .awake(sequence)
+        .map(it -> it.handOver().packStreams())
+        .orElse(Optional.of(List.of()));
   }
 }

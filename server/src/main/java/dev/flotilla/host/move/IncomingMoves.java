@@ -302,7 +302,8 @@ public final class IncomingMoves {
         return;
       }
       arrived = true;
-      streamParts.forEach(part -> leader.objectAt(database.getRoute()).adoptStreams(part));
+      streamParts.forEach(
+          part -> leader.objectAt(database.getRoute()).handOver().adoptStreams(part));
       streamParts.clear();
       gate.open(sequence);
       report();

@@ -30,7 +30,7 @@ public final class Moves {
   public boolean holds(QueryCall call) {
     long sequence = call.route.getSequence();
     return gate.isClosed(sequence)
-        && leader.awake(sequence).filter(it -> it.isInTransaction(call.baton)).isEmpty();
+        && leader.awake(sequence).filter(it -> it.handOver().isInTransaction(call.baton)).isEmpty();
   }
 
   /** The idle streams that no object has, since their database is between two shards. */

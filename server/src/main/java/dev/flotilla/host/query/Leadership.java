@@ -262,7 +262,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     for (HandedStreams.Streams each : handed.getDatabasesList()) {
       try {
         if (!moves.outgoing.keepIfFrozen(each.getRoute(), each.getStreamsList())) {
-          objectAt(each.getRoute()).adoptStreams(each.getStreamsList());
+          objectAt(each.getRoute()).handOver().adoptStreams(each.getStreamsList());
         }
       } catch (Failure gone) {
         LOG.debug("Streams end with their database: {}", gone.getMessage());

@@ -8,6 +8,7 @@ import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.Repeats;
 import dev.flotilla.object.RequestShares;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.QueryCall;
@@ -160,13 +161,13 @@ public final class QueryGates implements QueryCall.Handler {
    */
   private void follow(
       QueryCall repeat, CompletableFuture<ByteString> first, DatabaseObject object) {
-    boolean isTwin = object.joinTwin(repeat);
+    boolean isTwin = object.repeats().joinTwin(repeat);
     long sinceNanos = loop.nanoTime();
     Futures.on(
         loop,
         first,
         answer -> {
-          if (answer.size() <= DatabaseObject.REPEATED_ANSWER_BYTES
+          if (answer.size() <= Repeats.REPEATED_ANSWER_BYTES
               && isTwin
               && Deduplicator.fits(answer, repeat)
               && admitsRead(repeat.grant, object.database())) {

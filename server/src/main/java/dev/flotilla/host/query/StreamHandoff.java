@@ -11,6 +11,7 @@ import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.StreamParts;
 import dev.flotilla.host.move.Moves;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.ObjectHandOver;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Futures;
@@ -31,6 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,14 +122,14 @@ public final class StreamHandoff {
    * its time and is rolled back here. Or its requests could be in the way one after another.
    */
   boolean holds(QueryCall call) {
-    if (!gate.isClosed(gateOf(call)) || DatabaseObject.isSimple(call)) {
+    if (!gate.isClosed(gateOf(call)) || ObjectHandOver.isSimple(call)) {
       return false;
     }
     DatabaseObject object = awake.get(call.route.getSequence());
     if (object != null && isOverdue(call.route.getSequence())) {
       object.endTransaction(call.baton);
     }
-    return object == null || !object.isInTransaction(call.baton);
+    return object == null || !object.handOver().isInTransaction(call.baton);
   }
 
   private boolean isOverdue(long sequence) {
@@ -213,20 +215,20 @@ public final class StreamHandoff {
     gate.close(SHARD);
     return poll(timeLeft.get().minus(LAST_WAIT), this::isQuiet)
         .thenRun(() -> isShardOverdue = true)
-        .thenCompose(_ -> poll(SEND_BACK, () -> onAll(DatabaseObject::sendBackLongOnes)))
+        .thenCompose(_ -> poll(SEND_BACK, () -> onAll(ObjectHandOver::sendBackLongOnes)))
         .thenCompose(_ -> sendStreams(successor))
         .thenCompose(_ ->
             poll(
                 timeLeft.get().minus(LAST_ANSWERS),
-                () -> mayCutOffAfter(DatabaseObject::endTransactions)))
+                () -> mayCutOffAfter(ObjectHandOver::endTransactions)))
         .thenCompose(
-            _ -> poll(timeLeft.get(), () -> mayCutOffAfter(DatabaseObject::cutShortHalfDone)))
+            _ -> poll(timeLeft.get(), () -> mayCutOffAfter(ObjectHandOver::cutShortHalfDone)))
         // The requests that have ended since have left streams too.
         .thenCompose(_ -> sendStreams(successor));
   }
 
-  private boolean mayCutOffAfter(Consumer<DatabaseObject> step) {
-    List.copyOf(awake.values()).stream().filter(DatabaseObject::hasHalfDoneRequest).forEach(step);
+  private boolean mayCutOffAfter(Consumer<ObjectHandOver> step) {
+    objects().toList().stream().filter(ObjectHandOver::hasHalfDoneRequest).forEach(step);
     return mayCutOff();
   }
 
@@ -243,7 +245,7 @@ public final class StreamHandoff {
   private boolean isSimpleRequestInWay() {
     return heedsSimpleUntilNanos - context.loop().nanoTime() > 0
         && timeLeft.get().compareTo(longestRequest()) >= 0
-        && awake.values().stream().anyMatch(DatabaseObject::hasLongSimpleRequest);
+        && objects().anyMatch(ObjectHandOver::hasLongSimpleRequest);
   }
 
   private Duration longestRequest() {
@@ -254,8 +256,7 @@ public final class StreamHandoff {
   private CompletableFuture<Boolean> awaitLongRequests() {
     stop();
     return waitFor(
-            longestRequest(),
-            () -> awake.values().stream().noneMatch(DatabaseObject::hasLongHalfDoneRequest))
+            longestRequest(), () -> objects().noneMatch(ObjectHandOver::hasLongHalfDoneRequest))
         .thenCompose(over ->
             over
                 ? awaitLongSimpleRequests().thenCompose(_ -> drain(/* endsTransactions= */ false))
@@ -287,7 +288,7 @@ public final class StreamHandoff {
   private boolean haveSlowOnesStopped() {
     long now = context.loop().nanoTime();
     awake.forEach((sequence, object) -> {
-      if (object.hasLongHalfDoneRequest()) {
+      if (object.handOver().hasLongHalfDoneRequest()) {
         slow.putIfAbsent(sequence, new Delay(now, now));
         gate.close(sequence);
       }
@@ -297,7 +298,8 @@ public final class StreamHandoff {
       DatabaseObject object = awake.get(sequence);
       Delay delay = requireNonNull(slow.get(sequence));
       if (object != null
-          && (!object.sendBack(/* runningToo= */ true) || object.hasHalfDoneRequest())) {
+          && (!object.handOver().sendBack(/* runningToo= */ true)
+              || object.handOver().hasHalfDoneRequest())) {
         slow.put(sequence, new Delay(delay.sinceNanos(), now));
         stopped = false;
       } else if (now - delay.untilNanos() > delay.untilNanos() - delay.sinceNanos()) {
@@ -309,33 +311,36 @@ public final class StreamHandoff {
   }
 
   private boolean mayCutOff() {
-    boolean isWhole = awake.values().stream().noneMatch(DatabaseObject::hasHalfDoneRequest);
+    boolean isWhole = objects().noneMatch(ObjectHandOver::hasHalfDoneRequest);
     return sendBack(/* runningToo= */ isWhole) && isWhole;
   }
 
   /** One that got the lock now would open a transaction that has no time left. */
   private boolean sendBack(boolean runningToo) {
-    return onAll(object -> object.sendBack(runningToo));
+    return onAll(it -> it.sendBack(runningToo));
   }
 
-  private boolean onAll(Predicate<DatabaseObject> step) {
+  private boolean onAll(Predicate<ObjectHandOver> step) {
     boolean done = true;
-    for (DatabaseObject object : List.copyOf(awake.values())) {
+    for (ObjectHandOver object : objects().toList()) {
       done &= step.test(object);
     }
     return done;
   }
 
+  private Stream<ObjectHandOver> objects() {
+    return awake.values().stream().map(DatabaseObject::handOver);
+  }
+
   private boolean isQuiet() {
-    return sendBack(/* runningToo= */ false)
-        && awake.values().stream().noneMatch(DatabaseObject::hasBusyStream);
+    return sendBack(/* runningToo= */ false) && objects().noneMatch(ObjectHandOver::hasBusyStream);
   }
 
   private CompletableFuture<Void> sendStreams(String successor) {
     recipient = successor;
     Map<Route, List<IdleStream>> streams = new LinkedHashMap<>();
     for (DatabaseObject object : awake.values()) {
-      streams.put(object.database().getRoute(), object.packPortableStreams());
+      streams.put(object.database().getRoute(), object.handOver().packPortableStreams());
     }
     streams.putAll(moves.streamsUnderWay());
     return send(successor, streams);

@@ -123,12 +123,12 @@ enum PlantedBug {
       "Page page = head.unstored(number); if (page == null) { return cache.copy("),
   BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
       "object/Engine",
-      "if (!request.keepsConnection()) { connection.session.reset();",
-      "if (!request.keepsConnection()) { connection.session.reset();"
+      "if (!finished.keepsConnection()) { connection.session.reset();",
+      "if (!finished.keepsConnection()) { connection.session.reset();"
           + " node.connections.recycle(connection);"),
   LOST_WRITE_IS_REFUSED(
       "object/DatabaseObject",
-      "request.firstCommit <= lastVersion ? unknown(cause) : cause",
+      "request.firstCommit <= lastVersion ? Replies.unknown(cause) : cause",
       "cause"),
   STALE_SNAPSHOT_WRITES("object/SessionView", "snapshot != latest", "false"),
   EDGE_RESENDS_BLINDLY("edge/query/Delivery", "settle(failure);", "attempt(now);"),

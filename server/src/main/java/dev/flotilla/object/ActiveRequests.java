@@ -1,0 +1,112 @@
+package dev.flotilla.object;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.object.Request.Mode;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits an object's requests, and keeps those that are under way. One that ends within its
+ * admission is never kept. It belongs to the loop.
+ */
+final class ActiveRequests {
+  /** Besides those that wait for the write lock. */
+  private static final int MAX_REQUESTS = 1_024;
+
+  /** Left for replicating a commit, and for the answer's way back. */
+  private static final long REPLY_MILLIS = 2_000;
+
+  private final Resources node;
+  private final RequestShares shares;
+  private final OpenDatabase database;
+  private final Set<Request> requests = new LinkedHashSet<>(2);
+
+  /** Their number, so that a query which ends at once need not fetch the set from memory. */
+  private int count;
+
+  ActiveRequests(Resources node, RequestShares shares, OpenDatabase database) {
+    this.node = node;
+    this.shares = shares;
+    this.database = database;
+  }
+
+  /**
+   * Why a new request cannot be taken, or null. A transaction may be what the others wait for, so
+   * it has room when they have none.
+   */
+  @Nullable Failure refusal(@Nullable Stream open, int waitingWriters) {
+    if (open != null && open.inTransaction) {
+      return shares.refusal(
+          database.account, open.holdsLock ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS);
+    }
+    if (count - waitingWriters >= MAX_REQUESTS) {
+      return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
+    }
+    return shares.refusal(database.account, FairShare.HALF);
+  }
+
+  Request newRequest(QueryCall call, @Nullable Stream stream) {
+    // A request that was sent again ends before its edge gives up, or it could keep the lock.
+    long patience = call.patienceMillis - Math.min(REPLY_MILLIS, call.patienceMillis / 2);
+    long runningMillis = Math.min(node.context.limits().requestMillis(), patience);
+    long nowNanos = node.loop.nanoTime();
+    long deadlineNanos = nowNanos + MILLISECONDS.toNanos(runningMillis);
+    Permit permit = new Permit(database, node.loop);
+    if (stream != null && stream.connection != null) {
+      Request request =
+          new Request(call, stream.connection, permit, Mode.PIECEMEAL, nowNanos, deadlineNanos);
+      request.dependOn(stream.unshownVersion);
+      return request;
+    }
+    boolean isShortOfTime = runningMillis < node.context.limits().requestMillis();
+    Mode mode = isShortOfTime ? Mode.RESTARTABLE_WHOLE : Mode.RESTARTABLE;
+    Request request =
+        new Request(call, node.connections.take(database), permit, mode, nowNanos, deadlineNanos);
+    if (stream != null) {
+      request.carried = stream.state;
+      request.turn = Batons.turnOf(call.baton);
+    }
+    return request;
+  }
+
+  /** Its stream is no longer among the idle ones, which were charged for its stored SQL. */
+  void add(Request request, long storedSqlBytes) {
+    request.weight = shares.draw(database.account, request.requests.size() + storedSqlBytes);
+    requests.add(request);
+    count++;
+  }
+
+  void remove(Request request) {
+    if (request.weight > 0) {
+      requests.remove(request);
+      count--;
+      shares.giveBack(database.account, request.weight);
+    }
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  /** A copy, so the caller may end them. */
+  List<Request> list() {
+    return List.copyOf(requests);
+  }
+
+  boolean anyMatch(Predicate<Request> condition) {
+    return find(condition).isPresent();
+  }
+
+  Optional<Request> find(Predicate<Request> condition) {
+    return isEmpty() ? Optional.empty() : requests.stream().filter(condition).findFirst();
+  }
+}

@@ -1,0 +1,174 @@
+package dev.flotilla.object;
+
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.object.RequestState.Finished;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Redirect.Advice;
+import dev.flotilla.runtime.WireWriter;
+import dev.flotilla.wire.move.IdleStream;
+import dev.flotilla.wire.shard.Answer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Ends an object's requests. An answer that the output gate has released leaves once it is certain
+ * that this node still led when the request read. It belongs to the loop.
+ */
+final class Replies {
+  private final Resources node;
+  private final OpenDatabase database;
+  private final Engine engine;
+  private final ActiveRequests requests;
+  private final IdleStreams streams;
+
+  Replies(
+      Resources node,
+      OpenDatabase database,
+      Engine engine,
+      ActiveRequests requests,
+      IdleStreams streams) {
+    this.node = node;
+    this.database = database;
+    this.engine = engine;
+    this.requests = requests;
+    this.streams = streams;
+  }
+
+  /** All that the request could have seen is on a majority's disks. */
+  void onReleased(Request request) {
+    Failure dropped = request.dropped;
+    if (dropped != null) {
+      failOrDoubt(request, dropped);
+    } else if (ReceiptWriter.lacksAnswer(request)) {
+      answerAfter(
+          request, database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)));
+    } else {
+      confirmInTime(request);
+    }
+  }
+
+  /**
+   * Fails a request with {@code cause}, or with an unknown outcome if it has published a commit.
+   */
+  void failOrDoubt(Request request, Failure cause) {
+    fail(request, request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause));
+  }
+
+  void fail(Request request, Failure cause) {
+    engine.abort(request, cause);
+    requests.remove(request);
+    if (request.firstCommit == Request.NO_COMMIT
+        && request.carried != null
+        && database.stopped == null) {
+      streams.adopt(
+          IdleStream.newBuilder().setBaton(request.call.baton).setState(request.carried).build());
+    }
+    request.fail(cause);
+  }
+
+  void issueBaton(Request request, Stream stream) {
+    if (stream.inTransaction) {
+      stream.context = Batons.contextAfter(request.call.baton, request.requests);
+    } else if (stream.state.getStoredSqlCount() > 0) {
+      stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
+    }
+    stream.markFor(node.peek.asksAutocommit(request.requests));
+    streams.issueBaton(stream, request.turn);
+  }
+
+  /** A leader that was deposed unawares knows neither its successor's streams nor its receipts. */
+  void refuseBaton(QueryCall call) {
+    Futures.on(
+        node.loop, database.shard.confirmLeadership(), _ -> call.fail(streamExpired()), call::fail);
+  }
+
+  /** The answer to a baton that nothing here knows. What became of its stream is not known. */
+  Failure streamExpired() {
+    Limits limits = node.context.limits();
+    return Code.STREAM_EXPIRED.because(
+        ("the stream has expired, so this request was not run. If it repeats one whose answer was"
+                + " lost, the outcome of that one is unknown, and its COMMIT may have been applied."
+                + " A stream ends after %s ms idle in a transaction, after %s ms idle with other"
+                + " state, or with its leader, and each baton works once")
+            .formatted(limits.idleTransactionMillis(), limits.idleStreamMillis()));
+  }
+
+  static Failure unknown(Failure cause) {
+    return Code.OUTCOME_UNKNOWN.because(
+        "a write may have been applied: " + cause.getMessage(),
+        cause.code() == Code.NOT_LEADER ? Advice.LEADER_LIVES : Advice.NONE);
+  }
+
+  /** See {@link OpenDatabase#nextTime}. */
+  private void confirmInTime(Request request) {
+    if (request.firstCommit == Request.NO_COMMIT
+        || database.pages.stored().revision.getTimeMillis() != database.nextTime().latestMillis()) {
+      confirm(request);
+      return;
+    }
+    node.loop.schedule(
+        Duration.ofMillis(1),
+        () -> {
+          if (!request.hasEnded()) {
+            confirm(request);
+          }
+        });
+  }
+
+  /**
+   * A turn that committed has shown that this node led until then, and a follower that sent the
+   * request may have shown that it led after the client asked. Any other turn may have missed a new
+   * leader's write, so a quorum is asked now.
+   */
+  private void confirm(Request request) {
+    if (request.committedInLastTurn()
+        || database.shard.leadsAlone()
+        || database.shard.isConfirmedBy(request.call)) {
+      answer(request);
+      return;
+    }
+    answerAfter(request, database.shard.confirmLeadership());
+  }
+
+  private void answerAfter(Request request, CompletableFuture<Void> proofOfLeadership) {
+    Futures.on(
+        node.loop,
+        proofOfLeadership,
+        _ -> {
+          if (!request.hasEnded()) {
+            answer(request);
+          }
+        },
+        failure -> {
+          if (!request.hasEnded()) {
+            failOrDoubt(request, failure);
+          }
+        });
+  }
+
+  private void answer(Request request) {
+    Finished finished = (Finished) request.state();
+    Stream stream = finished.stream();
+    if (stream != null) {
+      WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, stream.baton);
+      if (!request.hasTwin) {
+        stream.leftByEdge = request.call.edge;
+        stream.leftByAttempt = request.call.attempt;
+      }
+      streams.suspend(stream);
+      if (stream.holdsLock && request.call.endsWithEdge) {
+        stream.edgeWatch =
+            new EdgeWatch(node.context, request.call, engine::waitingWriters, stream.expire);
+      }
+    }
+    database.activity.onAnswer(finished.rowsRead());
+    requests.remove(request);
+    request.succeed();
+    if (!finished.keepsConnection()) {
+      node.connections.recycle(request.connection);
+    }
+  }
+}
