@@ -231,8 +231,8 @@ public final class Follower implements RaftRole {
       long matched = append.getPrevious().getIndex() + append.getEntriesCount();
       log.commitTo(Math.min(append.getCommit(), matched));
       useSnapshotIfReached();
-      reply.setMatched(matched).setUnhurried(append.getUnhurried());
-      raft.sendAfterSync(leader, raft.message().setAppendReply(reply));
+      reply.setUnhurried(append.getUnhurried());
+      raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched(matched)));
     } else if (raft.role() == this) {
       reply.setRetryFrom(log.lastPossibleMatch(append.getPrevious()));
       raft.send(leader, raft.message().setAppendReply(reply));
