@@ -73,6 +73,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The restart rule, and what the fault test did to it](restart-rule.md)
 - [Silent voters](silent-voters.md)
 - [Failover within a second](failover.md)
+- [Elections at a distance, and after a restart of everything](distant-elections.md)
 - [Telling a whole store from an old, torn or corrupt one](store-recovery.md)
 - [The page store](page-store.md)
 - [The hosts' state](hosts-state.md)
@@ -97,6 +98,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Moving a database to its users](following-the-users.md)
 - [What grew with the fleet](large-fleets.md)
 - [Usage: versioned totals, and a waiting call for limits](usage-ledger.md)
+- [What a deleted database leaves behind](deleted-databases.md)
 - [The catalog's quorums over regions](catalog-quorums.md)
 - [The round trips of a create](create-round-trips.md)
 - [Copies over a long link](long-copies.md)

@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 428 files: 377 fixed, 15 that leave only a limit which the manual states, 21 partly fixed and 15 open. Some share a cause.
+There are 431 files: 381 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -18,10 +18,8 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | open | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
-| [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | open | `control.KnownBugsTest.aPlannedHandoverRefusesNoCreateWhereTheSitesAreFarAway`, expected to fail | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
-| [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | open | `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | open | `BirthTimeTest.andItDatesAnExpiryByThemToo`, expected to fail | none |
 | [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | open | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`, expected to fail; `andWhileTheLastIs` is its control | none |
@@ -57,6 +55,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | fixed where a stored column is at stake; the rest is a stated limit | `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`; for the limit, `SqliteLimitsTest` | none |
 | [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | fixed, but for a limit | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
 | [An era that an override had ended elected a leader, which gave a stale read](override-old-era-returns.md) | B5, B9 | fixed, but for the limit below | `CatalogEraTest` | a query to a shard that has ever been overridden or restored carries 6 more bytes |
+| [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | a stated limit | `WriteLockTest.oneThatRunsOutOfTimeBehindManyTransactionsIsToldSo` and `aTurnTakesUnderAMillisecondMoreThanTwoReadsWould`; for the limit, `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | fixed, but for a limit | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
 | [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | fixed, but for a limit | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
 | [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | fixed, but for a limit | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
@@ -210,12 +209,14 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A database that was moving at the upgrade was counted twice](fleet-upgrade-move-usage.md) | U9, B11, O17 | fixed, but for databases that were deleted before 0.4.0 | Format1MoveTest | A call that meets such a database asks the shards twice. Not measured. |
 | [A database that 0.1.0 moved was missing from the usage by database](fleet-upgrade-moved-unlisted.md) | U9, U10, O17 | fixed | None of its own. OverrideTest.usageByDatabaseHasOneThatTheLedgerHasNotHeardOf covers the edge. | A new leader reads one record for each account, off the loop. Not measured. |
 | [FTS5's `cont=` was taken for a table that keeps its own text](fts-abbreviated-content.md) | D2, D4 | fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone` | none |
+| [A healing hid a set-back from the witness and from the backup](healing-hides-set-back.md) | B8, B9 | fixed | `HealingTest.itDoesNotHideThatBothVotersHaveGoneBack` | none |
 | [A write that was resent with its baton was applied twice](history-baton-twice.md) | D2, D22 | fixed | `DeduplicatorTest.aBatonThatHasWrittenIsRefusedByEveryLaterLeader`, `norDoesAHandOverThatWasGivenUpBringItBack` | each replica reads and writes one small record for a write on an open stream outside a transaction, and keeps it for up to two days; not measured |
 | [A site's loss during a drain stopped shards until it returned](history-site-lost-in-move.md) | F8, F9, B7, F21 | fixed | See [fleet-site-lost-in-move](fleet-site-lost-in-move.md) | The same |
 | [A comment swallowed the rest of a dump that had CR line ends and one LF](import-comment-swallows-cr-lines.md) | P20, P21 | fixed | `LineEndsTest` | a dump that has a lone CR is scanned a second time, statement by statement; not measured |
 | [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `StaleIndexesTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, `indexesThatDoNotFitInOneTransactionAreRebuiltOneByOne` | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
 | [`token key retire` that was cut short left the key in nodes' folders, and could not be repeated](key-retire-cut-short.md) | deployment.md, "Rotating the signing key" | fixed | `KeyCommandTest` | None. |
 | [Idempotency keys never aged in a shard whose leader changed every few minutes](keys-never-age-under-short-terms.md) | D24 | fixed | `DeduplicatorTest.keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod` | None. |
+| [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | fixed, for round trips of up to 250 ms | `SequencerHandoverTest.theVacancyIsShorterThanAnEdgesSearchWhereTheSitesAreFarAway`, `DistantCentreTest.aPlannedHandoverFailsNoCreateOrDelete` | none |
 | [Large messages that were arriving from many nodes had no bound](known-edge-memory-by-account.md) | S15 | fixed | `PartsTest` | an account may have 256 MiB of messages half received at a node; past that a request gets 429, and an answer is fetched again or gets 504 |
 | [A large statement failed, though it was within the limits on size](large-statement-within-limits.md) | D8, D9 | fixed | `SpillTest.streamThatBeganOnASmallDatabaseSpillsOnceThatHasGrown`, `transactionSpillsOnceItHasGrownASmallDatabase` | in `SessionBenchmark`, two runs each at a load average of 50, a small database's update went from 7.7 and 8.3 µs to 9.9 and 15.5, and from 14 KB of garbage to 39. One that changes over 256 KiB of its pages now uses a scratch file. |
 | [A view of the app's was dropped if it had the name of our list of indexes](last8-backlog-view-name.md) | D4 | fixed | `IndexBacklogTest.aViewOfTheAppsIsKeptWhateverItsName`, `theListTakesAnotherNameIfTheAppHasItsOwn`, `StoredColumnsTest.aTriggerOfTheAppsIsKeptWhateverItsName` | the list's column has another name. No release has written such a list |
@@ -239,6 +240,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [One account's temporary tables filled every host's disk](ledger-temp-tables-fill-disk.md) | O20, F20 | fixed | `LimitsTest.temporaryTablesOfAllAnAccountsStreamsStayOutOfTheDisksReserve`, `DiskRoomTest` | with under a quarter of the reserve free, a sort that spills fails; time not measured |
 | [A fleet's first host trusted a mark that it had left on an earlier machine](lone-host-trusts-left-mark.md) | B8, B9, F3, F16 | fixed, or refused loudly | `RestartRuleTest.norDoesItOnAMachineThatItLeftWhichStillHasItsMark`; for what is left, `sim.fleet.LoneHostTest.itHaltsOnTheDiskAndMarkThatItLeftUntilTheLaterMembersReturn` | A shard of one replica serves 3 s later after each restart of its process, as it did after a reboot. Shards of three are not touched. |
 | [A move just after slow clocks were put right lost history](move-before-leap-is-logged.md) | U25, F2 | fixed | `SlowSpellsTest.byAMoveJustAfterTheLeap`, `byTheShardsMoveJustAfterTheLeap`, `byANewLeadersMoveJustAfterTheLeap`, `byNewDisksWithinSecondsOfTheLeap` | See [the age of history](../age-of-history.md). |
+| [A move put a set-back database in place of its newer backup](move-from-forked-shard.md) | B8, O33 | fixed | `e2e/src/backup-moves.test.ts` | While the backup's store is away, no database moves from a shard whose leader was elected meanwhile. Replicas still move, so drains and repairs go on. |
 | [A database whose move had lost its target answered 503 for good](move-to-shard-founded-anew.md) | C30, C32, O25 | fixed | `MovesTest.aRestoredSourceServesAgainIfItsTargetHasLostTheDatabase`, `soDoesAFrozenOne`, `LongOutageTest.aMoveToAShardThatIsFoundedAnewIsCalledOff` | none |
 | [A replica's move waited for every overdue scrub on its leader's host](move-waits-for-all-scrubs.md) | O4 | fixed | `HealingTest.aScrubThatAMoveWaitsForGoesAheadOfOverdueOnes` | Other scrubs wait while moves keep asking for theirs |
 | [An old copy forgot that it was old, if its log cleared an earlier such note](old-note-cleared-by-replay.md) | B8, B9 | fixed | `RecoveryTest.oldCopyWhoseLogClearsAnEarlierNoteIsKnownToBeOld` | none |
@@ -337,6 +339,7 @@ There are 428 files: 377 fixed, 15 that leave only a limit which the manual stat
 | [A WebSocket's cursor gave a deleted database's rows, after its token was renewed](record9-cursor-outlives-delete.md) | B10, C3 | fixed | `SocketTest.norIfItsTokenWasRenewedWhileItRanAndTheNameIsUsedAgain` | none |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
 | [A REPLACE that failed in an index's expression kept its delete](replace-fails-in-index-expression.md) | D14 | fixed | `VectorSearchTest.replaceThatFailsInAnIndexKeepsTheRowThatItWouldHaveReplaced` | none until a statement fails |
+| [A shard's restore that was cut short could not be run again](restore-cut-short-looks-like-copy.md) | O25 | fixed | `CutShortRestoreTest` | one flag in the messages of a member that has no state |
 | [A rotation could wait over 3 s for a shard that was out of reach](rotation-outlasts-deadline.md) | C5 | fixed | `LongOutageTest.aRotationIsAnsweredInTimeThoughItsShardGoesOutOfReach` | The shard is asked once, so a leader's loss at that moment gives 504, and the change must be sent again. |
 | [A group's token needed its account's ledger shard during an outage](routing-group-token-needs-ledger.md) | B7 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountLetsItsGroupTokensInOnlyIfNoOtherCanSay` | while an edge reaches only such a replica, a rotated token of a younger account works where it used to get 503 |
 | [A region that was cut off expired history by the old period, after a longer one was acknowledged](routing-history-expires-after-raise.md) | U27, U25, C17 | fixed | `HistoryTest.aStaleRoutingReplicaExpiresOnlyWhatWasDueWhenItWasCurrent` | History does not expire by its period while the nearest routing replica is cut off. The bounds in bytes still hold. |
@@ -581,7 +584,7 @@ The files call these *known bugs*, by these numbers. They were read from that re
 | 4.9 | A node stops at a failed write | It is what O21 and O22 promise, and loses nothing. |
 | 4.10 | An unfinished commit is removed in one step | [Fixed](unfinished-commit-one-step.md) |
 | 4.11 | A paused writer of the embedded store | [Open](known-embedded-store-paused-writer.md) |
-| 5.1 | 30 s for the write lock | [Open](record-lock-queue-busy.md) |
+| 5.1 | 30 s for the write lock | [A stated limit](record-lock-queue-busy.md) |
 | 5.2 | A queue of 512 writers | [Fixed](record-lock-queue-full.md) |
 | 5.3 | A restart of everything under load | [Open](known-cold-restart.md) |
 | 5.4, 5.10, 5.11, 5.19 | The brief's load, failover under load, nodes of one core, slowdowns | Missed targets of speed, which the manual states. One failover of 2.3 s on a busy machine was over the promised 2 s, and was not looked into. |
@@ -593,7 +596,7 @@ The files call these *known bugs*, by these numbers. They were read from that re
 | 5.12 | A lock that its client has left | [Partly fixed](lock-kept-by-client-that-left.md) |
 | 5.13 | A large statement fails | [Fixed](large-statement-within-limits.md) |
 | 5.14 | A clean restart fails a request | [Open](known-clean-restart-race.md) |
-| 5.15 | A distant sequencer's handover | [Open](known-distant-sequencer-handover.md) |
+| 5.15 | A distant sequencer's handover | [Fixed](known-distant-sequencer-handover.md) |
 | 5.16 | Drains of over 90 s | No promise gives a drain a time. The 90 s are the fault harness's. |
 | 5.17 | 409 or 429 past the bounds on keys | It is what D25 and D26 promise, and no write is applied twice. |
 | 5.18 | Other refusals by design | Each comes only under a fault that excuses it (S10, F18, F20). Only releases of one protocol are promised a rolling upgrade (O16). |
