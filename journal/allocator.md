@@ -1,0 +1,27 @@
+# An allocator that needs no trim
+
+## The problem
+
+At 702dbc66 the JVM trimmed the C library's heap every 30 s, because that library keeps what SQLite frees, in an arena for each of many threads.
+Once connections had fragmented the heap, a trim held the arenas' locks for 150 to 520 ms. On the usual load, 99% of the slowest 1% of reads coincided with one.
+The C library's `malloc` and `free` were also 9% of the loop at the customer's rate. About three quarters of that was SQLite's, and most of the rest RocksDB's.
+
+## The options
+
+The plan was to preload jemalloc, as the first experiments had done. It has to come from a package whose hash can be pinned, for x86-64 and for Arm.
+
+| Option | Verdict |
+|---|---|
+| Preload conda-forge's jemalloc | Rejected after reading its recipe and symbols. It is built without `initial-exec` thread-local storage, and users report that such a build crashes in the dynamic linker when it is preloaded on glibc 2.39 and on Rocky Linux 8.10. It also does not replace `aligned_alloc`, so a library that called that would hand jemalloc a foreign block. It would have passed every test here, on glibc 2.36. |
+| Preload conda-forge's mimalloc | That build does not export `malloc`, and none was found for Arm. |
+| Preload conda-forge's tcmalloc | None was found for Arm. |
+| RocksDB's or Netty's jars | Not tried. Neither offers an allocator to other libraries. |
+| No trim, and nothing else | Not tried. One large statement on each of 64 workers would leave its memory in as many arenas. |
+| **jemalloc from LWJGL's natives, for SQLite alone** | Chosen. It is on Maven Central for x86-64 and Arm, and is built to be loaded by `dlopen`. Its functions fit `sqlite3_mem_methods` as they are, so no C is needed, and no launcher has to set a variable. |
+
+A thread of jemalloc's gives unused pages back over about 10 s. RocksDB, TLS and the JVM stay with the C library, untrimmed. Their blocks are bounded by caches, and are reused.
+
+SQLite grows into a block's real size, and [a simulation once failed to replay](reusing-connections.md#what-went-wrong) for that reason. jemalloc's sizes depend on the request alone, which `JemallocTest` holds.
+A stream's memory is now counted in those sizes, which are up to a quarter above what was asked for. The 24 bytes of headers for each block are gone.
+
+The library for Arm has not been run.
