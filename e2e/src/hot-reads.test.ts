@@ -82,6 +82,5 @@ for (const loops of [0, 2]) {
     } finally {
       await stop();
     }
-
   });
 }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Page, Route } from "playwright-core";
 import type { Created, Database } from "../support/account.js";
 import type { Status } from "../support/cluster.js";
@@ -226,6 +227,24 @@ describe("the console", () => {
       await page.route("**/databases/app?", (route) => route.abort());
       await page.getByText("the last that were known").waitFor();
       assert.ok(await page.getByRole("region", { name: "Place" }).isVisible());
+    }));
+
+  it("takes an outage's error away as soon as the status has leaders again", () =>
+    inConsole(cluster, async (page) => {
+      await openForWrites(page);
+      await page.route("**/status*", async (route) => {
+        const status = (await (await route.fetch()).json()) as { shards: object[] };
+        const shards = status.shards.map((shard) => ({ ...shard, leader: null }));
+        await route.fulfill({ json: { ...status, shards } });
+      });
+      await page.route("**/databases/app?", async (route) => {
+        await sleep(3000);
+        await route.abort();
+      });
+      const stale = page.getByText("the last that were known");
+      await stale.waitFor();
+      await page.unrouteAll({ behavior: "wait" });
+      await stale.waitFor({ state: "hidden", timeout: 12_000 });
     }));
 
   it("refuses what would not outlast its run", () =>

@@ -29,6 +29,9 @@ export const live = {
 
 const changes = new EventTarget();
 
+/** How often the status has changed in how many shards have no leader. */
+let outageChanges = 0;
+
 /** Calls `show` now if there is a status, and after each later call, until `signal` aborts. */
 export function watch(show: (status: Status) => void, signal: AbortSignal) {
   const listener = () => {
@@ -40,10 +43,17 @@ export function watch(show: (status: Status) => void, signal: AbortSignal) {
   listener();
 }
 
-/** Calls `refresh` again and again while the tab is in view. A slow one gets a long rest. */
+/**
+ * Calls `refresh` again and again while the tab is in view. A slow one gets a long rest, unless an
+ * outage has begun or ended since it started.
+ */
 export async function keepFresh(refresh: () => Promise<unknown>, signal: AbortSignal) {
-  for (let tookMs = 0; ;) {
-    await new Promise((resolve) => setTimeout(resolve, Math.max(period(), REST_FACTOR * tookMs)));
+  for (let tookMs = 0, seen = outageChanges; ;) {
+    const due = performance.now() + REST_FACTOR * tookMs;
+    do {
+      await new Promise((resolve) => setTimeout(resolve, period()));
+    } while (performance.now() < due && seen === outageChanges);
+    seen = outageChanges;
     if (signal.aborted) {
       return;
     }
@@ -53,6 +63,10 @@ export async function keepFresh(refresh: () => Promise<unknown>, signal: AbortSi
     }
     tookMs = Math.min(performance.now() - start, LONGEST_REST_MS / REST_FACTOR);
   }
+}
+
+function leaderless(status: Status | null) {
+  return status?.shards.filter(({ leader }) => leader === null).length ?? 0;
 }
 
 function period() {
@@ -93,6 +107,7 @@ async function refresh() {
     const status: Status = await admin(["status"], {}, { signal: AbortSignal.timeout(10_000) });
     const time = Date.now();
     const recent = live.history.filter((sample) => sample.time > time - HISTORY_MS);
+    outageChanges += leaderless(status) === leaderless(live.status) ? 0 : 1;
     live.status = status;
     live.history = [...recent, { time, load: status.load }];
     live.error = null;
