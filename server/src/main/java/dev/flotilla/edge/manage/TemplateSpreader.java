@@ -140,23 +140,22 @@ final class TemplateSpreader {
   private void spread(Template template, Snapshot snapshot, CompletableFuture<Group> group) {
     template.spreading = true;
     group
-        .thenCompose(found ->
-            Futures.all(
-                targets(found).stream().map(shard -> copy(template, snapshot, shard)).toList()))
-        .whenComplete((_, _) -> {
-          template.spreading = false;
-          template.nextSpreadNanos = context.loop().nanoTime() + RENEW.toNanos();
-        });
+        .thenCompose(found -> {
+          // A group that this edge has not heard of yet may be pinned anywhere. The next branch
+          // asks again.
+          if (found.getName().isEmpty()) {
+            return completedFuture(null);
+          }
+          return Futures.all(
+                  targets(found).stream().map(shard -> copy(template, snapshot, shard)).toList())
+              .whenComplete(
+                  (_, _) -> template.nextSpreadNanos = context.loop().nanoTime() + RENEW.toNanos());
+        })
+        .whenComplete((_, _) -> template.spreading = false);
   }
 
-  /**
-   * Data shards of the site where the group's databases go. The newest have the most room. A group
-   * that this edge has not heard of yet may be pinned anywhere.
-   */
+  /** Data shards of the site where the group's databases go. The newest have the most room. */
   private List<Integer> targets(Group group) {
-    if (group.getName().isEmpty()) {
-      return List.of();
-    }
     String site = group.getLocation().isEmpty() ? context.self().site() : group.getLocation();
     return reads.knownShards().reversed().stream()
         .filter(shard -> !Shards.isLedger(shard.getShard()) && shard.getHomeSite().equals(site))

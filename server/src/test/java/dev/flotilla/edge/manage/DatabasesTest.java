@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.order.Receipt;
@@ -170,6 +171,23 @@ class DatabasesTest {
       world.await(branch("later-" + i, ""));
       assertThat(peers.creates.getLast().getSeed().getRevision().getVersion()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void itSpreadsAsSoonAsTheEdgeHearsOfANewGroup() {
+    peers.create("main", 1001);
+    Group group = peers.defaultGroup;
+    peers.defaultGroup = group.toBuilder().setName("other").build();
+    for (int i = 0; i < 60; i++) {
+      peers.defaultGroup = i < 20 ? peers.defaultGroup : group;
+      world.await(branch("app-" + i, ""));
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    List<Integer> shards =
+        peers.creates.stream().map(create -> create.getSeed().getShard()).toList();
+    assertThat(shards.subList(0, 20)).containsOnly(1001);
+    assertThat(shards.subList(50, 60)).contains(1000);
   }
 
   @Test
