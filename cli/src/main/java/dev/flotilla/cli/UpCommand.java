@@ -185,8 +185,8 @@ final class UpCommand implements Callable<Integer> {
         throw e;
       }
       System.err.printf(
-          "%s%nWaiting for `flotilla shard override` of it, and `flotilla shard restore` of the"
-              + " rest.%n",
+          "%s%nWaiting for `flotilla shard restore` of the shards that are left. If that one's"
+              + " backup is of no use, `flotilla shard override` founds it empty.%n",
           e.getMessage());
     }
   }
