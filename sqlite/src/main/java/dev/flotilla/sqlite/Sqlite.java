@@ -26,9 +26,8 @@ public final class Sqlite {
    */
   private static final int OLDEST_VERSION = 3_049_000;
 
-  // Each connection has pages and small blocks of its own, enough for a point read to allocate
-  // nothing. SQLite's defaults would come to over 100 KiB.
-  private static final int OWN_PAGES = 4;
+  // Each connection has small blocks of its own, enough for a point read to allocate only pages.
+  // SQLite's default would be over 40 KiB.
   static final int LOOKASIDE_SLOT_BYTES = 768;
   static final int LOOKASIDE_SLOTS = 8;
 
@@ -61,7 +60,9 @@ public final class Sqlite {
     configure(CONFIG_MALLOC, allocator);
     configure(CONFIG_MEMSTATUS, 0);
     configure(CONFIG_URI, 0);
-    check(api.config.callVariadic(CONFIG_PAGECACHE, NULL, 0, OWN_PAGES));
+    // No connection has pages set aside. Those that another has just freed are in the processor's
+    // cache.
+    check(api.config.callVariadic(CONFIG_PAGECACHE, NULL, 0, 0));
     // A connection gets its small blocks once it is set up.
     check(api.config.callVariadic(CONFIG_LOOKASIDE, 0, 0, 0));
     check(api.initialize.call(0));

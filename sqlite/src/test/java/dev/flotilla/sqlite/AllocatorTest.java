@@ -66,7 +66,7 @@ class AllocatorTest {
           Statement join = connection.prepareNext(script, /* keep= */ true)) {
         assertThat(counter.take()).as("to compile a join").isLessThan(125);
         assertThat(join.step()).isEqualTo(Statement.Step.ROW);
-        assertThat(counter.take()).as("to run it").isZero();
+        assertThat(counter.take()).as("to run it, for the table's page").isOne();
       }
     }
   }

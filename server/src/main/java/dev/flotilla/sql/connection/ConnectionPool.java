@@ -29,7 +29,7 @@ public final class ConnectionPool {
   private static final int MAX_IDLE_IN_BUCKET = 32;
 
   /** A connection is counted again once its size has changed by this much. */
-  private static final int RECOUNT_BYTES = 16 << 10;
+  private static final int RECOUNT_BYTES = 8 << 10;
 
   /** The search for the least recently used connection looks at this many. */
   private static final int SAMPLE = 8;

@@ -418,6 +418,10 @@ final class DatabaseFile implements VfsFile {
     return result;
   }
 
+  boolean lastRead(long contentId) {
+    return cachedContent == contentId;
+  }
+
   /** The pages that SQLite has read or added since it last emptied its cache. */
   int pagesCached() {
     return pagesCached;

@@ -36,6 +36,9 @@ public final class Runner {
   private static final int IDLE_PAGES = 6;
   private static final int IDLE_PAGES_WITH_ROOM = 256;
 
+  /** In a pool without room, only a connection that is used this often keeps any pages. */
+  private static final long BUSY_NANOS = 10_000_000;
+
   private static final int OWN_HEAP_BYTES = 2048;
 
   private final ConnectionPool pool;
@@ -56,6 +59,11 @@ public final class Runner {
   private boolean compilesUnpinned;
 
   private long changesBeforeCompiling;
+
+  /** Whether this stream began with the very content that the last one left. */
+  private boolean foundSameContent;
+
+  private long lastStreamNanos;
 
   private Runner(SessionResources shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
@@ -82,11 +90,13 @@ public final class Runner {
     SchemaMemo memo;
     Bucket bucket;
     int pageCount;
+    long contentId;
     backing.beginRead();
     try {
       memo = backing.schema();
       bucket = DatabaseFile.bucketOf(backing, shared);
       pageCount = backing.pageCount();
+      contentId = backing.contentId();
     } finally {
       backing.endRead();
     }
@@ -100,6 +110,7 @@ public final class Runner {
                   () -> new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket));
     }
     runner.sandbox.attach(backing, terms, memo);
+    runner.foundSameContent = runner.file.lastRead(contentId);
     if (pageCount == 0) {
       // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
       runner.sandbox.guard().spend();
@@ -179,9 +190,20 @@ public final class Runner {
       bucket = bucket.spares();
       freshness.unload(bucket);
     }
-    shed(pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : IDLE_PAGES);
+    shed(pagesWorthKeeping());
     sandbox.trim();
     return bucket;
+  }
+
+  /** Pages serve the next stream only if that is of the same database, and nobody else writes. */
+  private int pagesWorthKeeping() {
+    long nanos = sandbox.terms().checkedNanos();
+    boolean isBusy = nanos - lastStreamNanos < BUSY_NANOS;
+    lastStreamNanos = nanos;
+    if (!foundSameContent) {
+      return 0;
+    }
+    return pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : isBusy ? IDLE_PAGES : 0;
   }
 
   /** Gives up a statement that has not finished, if there is one. */
