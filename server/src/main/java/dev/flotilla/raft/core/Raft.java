@@ -27,7 +27,6 @@ import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -82,6 +81,9 @@ public final class Raft {
 
   /** Other threads read it. */
   private volatile RaftRole role;
+
+  /** The last one whose lives have been noted. */
+  private Membership notedMembership = Membership.getDefaultInstance();
 
   private Condition condition;
   private List<String> sources;
@@ -158,7 +160,7 @@ public final class Raft {
     }
     noteLives(from, message);
     if (takesPart()) {
-      recoverIfOutlived(log.membership().getLivesMap());
+      recoverIfOutlived(log.membership().getLivesOrDefault(node.name(), 0));
     }
     if (!takesPart()) {
       role.receive(from, message);
@@ -599,12 +601,17 @@ public final class Raft {
   /** This replica's own life changes only by a recovery. */
   private void noteLives(String from, RaftMessage message) {
     hardState.lives.note(from, message.getLife());
-    hardState.lives.noteAllBut(node.name(), message.getStatus().getLivesMap());
-    hardState.lives.noteAllBut(node.name(), log.membership().getLivesMap());
+    if (message.hasStatus()) {
+      hardState.lives.noteAllBut(node.name(), message.getStatus().getLivesMap());
+    }
+    if (!log.membership().equals(notedMembership)) {
+      notedMembership = log.membership();
+      hardState.lives.noteAllBut(node.name(), notedMembership.getLivesMap());
+    }
   }
 
-  private void recoverIfOutlived(Map<String, Long> known) {
-    long latest = known.getOrDefault(node.name(), 0L);
+  /** {@code latest} is a life that this node is known to have had. */
+  private void recoverIfOutlived(long latest) {
     if (latest > life()) {
       LOG.warn("This node has had shard {} on a later disk", shard);
       hardState.distrust();
@@ -630,7 +637,7 @@ public final class Raft {
     }
     if (Memberships.includes(log.membership(), from)
         || Memberships.isNewer(status.getCommitted(), log.committedMembership())) {
-      recoverIfOutlived(status.getLivesMap());
+      recoverIfOutlived(status.getLivesOrDefault(node.name(), 0));
     }
   }
 
