@@ -16,10 +16,7 @@ import dev.flotilla.wire.raft.TestimonyRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the rounds that reads wait for, in one call to a peer for all of this node's shards. A
@@ -27,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * and turns to others only when one is late. The figures are in journal/confirming-reads.md.
  */
 final class TestimonyCalls {
-  /** While a peer has yet to answer, the next call to it gathers rounds for this long at most. */
-  private static final long GAP_NANOS = Duration.ofMillis(1).toNanos();
-
   /** A peer is late once it has had this long, and twice its round trip. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -44,87 +38,46 @@ final class TestimonyCalls {
   private final List<Member> waiting = new ArrayList<>();
   private final List<Question> unsent = new ArrayList<>();
 
-  /** By peer, the last question, unless it has ended. */
-  private final Map<String, Question> open = new HashMap<>();
-
-  private boolean isSendComing;
-  private Loop.@Nullable Timer gapTimer;
-
   TestimonyCalls(NodeContext context) {
     this.loop = context.loop();
     this.network = context.network();
   }
 
-  /** The member leads, and needs a round. */
+  /** The member leads, and needs a round. Those that join in one turn share their calls. */
   void join(Member member) {
     if (!member.awaitsTestimony) {
       member.awaitsTestimony = true;
       waiting.add(member);
-      sendSoon();
-    }
-  }
-
-  private void sendSoon() {
-    if (!isSendComing && !waiting.isEmpty()) {
-      isSendComing = true;
-      loop.execute(send);
+      if (waiting.size() == 1) {
+        loop.execute(send);
+      }
     }
   }
 
   private void send() {
-    isSendComing = false;
-    if (gapTimer != null) {
-      gapTimer.cancel();
-      gapTimer = null;
-    }
-    long now = loop.nanoTime();
-    long soonestNanos = GAP_NANOS;
-    int kept = 0;
     for (Member member : waiting) {
-      long waitNanos = startRoundOrWait(member, now);
-      member.awaitsTestimony = waitNanos > 0;
-      if (member.awaitsTestimony) {
-        waiting.set(kept++, member);
-        soonestNanos = Math.min(soonestNanos, waitNanos);
+      member.awaitsTestimony = false;
+      if (member.raft.role() instanceof Leader leader && leader.confirmation.needsRound()) {
+        Round round = new Round(member, leader.confirmation, leader.confirmation.startRound());
+        for (Progress witness : leader.confirmation.witnesses()) {
+          questionFor(witness).rounds.add(round);
+        }
       }
     }
-    waiting.subList(kept, waiting.size()).clear();
+    waiting.clear();
     for (Question question : unsent) {
-      open.put(question.peer, question);
       network.call(question.peer, question);
     }
     unsent.clear();
-    if (kept > 0) {
-      gapTimer = loop.schedule(Duration.ofNanos(soonestNanos), this::sendSoon);
-    }
   }
 
-  /** Returns how long the member must still wait for its witnesses' gaps, or 0. */
-  private long startRoundOrWait(Member member, long now) {
-    if (!(member.raft.role() instanceof Leader leader && leader.confirmation.needsRound())) {
-      return 0;
-    }
-    List<Progress> witnesses = leader.confirmation.witnesses();
-    for (Progress witness : witnesses) {
-      Question last = open.get(witness.follower());
-      if (last != null && now - last.sentNanos < GAP_NANOS) {
-        return last.sentNanos + GAP_NANOS - now;
-      }
-    }
-    Round round = new Round(member, leader.confirmation, leader.confirmation.startRound());
-    for (Progress witness : witnesses) {
-      questionFor(witness, now).rounds.add(round);
-    }
-    return 0;
-  }
-
-  private Question questionFor(Progress witness, long now) {
+  private Question questionFor(Progress witness) {
     for (Question question : unsent) {
       if (question.peer.equals(witness.follower())) {
         return question;
       }
     }
-    unsent.add(new Question(witness, now));
+    unsent.add(new Question(witness));
     return unsent.getLast();
   }
 
@@ -132,12 +85,11 @@ final class TestimonyCalls {
   private final class Question implements Call {
     final String peer;
     final List<Round> rounds = new ArrayList<>();
-    final long sentNanos;
+    private final long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
     private final Loop.Timer lateness;
 
-    Question(Progress witness, long now) {
+    Question(Progress witness) {
       this.peer = witness.follower();
-      this.sentNanos = now;
       this.lateness =
           loop.schedule(
               Duration.ofNanos(PATIENCE_NANOS + 2 * witness.roundTripNanos()), this::askOthers);
@@ -150,7 +102,7 @@ final class TestimonyCalls {
 
     @Override
     public long deadlineNanos() {
-      return sentNanos + TIMEOUT_NANOS;
+      return deadlineNanos;
     }
 
     @Override
@@ -171,7 +123,7 @@ final class TestimonyCalls {
       if (answer.getTestimoniesCount() != rounds.size()) {
         throw new IOException("it did not testify for each shard");
       }
-      end();
+      lateness.cancel();
       for (int i = 0; i < rounds.size(); i++) {
         Round round = rounds.get(i);
         round.confirmation.onTestimony(peer, round.number, answer.getTestimonies(i));
@@ -181,14 +133,8 @@ final class TestimonyCalls {
 
     @Override
     public void onFailure(Failure failure) {
-      end();
-      askOthers();
-    }
-
-    private void end() {
       lateness.cancel();
-      open.remove(peer, this);
-      sendSoon();
+      askOthers();
     }
 
     private void askOthers() {
@@ -196,7 +142,6 @@ final class TestimonyCalls {
         round.confirmation.doubt(peer, round.number);
         round.member.advanceReads();
       }
-      sendSoon();
     }
   }
 }

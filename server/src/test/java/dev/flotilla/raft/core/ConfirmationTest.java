@@ -64,17 +64,14 @@ final class ConfirmationTest {
   }
 
   @Test
-  void readsThatFindACallUnderWayShareTheNextAndNotThatOne() {
+  void aReadTakesNothingFromACallThatLeftBeforeIt() {
     CompletableFuture<Integer> first = rig.tally("a").read();
-    List<CompletableFuture<Integer>> later = new ArrayList<>();
-    for (int i = 0; i < 5; i++) {
-      rig.world.runFor(ofNanos(30_000));
-      later.add(rig.tally("a").read());
-    }
+    rig.world.runFor(ofNanos(150_000));
+    CompletableFuture<Integer> second = rig.tally("a").read();
     rig.world.await(first);
-    assertThat(later).noneMatch(CompletableFuture::isDone);
+    assertThat(second).isNotDone();
 
-    rig.world.await(Futures.all(later));
+    rig.world.await(second);
     assertThat(asked).containsExactly("b", "b");
   }
 
