@@ -119,8 +119,8 @@ enum PlantedBug {
       "else { request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"),
   READ_SEES_AN_UNCOMMITTED_PAGE(
       "object/WorkingCopy",
-      "Page page = version.unstored(number); if (page == null) { return cache.copy(",
-      "Page page = head.unstored(number); if (page == null) { return cache.copy("),
+      "Page page = version.unstored(number); if (page == null) { // A part",
+      "Page page = head.unstored(number); if (page == null) { // A part"),
   BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
       "object/Engine",
       "if (!finished.keepsConnection()) { connection.session.reset();",
