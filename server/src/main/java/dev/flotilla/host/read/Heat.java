@@ -22,7 +22,8 @@ final class Heat {
 
   /** Reads a second, by the names of nodes. */
   static final class Rates {
-    private final Multiset<String> inWindow = LinkedHashMultiset.create();
+    private Multiset<String> inWindow = LinkedHashMultiset.create();
+    private Multiset<String> lastWindow = LinkedHashMultiset.create();
     private final Map<String, Double> rates = new TreeMap<>();
 
     void add(String node, long reads) {
@@ -31,6 +32,10 @@ final class Heat {
 
     double of(String node) {
       return rates.getOrDefault(node, 0.0);
+    }
+
+    int inLastWindow(String node) {
+      return lastWindow.count(node);
     }
 
     Set<String> nodes() {
@@ -42,7 +47,8 @@ final class Heat {
       inWindow.forEachEntry(
           (node, reads) -> rates.merge(node, (1 - KEPT) * reads / seconds, Double::sum));
       rates.values().removeIf(rate -> rate < LEAST_RATE);
-      inWindow.clear();
+      lastWindow = inWindow;
+      inWindow = LinkedHashMultiset.create();
     }
   }
 

@@ -15,6 +15,12 @@ final class HotDatabase {
   /** The notes outlast a pause in the load, and a stray copy's next question. */
   private static final int COOL_WINDOWS = 15;
 
+  /**
+   * All the copies together ask no more often than this. They would otherwise use up whatever time
+   * the leader has left, and its writes and its other databases would wait.
+   */
+  private static final int MICROS_PER_QUESTION = 200;
+
   final Heat heat = new Heat();
   final Planner planner;
 
@@ -65,6 +71,7 @@ final class HotDatabase {
         .setVersion(view.version())
         .setPageCount(view.pageCount())
         .setSchema(schemaNumber)
+        .setPauseMicros(MICROS_PER_QUESTION * planner.copies())
         .setStartsOver(missed == null)
         .addAllCommits(missed == null ? List.of() : missed)
         .build();

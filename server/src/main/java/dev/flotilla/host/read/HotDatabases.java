@@ -106,7 +106,7 @@ public final class HotDatabases {
     HotDatabase database = watch(report.getDatabase().getRoute());
     report.getArrivedMap().forEach(database.heat.byEdge::add);
     database.heat.byCopy.add(copy, report.getAnswered());
-    database.planner.onReport(copy);
+    database.planner.onHeardFrom(copy);
   }
 
   /** The reads a second that each copy of a database has lately answered. */

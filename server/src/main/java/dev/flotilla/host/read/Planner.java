@@ -11,8 +11,10 @@ import dev.flotilla.wire.read.ReadPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -29,8 +31,8 @@ final class Planner {
   /** Reads that weigh more are worth sending away from their edge's own host. */
   private static final double HEAVY = 3;
 
-  /** A host that has reported no read for this long may be down, and gives its place up. */
-  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A host that is dealt reads in this many windows, and is not heard of, gives its place up. */
+  private static final int SILENT_WINDOWS = 5;
 
   private static final long BENCH_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -41,8 +43,8 @@ final class Planner {
   private final Heat heat;
   private final double hotPerSecond;
 
-  /** The hosts besides the leader, each with when it was chosen or last reported. */
-  private final Map<String, Long> chosen = new TreeMap<>();
+  /** The hosts besides the leader, each with its silent windows. */
+  private final Map<String, Integer> chosen = new TreeMap<>();
 
   /** With when each was found silent. */
   private final Map<String, Long> benched = new HashMap<>();
@@ -61,27 +63,47 @@ final class Planner {
     return isHot;
   }
 
-  void onReport(String host) {
-    chosen.replace(host, context.loop().nanoTime());
+  int copies() {
+    return chosen.size();
+  }
+
+  void onHeardFrom(String host) {
+    chosen.replace(host, 0);
+    benched.remove(host);
   }
 
   /** Call it at the end of each window. */
   void plan() {
     double load = heat.weightPerSecond() / hotPerSecond;
     isHot = load >= (isHot ? 0.5 : 1);
+    benchSilentHosts();
     choose(isHot ? Math.clamp((long) load, 1, MAX_HOSTS - 1) : 0);
     told.keySet().retainAll(heat.byEdge.nodes());
     heat.byEdge.nodes().forEach(edge -> tell(edge, hostsFor(edge)));
   }
 
-  private void choose(int wanted) {
+  /** A pause in the load is no silence, or the database would have no host when it goes on. */
+  private void benchSilentHosts() {
     long now = context.loop().nanoTime();
+    Set<String> dealtReads = new HashSet<>();
+    told.forEach((edge, plan) -> {
+      if (heat.byEdge.inLastWindow(edge) >= plan.hosts.size()) {
+        dealtReads.addAll(plan.hosts);
+      }
+    });
+    chosen.replaceAll((host, windows) -> dealtReads.contains(host) ? windows + 1 : windows);
+    heat.byEdge.nodes().stream()
+        .filter(edge -> heat.byEdge.inLastWindow(edge) > 0)
+        .forEach(this::onHeardFrom);
     benched.values().removeIf(since -> now - since > BENCH_NANOS);
-    chosen.forEach((host, heard) -> {
-      if (now - heard > SILENCE_NANOS) {
+    chosen.forEach((host, windows) -> {
+      if (windows > SILENT_WINDOWS) {
         benched.put(host, now);
       }
     });
+  }
+
+  private void choose(int wanted) {
     List<String> best =
         context.topology().active(Role.HOST).stream()
             .filter(host -> !host.isFarFrom(context.self()))
@@ -91,7 +113,7 @@ final class Planner {
             .limit(wanted)
             .toList();
     chosen.keySet().retainAll(best);
-    best.forEach(host -> chosen.putIfAbsent(host, now));
+    best.forEach(host -> chosen.putIfAbsent(host, 0));
   }
 
   /** A host saves a trip for each read of its own edge, and one that has a copy is hard to beat. */

@@ -2,6 +2,7 @@ package dev.flotilla.host.read;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseView;
@@ -65,7 +66,12 @@ final class ReadCopy implements ReadSource {
   private @Nullable List<Consumer<ReadSource>> asked;
 
   private int era;
-  private long retryNanos;
+  private long askedNanos;
+
+  /** How long after the last question the next may leave. */
+  private long pauseNanos;
+
+  private boolean isPausing;
   private long usedNanos;
 
   ReadCopy(Node node, Route route) {
@@ -73,7 +79,7 @@ final class ReadCopy implements ReadSource {
     this.loop = node.context.loop();
     this.route = route;
     this.pages = new CopyPages(loop, node.shards, route, node.allowedPages, this::onFetched);
-    this.retryNanos = loop.nanoTime();
+    this.askedNanos = loop.nanoTime();
   }
 
   @Override
@@ -93,9 +99,7 @@ final class ReadCopy implements ReadSource {
       }
       waiting.add(next);
     }
-    if (asked == null && usedNanos - retryNanos >= 0) {
-      ask();
-    }
+    askWhenDue();
   }
 
   long idleNanos() {
@@ -110,7 +114,22 @@ final class ReadCopy implements ReadSource {
     return usage == null ? completedFuture(null) : usage.report();
   }
 
+  private void askWhenDue() {
+    if (asked != null || isPausing) {
+      return;
+    }
+    long leftNanos = askedNanos + pauseNanos - loop.nanoTime();
+    if (leftNanos <= 0) {
+      ask();
+    } else {
+      isPausing = true;
+      loop.schedule(Duration.ofNanos(leftNanos), this::ask);
+    }
+  }
+
   private void ask() {
+    isPausing = false;
+    askedNanos = loop.nanoTime();
     asked = waiting;
     waiting = new ArrayList<>();
     int shard = route.getShard();
@@ -149,8 +168,9 @@ final class ReadCopy implements ReadSource {
     publish();
     List<Consumer<ReadSource>> confirmed = requireNonNull(asked);
     asked = null;
+    pauseNanos = MICROSECONDS.toNanos(news.getPauseMicros());
     if (!waiting.isEmpty()) {
-      ask();
+      askWhenDue();
     }
     confirmed.forEach(next -> next.accept(this));
   }
@@ -171,7 +191,7 @@ final class ReadCopy implements ReadSource {
     asked = null;
     waiting = new ArrayList<>();
     view = null;
-    retryNanos = loop.nanoTime() + RETRY_NANOS;
+    pauseNanos = RETRY_NANOS;
     failed.forEach(next -> next.accept(NONE));
   }
 }

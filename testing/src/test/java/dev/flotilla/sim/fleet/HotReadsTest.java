@@ -104,6 +104,17 @@ class HotReadsTest {
   }
 
   @Test
+  void copiesServeOnAfterAPauseInTheLoad() {
+    heat();
+    isHeating = false;
+    world.runFor(ofMillis(1_300));
+    heat();
+
+    assertThat(ask(near, COUNT).value().servedBy()).isEqualTo(near.name());
+    assertThat(describe().getReadsByCopyMap().values()).hasSize(2).allMatch(rate -> rate > 50);
+  }
+
+  @Test
   void aCopySeesEachKindOfCommitAtOnce() {
     heat();
 
