@@ -45,6 +45,9 @@ ran alternately, three times each, with five benchmarks at once on 32 cores.
 So the aim that patterns keep their speed was missed. A scan pays 43 ns a row for the call into Java. A bound pattern is planned anew at each run,
 so its program is listed each time. A build without the option would end both costs.
 
+Later, on a busy machine, such a request took 16.5 µs: 4.7 to list the program, 3.6 to look for a blob, and 2.6 to plan it again, as 702dbc66 also did.
+The list could be remembered only if we knew on which arguments a plan depends, which SQLite does not promise, or if we read its private array of instructions. Neither was built.
+
 **Wrong guesses.**
 
 - The search for blobs first belonged to its statement, so each new literal compiled three more statements. It now belongs to the connection,

@@ -30,6 +30,8 @@ connection may use: a new module has to be read for what it keeps.
 The test also found two things that we had not guessed. A second `ANALYZE` leaves some of the first's estimates, and `ALTER TABLE`
 loses the statistics, both on the connection that ran them.
 
+A full pool also [turns connections from one schema to another](cheap-misses.md), which changed some of the figures below.
+
 ## What a request costs
 
 `SessionBenchmark`, in µs, with SQLite 3.54.1. The machine was shared, at load averages of 20 to 50, and one build's runs differed

@@ -83,8 +83,7 @@ final class WorkingCopy {
   boolean copy(Version version, int number, MemorySegment memory, long offset) {
     Page page = version.unstored(number);
     if (page == null) {
-      // A part of a small database would save no load, so all its pages share the fate of the
-      // first.
+      // A part of a small database would save no load, so its pages all fare as the first does.
       int used = !isSmall(version) ? 1 : number == 1 ? version.pageCount : 0;
       return cache.copy(cacheOwner, number, version.number, used, memory, offset);
     }
