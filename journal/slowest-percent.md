@@ -1,0 +1,97 @@
+# The slowest 1% on hosts of one core
+
+## The problem
+
+At the customer's rate, three hosts of one core each gave a read a p99 of 31 to 197 ms. The [allocator's trim](allocator.md) was the worst cause, and with it gone the p99 was still about 30 ms.
+Unless it says otherwise, every figure here is from `bin/load usual` on a busy shared machine, where other programs sometimes took the hosts' cores. The [manual](../docs/reference/performance.md) has the timings.
+
+## What the slow reads coincide with
+
+`bin/load --slow FILE` lists each slow query with its time on the monotonic clock. `perf record -e dummy --switch-events -k CLOCK_MONOTONIC` on the hosts' cores says which thread ran when.
+A read was put down to a thread if that thread ran on some host for over a third of the wait, counted from up to one wait before the read was due.
+
+| Reads over 10 ms, in % of all reads, over 28 s | With jemalloc alone | With the lower priorities too |
+|---|---|---|
+| All | 11.5 | 1.5 |
+| The checkpoint thread | 2.9 | 0.24 |
+| RocksDB's compactions and flushes | 3.0 | 0.04 |
+| The second compiler | 1.0 | 0.62 |
+| SQL workers | 0.9 | 0.02 |
+| A young collection | 0.40 | 0.25 |
+| The loop itself | 0.42 | 0.10 |
+| Other programs | 1.3 | 0 |
+| The cores' idle time, in % | 14 | 25 |
+
+The columns are different builds, and the machine was quieter for the second, so the gain is not all the priorities'. Both say the same thing: the loop needs over half of its core, so any other thread that runs for some milliseconds at an equal share makes a queue.
+
+## Priorities
+
+The policies were changed from outside in one warm cluster, in random order, eight times 3 s each, at 4,000 queries a second.
+
+| The checkpoint thread, flushes, compactions, the compilers, the collector and the background threads | Reads over 10 ms | p99 in ms |
+|---|---|---|
+| As before: only the second compiler and compactions at nice 10 | 5.1% | 24 |
+| **All at nice 10** | 1.7% | 12 |
+| That, with turns of 0.1 ms | 2.5% | 13 |
+| At nice 10, with short turns for the loop and the sync thread | 3.0% | 14 |
+| At nice 19, with short turns | 3.3% | 25 |
+| `SCHED_IDLE` | 3.0% | 21 |
+
+Only the first step is beyond the noise, since single windows ranged from 0.4% to 12%. So the rest was asked of a small C program: one thread serves Poisson arrivals of 0.1 ms at half of a core, beside one that spins. Two runs each.
+
+| The spinning thread | The other's p99 in ms |
+|---|---|
+| At the usual priority | 211; 243 |
+| Nice 10 | 6.5; 6.7 |
+| **Nice 10, with turns of 0.1 ms** | 3.2; 3.3 |
+| Nice 10 and `SCHED_BATCH` | 4.6; 7.9 |
+| Nice 19 | 1.2; 2.5 |
+| `SCHED_IDLE` | 2.3; 2.4 |
+| None, which shows the machine's noise | 4.6; 4.7 |
+
+Nice 10 with turns of 0.2 ms was chosen. Nice 19 and `SCHED_IDLE` would give the compiler and the checkpoints 1.5% and 0.3% of a full core, and a process without privileges cannot raise a priority again.
+A node that is overloaded because its code is cold would then stay cold. The first compiler keeps its priority for the [same reason](cold-start.md#a-cold-fleet-that-is-short-of-cpu), and the background threads keep theirs because large requests wait for them.
+
+## Reads of RocksDB on the loop
+
+They were 9.5% of the loop's CPU, and are now 1.8%.
+
+| Reader | Share before | Change |
+|---|---|---|
+| The ledger | 4.6% | It keeps its state in memory. |
+| An account's view, which every edge refreshes once a second | 3.4% | `PublishedAccounts` keeps it until an entry changes it. |
+| The catalog's scrub | 1.0% | It reads a snapshot in the background, and the loop judges only what differs. Its CPU is the same. |
+
+What is left on the loop: an object's record and a route that no cache holds, the oldest entry of the audit's ring, a count of receipts at each checkpoint, and the catalog's trimmer. None is over 0.5%, but each could wait for a slow disk.
+
+## The collector
+
+A young collection takes 15 to 45 ms on one core. Most of what survives it is pooled connections. Shenandoah had already made the waits worse on one core, and a full collection by Serial or Parallel would outlast an election's timeout, so G1 stays and was not compared again.
+The pauses cannot be made short, so they must take well under 1% of the time.
+
+A busy node's heap grew to 1,145 MiB, with a pause every 15 s. But its first marking shrank it to about 500 MiB, and from then on it paused every 5 s and marked every 15, for 0.7% of its time.
+Now it never shrinks, and grows until pauses take 0.1%. A whole heap from the start (`-Xms`) would do the same, but an idle node would in time touch a gigabyte. It did nothing for a cold start.
+
+## Cold nodes
+
+Six clusters ran side by side on the benchmark machine, which lost 15 to 30% of its time to its host that hour. Every node was killed and started under 7,000 queries and 84 lifecycles a second.
+**No variant answered 99% within 32 s.** The table has the next 12 s, at 5,000 a second, from about 45 s after the start. The commit is 07cfdb2a, which is on no branch.
+
+| AOT cache, and options | Read p99 in ms, three runs |
+|---|---|
+| As it was; six runs | 7,528; 2,169; 1,382; 3,551; over 10,000; 389 |
+| Rehearsed on the real mix: own schemas, 2,000 databases, 30 accounts, and so little memory that they sleep | 3,279; 3,607; 862 |
+| That, with the whole heap from the start | 928; over 10,000; 1,170 |
+| That, with less inlining by the first compiler | over 10,000; 1,800; 184 |
+| That, with the second compiler five times sooner | over 10,000; 2,028; 428 |
+| That, with it four times later | 3,404; over 10,000; 916 |
+| That, with the first compiler alone | over 10,000; 1,052; 136 |
+| **That, with less inlining by the second compiler** | 288; 708; 451 |
+| The real mix for 25 s, with the second compiler's profiles | 602; 2,053; 755 |
+| That, with less inlining by the second compiler | 423; 787; 478 |
+
+The guess was that a cache from the real mix would help. Without profiles it did nothing: the short rehearsal already reaches the same methods. Profiles helped, but add nothing to less inlining, and their rehearsal took 16 cores.
+So the rehearsal is as it was, and only the inlining changed. On one host of three, similar limits took the second compiler's work from 46 s to 22. That host's loop was 8% cheaper in its third minute, and 3% dearer in its fifth.
+
+In a profile of the first 20 s, the first compiler had 22% of the hosts' CPU, the second 8%, SQL workers 23% and the loop 36%. An eighth of the loop's part replayed the log, and the rest was flat.
+Every database is asleep, no connection is open, and the code is the first compiler's, so a cold host serves well under half of its warm peak. No option that was tried changes that.
