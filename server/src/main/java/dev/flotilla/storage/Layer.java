@@ -80,7 +80,7 @@ final class Layer {
       case Batch.Delete delete -> add(delete.space(), delete.key(), new Version(sequence, null));
       case Batch.DeleteRange range -> {
         // Every read checks them one by one, so many of them bring on a checkpoint.
-        bytes += 64L * OVERHEAD_BYTES;
+        bytes += 192L * OVERHEAD_BYTES;
         tombstones =
             ImmutableList.<Tombstone>builder()
                 .addAll(tombstones)
