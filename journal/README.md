@@ -34,6 +34,7 @@ Each file gives the state of things when it was written, under the names that th
 ### The way of a query
 
 - [The cost of a query](cost-of-a-query.md)
+- [The cost of a write, and of a database's life](cost-of-a-write.md)
 - [From the client's socket to the host](edge-data-path.md)
 - [One loop a node](one-loop-a-node.md)
 - [Loops for the clients' connections](front-loops.md)

@@ -40,3 +40,11 @@ They became `sql` in seven layers, `raft` in five and `backup` in four. `host`, 
 
 The full run took 38 minutes, with its stages in turn. They now run in four lanes, each on cores of its own, with no assertion, seed or time-out changed.
 The lanes are pinned because nodes that another test starves take each other for dead. The lint has an output folder of its own, since it deletes classes that other stages are running.
+
+## A request's states
+
+`Request` had five states and ten loose booleans. It now has seven sealed states, and one method that checks each move.
+A state holds what only it needs, such as the version that a worker has pinned. Three of the booleans were four modes, and two were three states of the client.
+Writing the moves down showed two states that had hidden under other names: a request that waits for its edge to look for its client, and one that has been dropped but not yet answered.
+
+`DatabaseObject` went from 742 lines to 353. Hand-overs and repeats each get a view of it, which is made on demand, so an awake database pays nothing for them.
