@@ -962,6 +962,8 @@ paths:
         - { $ref: "#/components/parameters/group" }
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/Mint" } } }
       responses:
         "200":
           description: Done.
@@ -1237,6 +1239,8 @@ paths:
         - { $ref: "#/components/parameters/name" }
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/Mint" } } }
       responses:
         "200":
           description: Done.
@@ -1711,6 +1715,28 @@ components:
         message: { type: string, description: The same text as error. }
         code: { type: string }
     Ok: { type: object, required: [ok], properties: { ok: { type: boolean } } }
+    Mint:
+      type: object
+      properties:
+        fine_grained_permissions:
+          type: [array, "null"]
+          description: With these rules, the token may do only what one of them grants.
+          minItems: 1
+          items:
+            type: object
+            required: [a]
+            properties:
+              t:
+                type: [array, "null"]
+                description: The tables. Null stands for all.
+                minItems: 1
+                items: { type: string }
+              a:
+                type: array
+                minItems: 1
+                items:
+                  type: string
+                  enum: [data_read, data_add, data_update, data_delete, schema_add, schema_update, schema_delete]
     Token: { type: object, required: [jwt], properties: { jwt: { type: string } } }
     Organization:
       type: object

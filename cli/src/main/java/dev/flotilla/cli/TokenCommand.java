@@ -1,12 +1,17 @@
 package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import dev.flotilla.client.AccountClient;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "token",
@@ -15,6 +20,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla token create shop --read-only --expiration 2w",
+      "  flotilla token create shop -p products:data_read -p orders:data_add",
       "  flotilla token create default --group",
       "  flotilla token rotate shop"
     })
@@ -30,6 +36,22 @@ final class TokenCommand {
     private boolean group;
   }
 
+  /** Reads a rule as Turso's command line does. */
+  static final class RuleConverter implements ITypeConverter<AccountClient.Rule> {
+    @Override
+    public AccountClient.Rule convert(String text) {
+      int colon = text.lastIndexOf(':');
+      if (colon < 0) {
+        throw new TypeConversionException("it must be TABLES:ACTIONS, such as notes:data_read");
+      }
+      Splitter commas = Splitter.on(',').trimResults();
+      String tables = text.substring(0, colon);
+      return new AccountClient.Rule(
+          tables.equals("all") ? null : commas.splitToList(tables),
+          commas.splitToList(text.substring(colon + 1)));
+    }
+  }
+
   @Command(name = "create", description = "Print a new token for queries.")
   void create(
       @Mixin Owner owner,
@@ -40,11 +62,20 @@ final class TokenCommand {
               defaultValue = "never",
               description = "How long it lasts, such as 2w or 1d12h (default: never).")
           String expiration,
+      @Option(
+              names = {"-p", "--permissions"},
+              paramLabel = "TABLES:ACTIONS",
+              converter = RuleConverter.class,
+              description =
+                  "Allow only this, as in notes,tags:data_read,data_add. The table 'all' stands for"
+                      + " every table. It can be repeated.")
+          @Nullable List<AccountClient.Rule> rules,
       @Mixin Target target)
       throws IOException {
     Target.Organization organization = target.organization();
     AccountClient account = target.edge().account(organization.slug(), organization.token());
-    AccountClient.Grant grant = new AccountClient.Grant(readOnly, expiration);
+    AccountClient.Grant grant =
+        new AccountClient.Grant(readOnly, expiration, rules == null ? List.of() : rules);
     var minted =
         owner.group
             ? account.mintGroupToken(owner.name, grant)

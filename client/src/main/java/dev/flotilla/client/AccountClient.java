@@ -24,10 +24,20 @@ public final class AccountClient {
   public record Usage(
       long writes, long rowsWritten, long rowsRead, long storageBytes, long databases) {}
 
-  /** What a token allows, and for how long, such as {@code 2w} or {@code never}. */
-  public record Grant(boolean readOnly, String expiration) {
+  /**
+   * What a token allows, and for how long, such as {@code 2w} or {@code never}. With no rules it
+   * reaches every table.
+   */
+  public record Grant(boolean readOnly, String expiration, List<Rule> rules) {
     public static final Grant FULL = new Grant(false, "never");
+
+    public Grant(boolean readOnly, String expiration) {
+      this(readOnly, expiration, List.of());
+    }
   }
+
+  /** Allows actions, such as {@code data_read}, on some tables, or on all if those are null. */
+  public record Rule(@Nullable List<String> tables, List<String> actions) {}
 
   private final EdgeClient edge;
   private final String org;
@@ -115,7 +125,14 @@ public final class AccountClient {
     QueryStringEncoder path = new QueryStringEncoder(owner + "/auth/tokens");
     path.addParam("expiration", grant.expiration());
     path.addParam("authorization", grant.readOnly() ? "read-only" : "full-access");
-    return call(HttpMethod.POST, path.toString(), "", null, json -> json.required("jwt").asText());
+    ObjectNode body = Json.object();
+    for (Rule rule : grant.rules()) {
+      body.withArrayProperty("fine_grained_permissions")
+          .addObject()
+          .putPOJO("t", rule.tables())
+          .putPOJO("a", rule.actions());
+    }
+    return call(HttpMethod.POST, path.toString(), "", body, json -> json.required("jwt").asText());
   }
 
   private <T> CompletableFuture<Reply<T>> get(String path, Function<JsonNode, T> decoder) {

@@ -1,6 +1,8 @@
 package dev.flotilla.auth;
 
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.TableRules;
+import org.jspecify.annotations.Nullable;
 
 /** What a token says of its bearer. A rotation raises a generation, which voids earlier tokens. */
 public sealed interface Claims {
@@ -22,11 +24,23 @@ public sealed interface Claims {
 
   /** Runs SQL in one database, and never in a later one of the same name. */
   record ForDatabase(
-      long account, String slug, String name, Route route, int generation, boolean readOnly)
+      long account,
+      String slug,
+      String name,
+      Route route,
+      int generation,
+      boolean readOnly,
+      @Nullable TableRules tableRules)
       implements Claims {}
 
   /** Runs SQL in the databases of one group, and never in those of a later one of its name. */
   record ForGroup(
-      long account, String slug, String group, String groupId, int generation, boolean readOnly)
+      long account,
+      String slug,
+      String group,
+      String groupId,
+      int generation,
+      boolean readOnly,
+      @Nullable TableRules tableRules)
       implements Claims {}
 }

@@ -1,14 +1,20 @@
 package dev.flotilla.auth;
 
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The terms on which a token is minted. With no lifetime it never expires. */
-public record TokenTerms(boolean readOnly, Optional<Duration> lifetime) {
-  public static final TokenTerms FULL = new TokenTerms(false, Optional.empty());
+/**
+ * The terms on which a token is minted. With no lifetime it never expires, and with no rules it
+ * reaches every table.
+ */
+public record TokenTerms(
+    boolean readOnly, Optional<Duration> lifetime, @Nullable TableRules tableRules) {
+  public static final TokenTerms FULL = new TokenTerms(false, Optional.empty(), null);
 
   private static final Pattern LIFETIME =
       Pattern.compile(
@@ -24,7 +30,11 @@ public record TokenTerms(boolean readOnly, Optional<Duration> lifetime) {
           default ->
               throw Code.BAD_REQUEST.because("authorization must be full-access or read-only");
         };
-    return new TokenTerms(readOnly, lifetime(expiration));
+    return new TokenTerms(readOnly, lifetime(expiration), null);
+  }
+
+  public TokenTerms limitedTo(TableRules rules) {
+    return new TokenTerms(readOnly, lifetime, rules);
   }
 
   /** Reads an {@code expiration}, which is empty if it says never. */

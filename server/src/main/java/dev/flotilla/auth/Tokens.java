@@ -13,6 +13,7 @@ import com.google.common.hash.Hashing;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.TableRules;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mints and checks JWTs signed with HS256. Thread-safe.
@@ -102,7 +104,7 @@ public final class Tokens {
               .withClaim("ledger", api.ledgerShard())
               .withClaim("serial", api.serial());
       case Claims.ForDatabase database ->
-          jwt.withClaim("kind", "db")
+          withKind(jwt, "db", database.tableRules())
               .withClaim("name", database.name())
               .withClaim("id", database.route().getId())
               .withClaim("seq", database.route().getSequence())
@@ -110,7 +112,7 @@ public final class Tokens {
               .withClaim("gen", database.generation())
               .withClaim("ro", database.readOnly());
       case Claims.ForGroup group ->
-          jwt.withClaim("kind", "group")
+          withKind(jwt, "group", group.tableRules())
               .withClaim("name", group.group())
               .withClaim("id", group.groupId())
               .withClaim("gen", group.generation())
@@ -120,6 +122,25 @@ public final class Tokens {
     lifetime.ifPresent(time ->
         jwt.withClaim("exp", Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds()));
     return jwt.sign(requireNonNull(keys.get(signingKeyId)).algorithm);
+  }
+
+  /** A release that knows no rules for tables must refuse their token, and not ignore them. */
+  private static JWTCreator.Builder withKind(
+      JWTCreator.Builder jwt, String kind, @Nullable TableRules rules) {
+    return rules == null
+        ? jwt.withClaim("kind", kind)
+        : jwt.withClaim("kind", kind + "-tables")
+            .withClaim("all", rules.getOnAll())
+            .withClaim("tables", rules.getOnTableMap());
+  }
+
+  private static @Nullable TableRules tableRules(DecodedJWT jwt) {
+    if (!jwt.getClaim("kind").asString().endsWith("-tables")) {
+      return null;
+    }
+    TableRules.Builder rules = TableRules.newBuilder().setOnAll(jwt.getClaim("all").asInt());
+    jwt.getClaim("tables").asMap().forEach((table, bits) -> rules.putOnTable(table, (int) bits));
+    return rules.build();
   }
 
   /** Throws {@code UNAUTHORIZED} unless this fleet minted the token and it has not expired. */
@@ -182,7 +203,7 @@ public final class Tokens {
       case "api" ->
           new Claims.Api(
               account, slug, jwt.getClaim("ledger").asInt(), jwt.getClaim("serial").asLong());
-      case "db" ->
+      case "db", "db-tables" ->
           new Claims.ForDatabase(
               account,
               slug,
@@ -193,15 +214,17 @@ public final class Tokens {
                   .setShard(jwt.getClaim("shard").asInt())
                   .build(),
               jwt.getClaim("gen").asInt(),
-              jwt.getClaim("ro").asBoolean());
-      case "group" ->
+              jwt.getClaim("ro").asBoolean(),
+              tableRules(jwt));
+      case "group", "group-tables" ->
           new Claims.ForGroup(
               account,
               slug,
               jwt.getClaim("name").asString(),
               jwt.getClaim("id").asString(),
               jwt.getClaim("gen").asInt(),
-              jwt.getClaim("ro").asBoolean());
+              jwt.getClaim("ro").asBoolean(),
+              tableRules(jwt));
       default -> throw Code.UNAUTHORIZED.because("the token is of a kind that this edge lacks");
     };
   }

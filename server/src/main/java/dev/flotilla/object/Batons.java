@@ -6,6 +6,8 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.move.Baton;
 import dev.flotilla.wire.move.StreamState;
@@ -41,7 +43,7 @@ final class Batons {
     context.random().nextBytes(secret);
     stream.issuedNanos = context.loop().nanoTime();
     Baton.Builder baton = Baton.newBuilder().setSecret(ByteString.copyFrom(secret));
-    baton.setContext(stream.context);
+    baton.setContext(stream.context).setScope(stream.scope);
     if (last != null && stream.connection == null) {
       baton.setStream(last.stream()).setTurn(last.number() + 1);
     }
@@ -69,6 +71,11 @@ final class Batons {
     Baton baton = parse(text);
     boolean used = baton.getIssuer() == issuer && baton.getIssuedNanos() - forgottenNanos > 0;
     return used ? null : stateIn(text);
+  }
+
+  /** Whether a call's token may go on with the stream that its baton has found. */
+  static boolean isInScope(QueryCall call) {
+    return !call.grant.hasTableRules() || parse(call.baton).getScope() == TableScope.of(call.grant);
   }
 
   /** The state that a baton carries, whether or not it has been used. */

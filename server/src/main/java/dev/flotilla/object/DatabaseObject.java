@@ -135,7 +135,11 @@ public final class DatabaseObject {
     Failure refusal = database.stopped;
     if (refusal == null) {
       Stream open = call.baton.isEmpty() ? null : streams.find(call.baton);
-      refusal = requests.refusal(open, engine.waitingWriters());
+      // Any other stream is only the counters that its baton shows.
+      refusal =
+          open != null && !open.fitsInBaton() && !Batons.isInScope(call)
+              ? Code.FORBIDDEN.because("the stream belongs to a token with other rules for tables")
+              : requests.refusal(open, engine.waitingWriters());
     }
     if (refusal != null) {
       call.fail(refusal);

@@ -295,7 +295,7 @@ final class Engine {
         && !request.started
         && !request.granted
         && (request.isRestartable()
-            ? request.readOnly || node.peek.looksLikeRead(request.requests)
+            ? request.grant.getReadOnly() || node.peek.looksLikeRead(request.requests)
             : listener.mayLoseHead() && !readsPastStored(request.connection))) {
       version = pages.stored();
     }

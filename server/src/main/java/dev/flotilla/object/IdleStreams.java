@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.TableScope;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -115,6 +116,7 @@ final class IdleStreams {
     Stream stream = new Stream(account, state.build());
     stream.context = context;
     stream.markFor(own.startsWith(BatonMarks.TRACKED) || left.startsWith(BatonMarks.TRACKED));
+    stream.scope = TableScope.of(repeat.grant);
     batons().issue(stream, null);
     suspend(stream);
     return stream.baton;

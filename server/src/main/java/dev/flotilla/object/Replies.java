@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -76,6 +77,7 @@ final class Replies {
       stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
     }
     stream.markFor(node.peek.asksAutocommit(request.requests));
+    stream.scope = TableScope.of(request.grant);
     streams.issueBaton(stream, request.turn);
   }
 

@@ -14,6 +14,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,7 @@ final class Request {
   final Permit permit;
   final long admittedNanos;
   final long deadlineNanos;
-  final boolean readOnly;
+  final Grant grant;
   private final @Nullable WriteKey writeKey;
 
   /** The call's, until a worker needs them: a request can end while its worker still runs. */
@@ -134,7 +135,7 @@ final class Request {
     this.call = call;
     this.connection = connection;
     this.deadlineNanos = deadlineNanos;
-    this.readOnly = call.grant.getReadOnly();
+    this.grant = call.grant;
     this.requests = call.requests;
     this.writeKey =
         call.idempotencyKey.isEmpty()
@@ -209,7 +210,7 @@ final class Request {
         session.unpack(carried);
       }
       connection.writeKey = writeKey;
-      session.start(requests, connection.answer.clear(), readOnly, deadlineNanos);
+      session.start(requests, connection.answer.clear(), grant, deadlineNanos);
       if (dropped != null) {
         session.interrupt();
       }

@@ -35,6 +35,9 @@ final class Stream {
   /** See {@link dev.flotilla.wire.move.Baton}. */
   long context;
 
+  /** The {@link dev.flotilla.protocol.TableScope} of its last request, which its baton carries. */
+  long scope;
+
   /**
    * The counters and the {@code foreign_keys} value that the baton carries, so that the stream can
    * continue if its transaction is lost.

@@ -9,6 +9,7 @@ import com.auth0.jwt.algorithms.Algorithm;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -21,7 +22,12 @@ class TokensTest {
   private static final Route ROUTE =
       Route.newBuilder().setId("id").setSequence(Long.MAX_VALUE).setShard(1000).build();
   private static final Claims DATABASE =
-      new Claims.ForDatabase(1L << 40, "acme", "app", ROUTE, 3, true);
+      new Claims.ForDatabase(1L << 40, "acme", "app", ROUTE, 3, true, null);
+  private static final TableRules RULES =
+      Permission.sum(
+          List.of(
+              new Permission(null, List.of("data_read")),
+              new Permission(List.of("Notes", "東京"), List.of("data_add"))));
 
   private long nowMillis = 1_800_000_000_500L;
   private final Tokens tokens = signedWith("secret");
@@ -33,7 +39,9 @@ class TokensTest {
         List.of(
             DATABASE,
             new Claims.Api(7, "acme", 2, 5),
-            new Claims.ForGroup(7, "acme", "default", "", 1, false))) {
+            new Claims.ForGroup(7, "acme", "default", "", 1, false, null),
+            new Claims.ForGroup(7, "acme", "default", "", 1, false, RULES),
+            new Claims.ForDatabase(7, "acme", "app", ROUTE, 3, false, RULES))) {
       assertThat(signedWith("secret").verify(tokens.mint(claims, Optional.empty())))
           .isEqualTo(claims);
     }
@@ -100,7 +108,7 @@ class TokensTest {
   @Test
   void termsAreReadAsTursoSpellsThem() {
     assertThat(TokenTerms.parse("read-only", "2w1d30m"))
-        .isEqualTo(new TokenTerms(true, Optional.of(Duration.ofDays(15).plusMinutes(30))));
+        .isEqualTo(new TokenTerms(true, Optional.of(Duration.ofDays(15).plusMinutes(30)), null));
     assertThat(TokenTerms.parse("full-access", "never")).isEqualTo(TokenTerms.FULL);
     for (String expiration : List.of("", "0s", "5", "-1d", "1y", "99999999999999999999w")) {
       assertThatThrownBy(() -> TokenTerms.parse("full-access", expiration))

@@ -12,6 +12,7 @@ import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Grant;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,7 +151,7 @@ class BriefTurnTest extends SessionFixture {
       bytes = -threads.getCurrentThreadAllocatedBytes();
       for (int read = 0; read < reads; read++) {
         backing.turnTo(read % 2 == 0 ? first : database);
-        session.start(request, answer.clear(), false, REQUEST_NANOS);
+        session.start(request, answer.clear(), Grant.getDefaultInstance(), REQUEST_NANOS);
         session.advance(/* brief= */ true);
         session.reset();
         session.release();

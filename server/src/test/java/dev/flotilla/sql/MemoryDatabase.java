@@ -60,7 +60,7 @@ public final class MemoryDatabase {
     load(pages);
   }
 
-  void load(List<byte[]> pages) {
+  public void load(List<byte[]> pages) {
     head = pages;
     sleep();
   }

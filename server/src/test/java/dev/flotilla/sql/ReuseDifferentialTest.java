@@ -11,6 +11,7 @@ import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.shard.Grant;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -190,7 +191,7 @@ class ReuseDifferentialTest {
   private static Run start(Session session, List<String> statements) {
     return new Run(
         session,
-        false,
+        Grant.getDefaultInstance(),
         1,
         statements.stream().map(Requests::execute).toArray(StreamRequest[]::new));
   }

@@ -10,6 +10,7 @@ import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Grant;
 import java.util.List;
 
 /** One pipeline on a session, in messages where the session has bytes. */
@@ -17,9 +18,9 @@ public final class Run {
   private final Session session;
   private final Buffer answer = new Buffer();
 
-  Run(Session session, boolean readOnly, long deadlineNanos, StreamRequest... requests) {
+  Run(Session session, Grant grant, long deadlineNanos, StreamRequest... requests) {
     this.session = session;
-    session.start(encode(requests), answer, readOnly, deadlineNanos);
+    session.start(encode(requests), answer, grant, deadlineNanos);
   }
 
   static Buffer encode(StreamRequest... requests) {

@@ -16,6 +16,7 @@ import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.shard.Grant;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -179,7 +180,10 @@ final class SessionBenchmark {
     backing.turnTo(database);
     for (boolean brief = true; ; brief = false) {
       session.start(
-          request, answer.clear(), false, System.nanoTime() + SessionFixture.REQUEST_NANOS);
+          request,
+          answer.clear(),
+          Grant.getDefaultInstance(),
+          System.nanoTime() + SessionFixture.REQUEST_NANOS);
       Progress progress = session.advance(brief);
       session.reset();
       session.release();

@@ -15,6 +15,7 @@ import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.shard.Grant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,9 +109,14 @@ public abstract class SessionFixture {
     final Backing backing = database.newBacking();
     public final Session session = sessions.open(backing);
     public boolean readOnly;
+    public Grant grant = Grant.getDefaultInstance();
 
     public Run start(StreamRequest... requests) {
-      return new Run(session, readOnly, nowNanos + REQUEST_NANOS, requests);
+      return new Run(
+          session,
+          grant.toBuilder().setReadOnly(readOnly).build(),
+          nowNanos + REQUEST_NANOS,
+          requests);
     }
 
     public StreamResult send(StreamRequest request) {

@@ -45,6 +45,10 @@ public final class Connection implements AutoCloseable {
   public record History(
       boolean foreignKeys, long lastInsertRowid, long changes, long totalChanges) {
     static final History NONE = new History(true, 0, 0, 0);
+
+    public History withoutForeignKeys() {
+      return new History(false, lastInsertRowid, changes, totalChanges);
+    }
   }
 
   private static final int DBCONFIG_LOOKASIDE = 1001;

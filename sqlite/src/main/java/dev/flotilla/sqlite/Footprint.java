@@ -24,6 +24,7 @@ public final class Footprint {
   /** A program names a virtual table only by its address on the connection. */
   private final Set<String> virtualTables = new HashSet<>();
 
+  private final Set<String> losingRows = new HashSet<>();
   private boolean readsTemporary;
 
   private Footprint(Connection connection) {
@@ -50,6 +51,7 @@ public final class Footprint {
       }
       case "OpenWrite" -> addRootPage(instruction, written);
       case "VOpen" -> virtualTables.add(instruction.p4());
+      case "Delete" -> losingRows.add(instruction.p4());
       default -> {}
     }
   }
@@ -71,6 +73,27 @@ public final class Footprint {
    */
   public boolean writes(int rootPage) {
     return written.contains(rootPage);
+  }
+
+  public Set<Integer> readRootPages() {
+    return Collections.unmodifiableSet(read);
+  }
+
+  public Set<Integer> writtenRootPages() {
+    return Collections.unmodifiableSet(written);
+  }
+
+  /** The names of the tables in which it deletes, updates or replaces single rows. */
+  public Set<String> tablesLosingRows() {
+    return Collections.unmodifiableSet(losingRows);
+  }
+
+  public boolean readsTemporary() {
+    return readsTemporary;
+  }
+
+  public int countVirtualTables() {
+    return virtualTables.size();
   }
 
   /** Whether it opens any table or index for reading, be it temporary or virtual. */

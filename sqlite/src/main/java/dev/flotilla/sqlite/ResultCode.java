@@ -16,6 +16,7 @@ public final class ResultCode {
   static final int IOERR = 10;
   static final int NOTFOUND = 12;
   static final int CANTOPEN = 14;
+  static final int AUTH = 23;
   static final int ROW = 100;
   static final int DONE = 101;
   static final int IOERR_SHORT_READ = IOERR | 2 << 8;

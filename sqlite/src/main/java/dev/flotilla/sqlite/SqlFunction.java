@@ -27,6 +27,11 @@ public abstract sealed class SqlFunction permits AggregateFunction, ScalarFuncti
     return new SqliteException(ResultCode.ERROR, message, null);
   }
 
+  /** The same with {@code SQLITE_AUTH}. */
+  public static SqliteException refusal(String message) {
+    return new SqliteException(ResultCode.AUTH, message, null);
+  }
+
   static SqlFunction withNumber(long number) {
     return ALL.get((int) number);
   }

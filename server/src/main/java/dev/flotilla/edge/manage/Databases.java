@@ -291,7 +291,8 @@ public final class Databases {
             database.getName(),
             database.getRoute(),
             database.getTokenGeneration(),
-            terms.readOnly()),
+            terms.readOnly(),
+            terms.tableRules()),
         terms.lifetime());
   }
 

@@ -84,7 +84,8 @@ public final class Groups {
                     name,
                     group.getId(),
                     group.getTokenGeneration(),
-                    terms.readOnly()),
+                    terms.readOnly(),
+                    terms.tableRules()),
                 terms.lifetime()));
   }
 

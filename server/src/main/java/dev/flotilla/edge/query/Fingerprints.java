@@ -2,6 +2,7 @@ package dev.flotilla.edge.query;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.wire.hrana.Execute;
@@ -9,10 +10,17 @@ import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Grant;
 
 /** What hosts store a keyed request's receipt under. A key with other statements names another. */
 final class Fingerprints {
   private Fingerprints() {}
+
+  /** A stored answer has rows, so a token for tables shares keys only with those of its rules. */
+  static String scoped(String key, Grant grant) {
+    // No header holds a NUL, so no other client's key reads the same.
+    return grant.hasTableRules() ? TableScope.of(grant) + "\0" + key : key;
+  }
 
   /** It leaves out the order of named arguments, {@code want_rows}, and a {@code close}. */
   static String of(String key, Buffer requests) {

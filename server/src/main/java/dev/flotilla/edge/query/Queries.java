@@ -11,6 +11,7 @@ import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.protocol.TableAction;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -21,6 +22,7 @@ import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -110,8 +112,7 @@ public final class Queries {
         }
         yield new Access(
             new DatabaseName(claims.account(), database.name()),
-            grant
-                .setReadOnly(database.readOnly())
+            limit(grant, database.readOnly(), database.tableRules())
                 .setTokenGeneration(database.generation())
                 .build(),
             database.route(),
@@ -124,7 +125,9 @@ public final class Queries {
               "the URL names no database: with a group token it must be /db/%s/NAME/, with the final slash"
                   .formatted(claims.slug()));
         }
-        grant.setGroup(group.group()).setGroupId(group.groupId()).setReadOnly(group.readOnly());
+        limit(grant, group.readOnly(), group.tableRules())
+            .setGroup(group.group())
+            .setGroupId(group.groupId());
         yield new Access(
             new DatabaseName(claims.account(), address.name()),
             grant.build(),
@@ -136,6 +139,16 @@ public final class Queries {
           throw Code.FORBIDDEN.because(
               "an API token cannot run SQL: use it to mint a database or group token");
     };
+  }
+
+  /** Rules that grant nothing but reads also keep their token from taking the write lock. */
+  private static Grant.Builder limit(
+      Grant.Builder grant, boolean readOnly, @Nullable TableRules rules) {
+    if (rules == null) {
+      return grant.setReadOnly(readOnly);
+    }
+    int actions = rules.getOnTableMap().values().stream().reduce(rules.getOnAll(), (a, b) -> a | b);
+    return grant.setTableRules(rules).setReadOnly(readOnly || actions == TableAction.DATA_READ.bit);
   }
 
   /**

@@ -52,8 +52,9 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     delivery.baton = baton;
     delivery.requests = requests;
     boolean keyed = !idempotencyKey.isEmpty();
-    delivery.idempotencyKey = keyed ? Fingerprints.of(idempotencyKey, requests) : "";
-    delivery.formerKey = keyed ? Fingerprints.asSpelled(idempotencyKey, requests) : "";
+    String key = keyed ? Fingerprints.scoped(idempotencyKey, next.grant()) : "";
+    delivery.idempotencyKey = keyed ? Fingerprints.of(key, requests) : "";
+    delivery.formerKey = keyed ? Fingerprints.asSpelled(key, requests) : "";
   }
 
   /** This node's host has already given the pipeline up. */

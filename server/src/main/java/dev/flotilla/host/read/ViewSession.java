@@ -74,7 +74,7 @@ final class ViewSession implements Backing {
     SqlThread thread = SqlThread.current();
     thread.enter(on);
     try {
-      session.start(requests, answer.clear(), grant.getReadOnly(), deadlineNanos);
+      session.start(requests, answer.clear(), grant, deadlineNanos);
       return outcomeOf(session.advance(brief));
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError thrown) {
       LOG.debug("A read is left to its leader, which reports this if it is no accident", thrown);

@@ -3,6 +3,7 @@ package dev.flotilla.sql.alter;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.Needs;
 
 /** A statement of the tenant's that takes several of SQLite's, under a savepoint. */
 public interface CompoundStatement {
@@ -13,6 +14,9 @@ public interface CompoundStatement {
 
   /** Makes the change whole or not at all. False if the write lock is busy: run it again later. */
   default boolean run(Runner runner, PipelineTerms terms) {
+    if (terms.tableRules() != null) {
+      throw Needs.refuse("a token for tables cannot make this change of the schema");
+    }
     terms.beforeLongWork();
     OwnStatements sql = new OwnStatements(runner, terms);
     boolean outermost = !runner.inTransaction();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compiler {
   /** SQLite does not call back all through a compilation, and some of it is quadratic. */
-  private static final int MAX_BRIEF_BYTES = 4 << 10;
+  static final int MAX_BRIEF_BYTES = 4 << 10;
 
   private final Connection connection;
   private final Sandbox sandbox;
@@ -212,7 +212,9 @@ final class Compiler {
   private @Nullable Prepared prepare(Script script, boolean applySettings, boolean keep) {
     Schema schema = freshness.schema();
     planning.beforeCompiling(freshness.isAheadOfSchema() ? Schema.UNKNOWN : schema);
-    Traits traits = sandbox.guard().beginCompiling(applySettings, schema);
+    // A token for tables is judged only afterward, and may change no setting.
+    boolean applies = applySettings && sandbox.terms().tableRules() == null;
+    Traits traits = sandbox.guard().beginCompiling(applies, schema);
     if (freshness.isAheadOfMainSchema() || schema.equals(Schema.UNKNOWN)) {
       traits.onUnknownSchema();
     }

@@ -35,6 +35,7 @@ final class Execution {
   private final StoredColumnCheck storedColumns;
   private @Nullable Prepared prepared;
   private @Nullable Consumer<Footprint> planCheck;
+  private @Nullable Consumer<Footprint> rightsCheck;
   private boolean wantRows;
   private long changesBefore;
   private long lastChanges;
@@ -60,9 +61,12 @@ final class Execution {
     this.seen = connection.rowCounts();
   }
 
-  void begin(Prepared statement, boolean rowsWanted) {
+  /** {@code innerCheck} refuses those queries of its functions that the token may not run. */
+  void begin(Prepared statement, boolean rowsWanted, @Nullable Consumer<Footprint> innerCheck) {
     prepared = statement;
-    checkPlanWith(null);
+    planCheck = null;
+    rightsCheck = innerCheck;
+    connection.functionWork().setPlanCheck(innerCheck);
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
     seen.clear();
@@ -80,9 +84,16 @@ final class Execution {
    * Shows the statement's final plan, and those of its functions' queries, to {@code check}, which
    * refuses one by throwing.
    */
-  void checkPlanWith(@Nullable Consumer<Footprint> check) {
+  void checkPlanWith(Consumer<Footprint> check) {
     planCheck = check;
-    connection.functionWork().setPlanCheck(check);
+    connection
+        .functionWork()
+        .setPlanCheck(rightsCheck == null ? check : rightsCheck.andThen(check));
+  }
+
+  /** Whether a token's rights were checked, which holds only for the schema of that moment. */
+  boolean wasCheckedForRights() {
+    return rightsCheck != null;
   }
 
   boolean isUnderWay() {
@@ -200,7 +211,9 @@ final class Execution {
     terms.addRowsRead(rowsRead);
     writeCount(out, StmtResult.AFFECTED_ROW_COUNT_FIELD_NUMBER, affected);
     WireWriter.signed(out, StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER, connection.lastInsertRowid());
-    writeCount(out, StmtResult.ROWS_READ_FIELD_NUMBER, rowsRead);
+    // A write's count includes its searches of tables that the token may not read.
+    boolean hidesReads = wasCheckedForRights() && current.writes();
+    writeCount(out, StmtResult.ROWS_READ_FIELD_NUMBER, hidesReads ? 0 : rowsRead);
     writeCount(out, StmtResult.ROWS_WRITTEN_FIELD_NUMBER, rowsWritten());
     long nanos = terms.nowNanos() - startNanos;
     current.onFinished(nanos);

@@ -8,6 +8,8 @@ import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +30,7 @@ public final class PipelineTerms {
   private final Backing backing;
   private final AnswerWriter answer;
   private final Allowance.Debt committedPages;
-  private boolean readOnly;
+  private Grant grant = Grant.getDefaultInstance();
   private boolean brief;
   private boolean upkeep;
   private @Nullable List<String> unlistedIndexes;
@@ -46,8 +48,8 @@ public final class PipelineTerms {
     this.committedPages = new Allowance.Debt(shared.stagedPages());
   }
 
-  public void start(Buffer out, boolean onlyReads, long deadline) {
-    readOnly = onlyReads;
+  public void start(Buffer out, Grant granted, long deadline) {
+    grant = granted;
     deadlineNanos = deadline;
     pagesRead = 0;
     rowsRead = 0;
@@ -93,7 +95,12 @@ public final class PipelineTerms {
   }
 
   boolean isReadOnly() {
-    return readOnly;
+    return grant.getReadOnly();
+  }
+
+  /** Null unless the statements are those of a token for tables. */
+  public @Nullable TableRules tableRules() {
+    return grant.hasTableRules() && !upkeep ? grant.getTableRules() : null;
   }
 
   /** Whether the statements are ours for now. They may always write, and count for nothing. */

@@ -1,5 +1,6 @@
 package dev.flotilla.sql.connection;
 
+import dev.flotilla.sql.sandbox.Needs;
 import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.SqlTokens;
@@ -40,6 +41,7 @@ public final class Prepared {
   private byte[] text = NONE;
   private int cachedBytes;
   private boolean slow;
+  private @Nullable Needs needs;
 
   Prepared(Statement statement, Traits traits, @Nullable PatternRanges patternRanges) {
     this.patternRanges = patternRanges;
@@ -105,6 +107,15 @@ public final class Prepared {
 
   @Nullable PatternRanges patternRanges() {
     return patternRanges;
+  }
+
+  /** Null until a token for tables has asked to run it. */
+  @Nullable Needs needs() {
+    return needs;
+  }
+
+  void setNeeds(Needs found) {
+    needs = found;
   }
 
   public Kind kind() {

@@ -6,6 +6,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.sql.connection.ConnectionPool.Bucket;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.Needs;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.sandbox.TransactionTally;
 import dev.flotilla.sql.schema.Definition;
@@ -17,6 +18,7 @@ import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
 import java.util.function.Consumer;
@@ -53,6 +55,7 @@ public final class Runner {
   private final Definitions definitions;
   private final TransactionTally tally = new TransactionTally();
   private final Execution execution;
+  private final RightsCheck rights;
   private @Nullable SqlFailure lost;
 
   /** Whether the statement that compiles is in a transaction that has yet to read or write. */
@@ -80,6 +83,7 @@ public final class Runner {
     this.freshness = new Freshness(connection, sandbox, statements, bucket);
     this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
     this.definitions = new Definitions(connection, file, freshness);
+    this.rights = new RightsCheck(connection, sandbox, freshness, definitions);
     this.execution =
         new Execution(
             connection, file, tally, new StoredColumnCheck(sandbox, freshness, definitions));
@@ -437,6 +441,7 @@ public final class Runner {
       if (prepared.needsWorker() || (prepared.isSlow() && !sandbox.terms().isAwaited())) {
         sandbox.terms().beforeLongWork();
       }
+      Consumer<Footprint> innerCheck = checkRights(prepared);
       if (prepared.readsDataVersion()) {
         // It is a counter of the connection.
         sandbox.guard().tieStream();
@@ -459,11 +464,21 @@ public final class Runner {
       } else {
         request.bind(prepared);
       }
-      execution.begin(prepared, request != null && request.wantsRows());
+      execution.begin(prepared, request != null && request.wantsRows(), innerCheck);
     } catch (RuntimeException e) {
       prepared.release();
       throw e instanceof SqliteException error ? SqlFailure.of(error, limits) : e;
     }
+  }
+
+  /** Gives the check of its functions' own queries, which only a token for tables has. */
+  private @Nullable Consumer<Footprint> checkRights(Prepared prepared) {
+    TableRules rules = sandbox.terms().tableRules();
+    if (rules == null || prepared.kind().controlsTransaction()) {
+      return null;
+    }
+    Needs needs = whileCompiling(() -> rights.check(prepared, rules));
+    return query -> needs.checkInnerQuery(rules, query);
   }
 
   /** Runs the statement to its end, or else to a busy write lock, and then returns false. */

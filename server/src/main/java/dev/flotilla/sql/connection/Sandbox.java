@@ -3,6 +3,7 @@ package dev.flotilla.sql.connection;
 import static dev.flotilla.sql.resource.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_READONLY;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_SCHEMA;
 
 import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sql.resource.Allowance;
@@ -176,7 +177,18 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     if (action == Action.UPDATE && running != null) {
       running.onCompilingUpdate();
     }
+    if (running != null && running.wasCheckedForRights()) {
+      // SQLite may be compiling the statement again, for tables that nobody has checked.
+      checkSchemaIsAsSeen();
+    }
     return guard.authorize(action, subject, detail, schema);
+  }
+
+  void checkSchemaIsAsSeen() {
+    if (!file.isSchemaAsSeen()) {
+      throw SQLITE_SCHEMA.because(
+          "the schema changed after the token's rights were checked; send the statement again");
+    }
   }
 
   @Override

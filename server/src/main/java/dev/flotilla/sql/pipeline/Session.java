@@ -4,6 +4,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,10 @@ public interface Session extends AutoCloseable {
    *
    * @param requests an encoded {@code PipelineRequest}, unchanged until it is finished or reset
    * @param answer gets each request's result, as field 2 of a shard's {@code Answer}
-   * @param readOnly statements that would change the database fail
+   * @param grant if it is read-only or has rules for tables, statements that need more fail
    * @param deadlineNanos when, on the monotonic clock, the pipeline is out of time
    */
-  void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos);
+  void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos);
 
   /**
    * Runs the remaining requests. After an exception the session can only be reset or closed.

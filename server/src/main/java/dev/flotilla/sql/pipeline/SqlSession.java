@@ -11,6 +11,7 @@ import dev.flotilla.sql.connection.SessionResources;
 import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +55,10 @@ final class SqlSession implements Session {
   }
 
   @Override
-  public void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos) {
+  public void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos) {
     checkState(state == State.IDLE, "the last pipeline has not finished");
     state = State.UNFINISHED;
-    terms.start(answer, readOnly, deadlineNanos);
+    terms.start(answer, grant, deadlineNanos);
     pipeline.start(requests);
   }
 

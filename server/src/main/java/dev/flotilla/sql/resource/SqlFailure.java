@@ -35,6 +35,7 @@ public final class SqlFailure extends RuntimeException {
     SQLITE_IOERR,
     SQLITE_NOMEM,
     SQLITE_READONLY,
+    SQLITE_SCHEMA,
     SQLITE_TOOBIG,
     TRANSACTION_LOST;
 
@@ -99,6 +100,10 @@ public final class SqlFailure extends RuntimeException {
 
   public static String size(long bytes) {
     return bytes % (1 << 20) == 0 ? (bytes >> 20) + " MiB" : bytes + " bytes";
+  }
+
+  public boolean isAboutRights() {
+    return code.equals(Code.SQLITE_AUTH.name());
   }
 
   public boolean isSyntaxError() {

@@ -1,6 +1,6 @@
 package dev.flotilla.sql.sandbox;
 
-import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_AUTH;
+import static dev.flotilla.sql.sandbox.Needs.refuse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
@@ -8,6 +8,8 @@ import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
 import dev.flotilla.sqlite.Action;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * the one place that sees all that has been done on a connection.
  */
 public final class Guard {
-  private static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
+  /** One call of the authorizer, with its texts in lower case. */
+  record Report(Action action, String subject, String detail) {
+    boolean changesRows() {
+      return action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;
+    }
+  }
+
+  static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
 
   /** The virtual tables that need no definition, but for those of JSON, whose work is linear. */
   private static final ImmutableSet<String> BUILT_IN =
@@ -26,7 +35,10 @@ public final class Guard {
   private static final ImmutableSet<String> HARMLESS_PRAGMAS =
       ImmutableSet.of("data_version", "page_size", "foreign_keys");
 
+  private static final int MAX_REPORTS = 50_000;
+
   private @Nullable Traits compiling;
+  private @Nullable List<Report> reports;
   private ImmutableSet<String> virtualTables = ImmutableSet.of();
   private ImmutableSet<Unindexing> unindexings = ImmutableSet.of();
   private boolean foreignKeysOn = true;
@@ -53,6 +65,16 @@ public final class Guard {
   public void endCompiling() {
     compiling = null;
     appliesSettings = true;
+  }
+
+  /** Until {@link #endReports}, each action is added to the result. */
+  List<Report> beginReports() {
+    reports = new ArrayList<>();
+    return reports;
+  }
+
+  void endReports() {
+    reports = null;
   }
 
   /** Whether the statement that is running is a VACUUM. */
@@ -102,6 +124,9 @@ public final class Guard {
     if (compiling != null) {
       compiling.observe(action, subject, detail, schema);
     }
+    if (reports != null) {
+      report(reports, new Report(action, Ascii.toLowerCase(subject), Ascii.toLowerCase(detail)));
+    }
     switch (action) {
       case READ, INSERT, UPDATE, DELETE -> {
         String table = Ascii.toLowerCase(subject);
@@ -143,6 +168,16 @@ public final class Guard {
       case TRANSACTION, SAVEPOINT, TRIGGERED_WRITE, OTHER -> {}
     }
     return true;
+  }
+
+  /** Views can multiply a short statement's reads, and this memory counts against no limit. */
+  private static void report(List<Report> all, Report next) {
+    if (next.changesRows() || all.isEmpty() || !all.getLast().equals(next)) {
+      all.add(next);
+    }
+    if (all.size() > MAX_REPORTS) {
+      throw refuse("the statement is too complex for a token for tables");
+    }
   }
 
   private void onDefinition() {
@@ -187,9 +222,5 @@ public final class Guard {
 
   public static SqlFailure refuseOtherFiles() {
     return refuse("ATTACH, DETACH and VACUUM INTO are not allowed");
-  }
-
-  private static SqlFailure refuse(String reason) {
-    return SQLITE_AUTH.because("not authorized: " + reason);
   }
 }

@@ -52,6 +52,16 @@ final class Pragmas {
 
   private static final ImmutableMap<String, Rule> RULES = index();
 
+  private static final ImmutableSet<String> OF_SCHEMA =
+      ImmutableSet.of(
+          "foreign_key_list",
+          "index_info",
+          "index_list",
+          "index_xinfo",
+          "table_info",
+          "table_list",
+          "table_xinfo");
+
   private Pragmas() {}
 
   private static ImmutableMap<String, Rule> index() {
@@ -64,6 +74,22 @@ final class Pragmas {
 
   static Rule rule(String name) {
     return RULES.getOrDefault(name, Rule.UNKNOWN);
+  }
+
+  /** Whether it tells nothing that the schema's table does not. */
+  static boolean describesSchema(String name) {
+    return OF_SCHEMA.contains(name);
+  }
+
+  /** Whether it changes nothing, and tells nothing of any table's rows. */
+  static boolean suitsTokenForTables(String name, String argument) {
+    if (name.equals("foreign_keys")) {
+      return argument.isEmpty() || Guard.ON.contains(argument);
+    }
+    return describesSchema(name)
+        || (isInHeader(name) && argument.isEmpty())
+        || rule(name) == Rule.FIXED
+        || rule(name) == Rule.FIXED_AND_ECHOED;
   }
 
   static boolean checksIntegrity(String name) {

@@ -70,7 +70,9 @@ final class VectorSearch implements TableFunction.Rows {
     } catch (SqlFailure refusal) {
       search.close();
       // Any other exception would interrupt the caller, and so end its transaction.
-      throw error(refusal.getMessage());
+      throw refusal.isAboutRights()
+          ? SqlFunction.refusal(refusal.getMessage())
+          : error(refusal.getMessage());
     } catch (RuntimeException e) {
       search.close();
       throw e;

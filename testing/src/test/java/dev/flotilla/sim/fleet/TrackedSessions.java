@@ -5,6 +5,7 @@ import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,9 +26,9 @@ final class TrackedSessions implements AutoCloseable {
     Session session = factory.open(backing);
     return new Session() {
       @Override
-      public void start(Buffer requests, Buffer answer, boolean readOnly, long deadlineNanos) {
+      public void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos) {
         open.add(session);
-        session.start(requests, answer, readOnly, deadlineNanos);
+        session.start(requests, answer, grant, deadlineNanos);
       }
 
       @Override

@@ -19,6 +19,7 @@ import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.runtime.Bridge;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.transfer.Transfers;
@@ -112,6 +113,9 @@ public final class TransferApi implements Service {
             return Routes.wrongMethod(request, endpoint.method());
           }
           Access access = queries.authorize(request.bearerToken(), address);
+          if (access.grant().hasTableRules()) {
+            throw Code.FORBIDDEN.because("a token for tables cannot dump, export or upload");
+          }
           endpoint.check(request);
           return Bridged.handler(bridge, serve.apply(access));
         });

@@ -4,6 +4,7 @@ import static dev.flotilla.edge.api.route.Routes.ADMIN;
 import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
 
 import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Permission;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
@@ -13,12 +14,15 @@ import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Management;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that mint tokens for queries. */
 public final class MintApi {
-  record Mint(Fields.@Nullable Unused permissions) {}
+  record Mint(
+      Fields.@Nullable Unused permissions,
+      @Nullable List<@Nullable Permission> fineGrainedPermissions) {}
 
   private final Management management;
 
@@ -30,18 +34,18 @@ public final class MintApi {
     routes.forAccount(
         mint(ORGANIZATION + "/databases/{name}"),
         Mint.class,
-        (account, call, _) -> forDatabase(account, call));
+        (account, call, body) -> forDatabase(account, call, terms(call, body)));
     routes.forAccount(
         mint(ORGANIZATION + "/groups/{group}"),
         Mint.class,
-        (account, call, _) -> forGroup(account, call));
+        (account, call, body) -> forGroup(account, call, terms(call, body)));
     routes.forOperator(
         mint(ADMIN + "/organizations/{org}/databases/{name}"),
         call ->
             management
                 .accounts()
                 .identify(call.get("org"))
-                .thenCompose(account -> forDatabase(account, call)));
+                .thenCompose(account -> forDatabase(account, call, terms(call))));
   }
 
   private static Endpoint mint(String owner) {
@@ -50,8 +54,7 @@ public final class MintApi {
         .with(Trait.HARMLESS);
   }
 
-  private CompletableFuture<?> forDatabase(Claims.Api account, ApiCall call) {
-    TokenTerms terms = terms(call);
+  private CompletableFuture<?> forDatabase(Claims.Api account, ApiCall call, TokenTerms terms) {
     Databases databases = management.databases();
     return databases
         .describe(account, call.get("name"))
@@ -59,11 +62,16 @@ public final class MintApi {
             object -> ApiJson.object("jwt", databases.token(account, object.getDatabase(), terms)));
   }
 
-  private CompletableFuture<?> forGroup(Claims.Api account, ApiCall call) {
+  private CompletableFuture<?> forGroup(Claims.Api account, ApiCall call, TokenTerms terms) {
     return management
         .groups()
-        .token(account, call.get("group"), terms(call))
+        .token(account, call.get("group"), terms)
         .thenApply(jwt -> ApiJson.object("jwt", jwt));
+  }
+
+  private static TokenTerms terms(ApiCall call, Mint body) {
+    List<@Nullable Permission> permissions = body.fineGrainedPermissions();
+    return permissions == null ? terms(call) : terms(call).limitedTo(Permission.sum(permissions));
   }
 
   private static TokenTerms terms(ApiCall call) {
