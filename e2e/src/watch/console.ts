@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Page, Route } from "playwright-core";
 import type { Created, Database } from "../support/account.js";
 import type { Status } from "../support/cluster.js";
