@@ -122,7 +122,10 @@ describe("a token for tables", () => {
     assert.match(await send(browser, copy), /SQLITE_AUTH/);
     await send(browser, "INSERT INTO messages VALUES (1, 'once')");
     await send(browser, "INSERT INTO messages VALUES (1, 'once')");
-    assert.deepEqual(await browser.column("SELECT count(*) FROM messages WHERE text = 'once'"), [1]);
+    assert.deepEqual(
+      await browser.column("SELECT count(*) FROM messages WHERE text = 'once'"),
+      [1],
+    );
   });
 
   it("keeps to its rules on a hot database's copies", async () => {

@@ -1736,7 +1736,16 @@ components:
                 minItems: 1
                 items:
                   type: string
-                  enum: [data_read, data_add, data_update, data_delete, schema_add, schema_update, schema_delete]
+                  enum:
+                    [
+                      data_read,
+                      data_add,
+                      data_update,
+                      data_delete,
+                      schema_add,
+                      schema_update,
+                      schema_delete,
+                    ]
     Token: { type: object, required: [jwt], properties: { jwt: { type: string } } }
     Organization:
       type: object

@@ -30,7 +30,7 @@ public final class Needs {
   }
 
   void add(String table, TableAction... actions) {
-    if (names.typeOf(table) == TableNames.Type.INTERNAL) {
+    if (names.roleOf(table) == TableNames.Role.INTERNAL) {
       throw refuse("a token for tables cannot use " + table);
     }
     onTable.computeIfAbsent(table, _ -> EnumSet.noneOf(TableAction.class)).addAll(Set.of(actions));

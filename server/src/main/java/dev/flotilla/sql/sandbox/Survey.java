@@ -8,7 +8,7 @@ import static dev.flotilla.sql.sandbox.Needs.refuse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
-import dev.flotilla.sql.sandbox.TableNames.Type;
+import dev.flotilla.sql.sandbox.TableNames.Role;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
@@ -149,8 +149,8 @@ public final class Survey {
   }
 
   private void addWrite(Action action, String table) {
-    Type type = names.typeOf(table);
-    if (type == Type.SCHEMA || type == Type.VIEW || isUpkeep(table)) {
+    Role role = names.roleOf(table);
+    if (role == Role.SCHEMA || role == Role.VIEW || isUpkeep(table)) {
       return;
     }
     if (table.equals("sqlite_temp_master")) {
@@ -158,7 +158,7 @@ public final class Survey {
     }
     boolean returnsRows = written.isEmpty() && hasColumns;
     written.add(table);
-    if (type == Type.VIRTUAL) {
+    if (role == Role.VIRTUAL) {
       // An insert can be a command, such as one that empties a full-text index.
       needs.add(table, DATA_READ, DATA_ADD, DATA_UPDATE, DATA_DELETE);
       virtualTables.add(table);
@@ -172,14 +172,14 @@ public final class Survey {
   }
 
   private void addRead(String table) {
-    Type type = names.typeOf(table);
-    if (type == Type.SCHEMA || type == Type.VIEW || isUpkeep(table)) {
+    Role role = names.roleOf(table);
+    if (role == Role.SCHEMA || role == Role.VIEW || isUpkeep(table)) {
       return;
     }
-    if (type != Type.UNDEFINED) {
+    if (role != Role.UNDEFINED) {
       needs.add(table, DATA_READ);
     }
-    if (type == Type.VIRTUAL || (type == Type.UNDEFINED && isHarmlessFunction(table))) {
+    if (role == Role.VIRTUAL || (role == Role.UNDEFINED && isHarmlessFunction(table))) {
       virtualTables.add(table);
     }
   }
@@ -204,7 +204,7 @@ public final class Survey {
         addRead(table);
       }
     }
-    opened.removeIf(table -> names.typeOf(table) == Type.SCHEMA || isUpkeep(table));
+    opened.removeIf(table -> names.roleOf(table) == Role.SCHEMA || isUpkeep(table));
     // No report tells of the rows that DROP COLUMN rewrites.
     opened.removeAll(written);
     opened.forEach(table -> needs.add(table, DATA_READ, DATA_ADD, DATA_UPDATE, DATA_DELETE));

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** What the names and the root pages of a main database stand for. Names are in lower case. */
 public final class TableNames {
-  enum Type {
+  enum Role {
     ORDINARY,
     VIRTUAL,
     VIEW,
@@ -43,7 +43,7 @@ public final class TableNames {
           "segments",
           "stat");
 
-  private final Map<String, Type> types = new HashMap<>();
+  private final Map<String, Role> roles = new HashMap<>();
   private final Map<Integer, String> owners = new HashMap<>();
   private final Set<String> withTriggers = new HashSet<>();
 
@@ -55,23 +55,23 @@ public final class TableNames {
         owners.put(definition.rootPage(), table);
       }
       if (definition.type().equals("table")) {
-        types.put(table, definition.isOrdinaryTable() ? Type.ORDINARY : Type.VIRTUAL);
+        roles.put(table, definition.isOrdinaryTable() ? Role.ORDINARY : Role.VIRTUAL);
       } else if (definition.type().equals("view")) {
         boolean isOurs = IndexLists.isList(definition.sql());
-        types.put(table, isOurs ? Type.INTERNAL : Type.VIEW);
+        roles.put(table, isOurs ? Role.INTERNAL : Role.VIEW);
       } else if (definition.type().equals("trigger")) {
         withTriggers.add(table);
       }
     }
   }
 
-  Type typeOf(String name) {
+  Role roleOf(String name) {
     if (SCHEMA_TABLES.contains(name)) {
-      return Type.SCHEMA;
+      return Role.SCHEMA;
     }
     return name.startsWith("sqlite_") || isShadow(name)
-        ? Type.INTERNAL
-        : types.getOrDefault(name, Type.UNDEFINED);
+        ? Role.INTERNAL
+        : roles.getOrDefault(name, Role.UNDEFINED);
   }
 
   boolean hasTrigger(String table) {
@@ -82,7 +82,7 @@ public final class TableNames {
     int end = name.lastIndexOf('_');
     return end >= 0
         && SHADOWS.contains(name.substring(end + 1))
-        && types.get(name.substring(0, end)) == Type.VIRTUAL;
+        && roles.get(name.substring(0, end)) == Role.VIRTUAL;
   }
 
   /** The table that has this b-tree, as its own or as an index. */
