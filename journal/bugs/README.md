@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 431 files: 381 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
+There are 432 files: 382 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -165,6 +165,7 @@ There are 431 files: 381 fixed, 16 that leave only a limit which the manual stat
 | [A deleted database's last reads were missing from its usage](core7-reads-behind-delete.md) | U5, B11 | fixed | `BillingTest.readsThatAreLoggedJustBehindADeleteStayItsOwn` | A leader remembers its last 1,024 deletes for 30 s |
 | [Under steady writes, a member that was over 100 ms behind never got a vote](core9-lagging-member-no-vote.md) | O4, F21, F3, F8, F11, F17, B7 | fixed | `ElectionTest.aFarMemberGetsItsVoteBackUnderSteadyWrites`, `aShardMovesToAFarHomeUnderSteadyWrites` and `aHomeTooFarBehindForAHandOverVotesAndHoldsUpNoWrite`; `HealingTest.aFarVoterUnderSteadyWritesIsNoReasonToSkipTheScrubBeforeAMove` | A follower that stops storing is reported, and counted as needed or unfit, up to 1 s later. A hand-over may pick a member that is 0.4 s behind, and holds writes back while it catches up. |
 | [A leader whose disk hung under a large write got no vote back for five minutes](core9-stalled-leader-no-vote.md) | F17, F8, F11, B7 | fixed | `ElectionTest.aMemberThatAvoidsLeadingGetsItsVoteBackButNotTheLead` | Protocol 3 has one more field. |
+| [A CSV import and `DELETE … LIMIT` could take the wrong values or rows](csv-and-limit-misreads.md) | P19, D4 | fixed, and never released | `CsvTableTest.aColumnHasATypeThatChangesNoValue`, `ForeignSyntaxTest.aKeyTellsRowsApartThoughItsColumnIgnoresCase` | a limited write scans a `WITHOUT ROWID` table whose key is not `BINARY` |
 | [Several large deletes at once took the last of a disk](deletes-at-once-fill-disk.md) | O20, F3 | fixed | `DiskRoomTest.largeDeletesAtOnceShareTheRoomThatIsLeft` | Inside a disk's reserve, more of the large deletes that come at once get 503, and must be sent again: 7 and 4 of 12 in two runs of the script, against 3. |
 | [A write took a detour though its client had hung up](detour-skips-last-checks.md) | D30, S7 | fixed | `DetourTest.aWriteWhoseClientHasHungUpTakesNoDetour` | none |
 | [A corrupt store on a half-full disk filled it, and blocked its shards' writes until an operator acted](disk-corrupt-half-full.md) | O22, F3, O20 | fixed | `CorruptCopyTest`, `RecoveryTest.storeThatWasSetAsideCanBeDropped` | On a disk with under two reserves free, a `corrupt-*` folder is deleted without asking |

@@ -22,7 +22,7 @@ final class CsvOptions {
       names = "--delimiter",
       paramLabel = "CHARACTER",
       description =
-          "What parts its fields. By default it is the comma, semicolon or tab of the header.")
+          "What parts its fields. By default it is the tab, semicolon or comma of the header.")
   @Nullable Character delimiter;
 
   @Option(

@@ -1,11 +1,9 @@
 package dev.flotilla.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,13 +37,15 @@ final class CsvRows {
     this.options = options;
     String first;
     try (BufferedReader text = open(options.skippedLines)) {
-      first = text.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
-    } catch (UncheckedIOException e) {
-      throw explain(requireNonNull(e.getCause()));
+      first = firstRowUnquoted(text);
+    } catch (CharacterCodingException e) {
+      throw explain(e);
     }
     boolean isHint = first.startsWith(HINT) && first.length() == HINT.length() + 1;
     this.linesBefore = options.skippedLines + (isHint ? 1 : 0);
-    this.delimiter = requireNonNullElse(options.delimiter, commonestDelimiter(first));
+    this.delimiter =
+        requireNonNullElse(
+            options.delimiter, isHint ? first.charAt(HINT.length()) : delimiterOf(first));
   }
 
   char delimiter() {
@@ -65,11 +65,29 @@ final class CsvRows {
     }
   }
 
-  private static char commonestDelimiter(String header) {
-    String unquoted = header.replaceAll("\"[^\"]*+\"", "");
-    return Stream.of(',', ';', '\t')
-        .max(comparingInt(it -> CharMatcher.is(it).countIn(unquoted)))
-        .orElseThrow();
+  /** The first row that is not blank, less what it has in quotes. */
+  private static String firstRowUnquoted(BufferedReader text) throws IOException {
+    StringBuilder row = new StringBuilder();
+    boolean isQuoted = false;
+    for (int next = text.read(); next >= 0; next = text.read()) {
+      isQuoted ^= next == '"';
+      if (!isQuoted && (next == '\n' || next == '\r')) {
+        if (!row.toString().isBlank()) {
+          break;
+        }
+        row.setLength(0);
+      } else if (!isQuoted) {
+        row.append((char) next);
+      }
+    }
+    return row.toString();
+  }
+
+  /**
+   * A column's name often has a comma, which needs no quotes if something else parts the fields.
+   */
+  private static char delimiterOf(String header) {
+    return Stream.of('\t', ';').filter(it -> header.indexOf(it) >= 0).findFirst().orElse(',');
   }
 
   private BufferedReader open(int skippedLines) throws IOException {

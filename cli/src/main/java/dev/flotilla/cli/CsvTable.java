@@ -8,6 +8,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.flotilla.sqlite.Quote;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -44,11 +46,8 @@ final class CsvTable {
   /** Where semicolons part the fields, such a point most likely parts the thousands. */
   private static final Pattern THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}\\.\\d{3}");
 
-  /** A real holds any number of this many digits. */
-  private static final int REAL_DIGITS = 15;
-
-  /** Programs print a real in up to 17 digits, besides its sign, its point and a few zeros. */
-  private static final int MAX_REAL_CHARS = 22;
+  /** No program prints a real at greater length. */
+  private static final int MAX_REAL_CHARS = 32;
 
   private final CsvRows rows;
   private final List<String> names = new ArrayList<>();
@@ -148,7 +147,7 @@ final class CsvTable {
     for (int column = 0; column < names.size(); column++) {
       String value = fields.get(column);
       types.set(column, Comparators.max(types.get(column), typeOf(value)));
-      if (value.length() > REAL_DIGITS && typeOf(value) == Type.INTEGER) {
+      if (typeOf(value) == Type.INTEGER && !fitsInReal(value.strip())) {
         withLongIntegers.add(column);
       }
     }
@@ -166,6 +165,18 @@ final class CsvTable {
     if (number.group(1) == null && number.group(2) == null) {
       return Longs.tryParse(number.group()) != null ? Type.INTEGER : Type.TEXT;
     }
-    return number.group().length() <= MAX_REAL_CHARS ? Type.REAL : Type.TEXT;
+    return fitsInReal(number.group()) ? Type.REAL : Type.TEXT;
+  }
+
+  /** Whether the nearest real has every digit that was written. */
+  private static boolean fitsInReal(String number) {
+    if (number.length() > MAX_REAL_CHARS) {
+      return false;
+    }
+    BigDecimal written = new BigDecimal(number);
+    return new BigDecimal(written.doubleValue())
+            .round(new MathContext(written.precision()))
+            .compareTo(written)
+        == 0;
   }
 }

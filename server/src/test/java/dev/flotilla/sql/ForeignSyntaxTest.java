@@ -66,6 +66,26 @@ class ForeignSyntaxTest extends SessionFixture {
   }
 
   @Test
+  void aKeyTellsRowsApartThoughItsColumnIgnoresCase() {
+    Client client =
+        connect(
+            "CREATE TABLE t (a COLLATE NOCASE, b, PRIMARY KEY (a COLLATE BINARY)) WITHOUT ROWID;"
+                + "INSERT INTO t VALUES ('a', 1), ('A', 2)");
+    client.run("DELETE FROM t ORDER BY b LIMIT 1");
+
+    assertThat(client.query(ROWS)).isEqualTo("A2");
+  }
+
+  @Test
+  void itFindsTheChosenRowsWithNoScan() {
+    Client client = connect(TABLE);
+
+    assertThat(client.query("EXPLAIN QUERY PLAN DELETE FROM t WHERE a > 1 ORDER BY a LIMIT 1"))
+        .contains("INTEGER PRIMARY KEY")
+        .doesNotContain("SCAN");
+  }
+
+  @Test
   void aScriptGoesOnAfterEach() {
     Client client =
         connect(

@@ -1,5 +1,7 @@
 package dev.flotilla.sql.schema;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.flotilla.sql.text.LimitedWrite;
 import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sql.text.SqlTokens;
@@ -40,7 +42,9 @@ public final class ForeignSyntax {
           "LIMIT needs a rowid or a primary key, and " + write.table() + " has neither");
     }
     String schema = write.schema().isEmpty() ? schemaOf(connection, write.table()) : write.schema();
-    return write.withSubquery(schema, String.join(", ", key));
+    // A column's own collation may take two of the key's values for one.
+    return write.withSubquery(
+        schema, key.stream().map(it -> it + " COLLATE BINARY").collect(joining(", ")));
   }
 
   private static String schemaOf(Connection connection, String table) {
