@@ -44,6 +44,8 @@ enum Check {
   ONE_LEADER_A_TERM,
   /** No replica votes twice in a term, and nothing is promised or applied before it is on disk. */
   DURABLE_PROMISES,
+  /** No query is answered unless a follower spoke for its leader while it was under way. */
+  ANSWERS_ARE_CONFIRMED,
   /** A follower supports no candidate soon after a heartbeat. */
   VOTES_ARE_HELD,
   /** A replica's move among three sites never makes its shard depend on one of them. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class Client {
   private final Fleet fleet;
   private final World world;
   private final Set<Pending<?>> pending = new LinkedHashSet<>();
+  private Consumer<Reply<?>> observer = _ -> {};
   private long lastStamp;
   private long orphansEndAt;
   private long calls;
@@ -68,6 +70,11 @@ final class Client {
       call.finish(null, Code.UNREACHABLE.because("the edge is down"));
     }
     return call.reply;
+  }
+
+  /** Shows {@code next} each reply, in place of any earlier observer. */
+  void observe(Consumer<Reply<?>> next) {
+    observer = next;
   }
 
   int inFlight() {
@@ -145,6 +152,7 @@ final class Client {
       } else {
         EXPECTED_ERRORS.require(!NEVER_DESERVED.contains(failure.code()), "%s", result);
       }
+      observer.accept(result);
       reply.complete(result);
     }
   }

@@ -46,6 +46,7 @@ final class Simulation implements AutoCloseable {
     this.audit = new Audit(fleet, management, transactions);
     this.moves = new MoveInvariants(fleet);
     RaftInvariants.watch(fleet);
+    ConfirmedAnswers.watch(fleet, client);
     RoutingPromises.watch(fleet.world());
     FeedInvariants.watch(world);
   }

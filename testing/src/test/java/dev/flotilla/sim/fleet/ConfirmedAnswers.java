@@ -1,0 +1,120 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.ANSWERS_ARE_CONFIRMED;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.RaftMessage;
+import dev.flotilla.wire.raft.Testimonies;
+import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.TestimonyRequest;
+import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.shard.Query;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Demands that some follower spoke for its leader while each answered query was under way. A read
+ * that skips this is stale only if a new leader has written just then, which few runs would meet.
+ */
+final class ConfirmedAnswers {
+  /** {@link Client#stamp} may be this far ahead of the true time. */
+  private static final long NUDGE_NANOS = 1_000;
+
+  private record Term(int shard, long number) {}
+
+  private record Member(String node, int shard) {}
+
+  private final World world;
+  private final Map<Term, String> leaders = new HashMap<>();
+  private final Map<Member, Long> lastVotes = new HashMap<>();
+  private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
+  private final Map<Integer, Long> lastWordNanos = new HashMap<>();
+
+  private ConfirmedAnswers(World world) {
+    this.world = world;
+  }
+
+  /** A fleet of one host has no followers. */
+  static void watch(Fleet fleet, Client client) {
+    if (fleet.foundingHosts() > 1) {
+      ConfirmedAnswers answers = new ConfirmedAnswers(fleet.world());
+      fleet.world().network().observe(answers::onMessage);
+      client.observe(answers::onReply);
+    }
+  }
+
+  private void onReply(Reply<?> reply) {
+    if (reply.value() instanceof Queries.Result result) {
+      int shard = result.database().getShard();
+      ANSWERS_ARE_CONFIRMED.require(
+          lastWordNanos.getOrDefault(shard, 0L) >= reply.sentAt() - NUDGE_NANOS,
+          "no follower in shard %s spoke for its leader during %s",
+          shard,
+          reply);
+    }
+  }
+
+  private void onMessage(Message message) {
+    switch (message.body()) {
+      case Envelope envelope ->
+          envelope.getMessagesList().forEach(it -> onRaft(message.from(), it));
+      case TestimonyRequest request ->
+          shardsByAsker.putAll(message.from(), request.getShardsList());
+      case Testimonies answer -> {
+        // An answer does not name its shards, so it counts for each that it could be about.
+        for (int shard : shardsByAsker.get(message.to())) {
+          if (answer.getTestimoniesList().stream().anyMatch(it -> isTrue(message, shard, it))) {
+            onWord(shard);
+          }
+        }
+      }
+      case Query query when query.hasTestimony() -> onVouchedQuery(message, query);
+      case Question question when question.getTestimony().getTerm() != 0 ->
+          onWord(question.getRoute().getShard());
+      default -> {}
+    }
+  }
+
+  private void onRaft(String from, RaftMessage message) {
+    if (message.hasHeartbeat()) {
+      leaders.put(new Term(message.getShard(), message.getTerm()), from);
+    } else if (isVote(message)) {
+      lastVotes.merge(new Member(from, message.getShard()), message.getTerm(), Math::max);
+    } else if (message.getHeartbeatReply().getRound() != 0
+        || message.hasConfirmed()
+        || message.getAppendReply().hasMatched()) {
+      onWord(message.getShard());
+    }
+  }
+
+  private static boolean isVote(RaftMessage message) {
+    return (message.getVoteReply().getGranted() && !message.getVoteReply().getPreVote())
+        || (message.hasVoteRequest() && !message.getVoteRequest().getPreVote());
+  }
+
+  private void onVouchedQuery(Message message, Query query) {
+    int shard = query.getRoute().getShard();
+    ANSWERS_ARE_CONFIRMED.require(
+        isTrue(message, shard, query.getTestimony()),
+        "%s testifies falsely for %s in shard %s",
+        message.from(),
+        message.to(),
+        shard);
+    onWord(shard);
+  }
+
+  /** Whether its receiver has led that term, and its sender has voted in no later one. */
+  private boolean isTrue(Message message, int shard, Testimony testimony) {
+    return message.to().equals(leaders.get(new Term(shard, testimony.getTerm())))
+        && testimony.getTerm() >= lastVotes.getOrDefault(new Member(message.from(), shard), 0L);
+  }
+
+  private void onWord(int shard) {
+    lastWordNanos.put(shard, world.nanos());
+  }
+}
