@@ -36,7 +36,7 @@ public final class Confirmation {
 
   /** What a replica can say now in support of {@code leader}. With nothing, its term is 0. */
   public static Testimony testify(Raft replica, String leader) {
-    if (!(replica.role() instanceof Follower follower && leader.equals(follower.leader()))
+    if (!(replica.role() instanceof Follower follower && follower.follows(leader))
         || replica.log.membership().getLivesOrDefault(replica.node.name(), 0) > replica.life()) {
       return Testimony.getDefaultInstance();
     }

@@ -140,6 +140,11 @@ public final class Follower implements RaftRole {
     isLeaderDoubted = true;
   }
 
+  /** Whether it has heard {@code node} lead this term, and has not since given up on it. */
+  boolean follows(String node) {
+    return hasHeardLeader && node.equals(leader);
+  }
+
   /** Whether it has handed over, and its successor has not yet been seen to stand. */
   public boolean awaitsSuccessor() {
     return !hasHeardLeader && !leader.isEmpty();

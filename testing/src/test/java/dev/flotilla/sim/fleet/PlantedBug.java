@@ -60,7 +60,7 @@ enum PlantedBug {
       "confirmedRound = Math.max(confirmedRound, round);"),
   TESTIMONY_FOR_ANOTHER_LEADER_COUNTS(
       "raft/core/Confirmation",
-      "&& leader.equals(follower.leader())",
+      "&& follower.follows(leader)",
       "",
       "testimony.getTerm() == raft.term()",
       "testimony.getTerm() != 0"),
