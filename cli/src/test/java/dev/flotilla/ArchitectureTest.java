@@ -32,7 +32,7 @@ class ArchitectureTest {
           List.of("fleet", "protocol"),
           List.of("raft", "sqlite", "sql", "pages", "catalog"),
           List.of("shard"),
-          List.of("routing", "usage"),
+          List.of("job", "routing", "usage"),
           List.of("control", "object", "host"),
           List.of("hrana", "auth", "transfer", "edge", "backup"),
           List.of("node"),
@@ -49,6 +49,7 @@ class ArchitectureTest {
           "catalog",
           "shard",
           "routing",
+          "job",
           "usage",
           "control",
           "object",
@@ -123,7 +124,8 @@ class ArchitectureTest {
                 "host.move", "host.copy", "host.history", "host.dedup", "host.disk", "host.read"),
             List.of("host.services"),
             List.of("host.usage"),
-            List.of("host.query")));
+            List.of("host.query"),
+ List.of("host.job")));
   }
 
   @Test

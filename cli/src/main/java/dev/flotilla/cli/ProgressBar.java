@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Shows on standard error how a transfer is going: in place on a terminal, else a line at times.
+ * Shows on standard error how a task is going: in place on a terminal, else a line at times.
  */
 final class ProgressBar implements AutoCloseable {
   private static final String CLEAR_LINE = "\r\033[K";
@@ -49,6 +49,10 @@ final class ProgressBar implements AutoCloseable {
         return count;
       }
     };
+  }
+
+  void describe(String now) {
+    activity = now;
   }
 
   long bytes() {

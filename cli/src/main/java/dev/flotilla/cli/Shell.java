@@ -177,7 +177,7 @@ final class Shell implements AutoCloseable {
     return json.put("affected_rows", result.affectedRows());
   }
 
-  private static String text(@Nullable Object value) {
+  static String text(@Nullable Object value) {
     return switch (value) {
       case null -> "NULL";
       case byte[] blob -> "x'" + HexFormat.of().formatHex(blob) + "'";

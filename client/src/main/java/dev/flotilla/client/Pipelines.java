@@ -162,7 +162,7 @@ final class Pipelines {
     return new Result.Rows(columns, rows, result.required("affected_row_count").asLong());
   }
 
-  private static @Nullable Object value(JsonNode json) {
+  static @Nullable Object value(JsonNode json) {
     return switch (json.required("type").asText()) {
       case "null" -> null;
       case "integer" -> Long.valueOf(json.required("value").asText());

@@ -1,5 +1,10 @@
 package dev.flotilla.host;
 
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.host.job.JobDesk;
+import dev.flotilla.host.job.JobRunner;
+import dev.flotilla.host.job.Reducer;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
@@ -83,6 +88,8 @@ public final class Host {
   private final OwnCopies copies;
   private final QueryGates gates;
   private final Readers readers;
+  private final JobDesk jobs;
+  private final JobRunner jobRunner;
   private int phase;
 
   public Host(
@@ -120,6 +127,12 @@ public final class Host {
     this.readers =
         new Readers(
             context, sessions, sqlWorkers, awake, shardClient, new ForReads(), objectMemoryBytes);
+    this.jobs =
+        new JobDesk(
+            services,
+            new Reducer(context, sessions, sqlWorkers, awake::newContentId),
+            number -> shard(number, LedgerShard.class));
+    this.jobRunner = new JobRunner(context, gates, services.quarantine());
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
@@ -155,6 +168,10 @@ public final class Host {
   /** What takes this node's queries. */
   public QueryCall.Handler queries() {
     return gates;
+  }
+
+  public JobRunner jobRunner() {
+    return jobRunner;
   }
 
   public Readers readers() {
@@ -204,6 +221,8 @@ public final class Host {
 
   private void serve(Network network) {
     HostPolls.serve(context, this::summary, replicas::sightings);
+    jobs.serve(network);
+    network.serve(JobCalls.RUN, (_, job) -> jobRunner.run(leader(job.getShard(), job.getEra()), job));
     network.serve(
         FleetCalls.HAND_OFF_STREAMS,
         (_, handed) -> {
@@ -388,6 +407,7 @@ public final class Host {
         data.leadership().tick();
       } else if (shard instanceof LedgerShard ledger && phase == 0) {
         ledger.auditSizes(services.shards());
+        jobs.resume(ledger);
       }
     }
   }

@@ -202,17 +202,21 @@ final class JsonResults {
     out.put('{');
     columns(StmtResult.COLS_FIELD_NUMBER);
     out.put(ROWS);
-    result.rewind();
-    for (int index = 0; result.next(StmtResult.ROWS_FIELD_NUMBER); index++) {
-      out.element(index);
-      row(result);
-    }
+    rows(result.rewind());
     out.put(']');
     changes(StmtResult.AFFECTED_ROW_COUNT_FIELD_NUMBER, StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER);
     out.put(ROWS_READ).integer(result.number(StmtResult.ROWS_READ_FIELD_NUMBER));
     out.put(ROWS_WRITTEN).integer(result.number(StmtResult.ROWS_WRITTEN_FIELD_NUMBER));
     long duration = result.number(StmtResult.QUERY_DURATION_MS_FIELD_NUMBER);
     out.put(DURATION).real(Double.longBitsToDouble(duration)).put('}');
+  }
+
+  /** Takes a reader that is open on a {@code StmtResult}, and writes no brackets around its rows. */
+  void rows(WireReader fields) {
+    for (int index = 0; fields.next(StmtResult.ROWS_FIELD_NUMBER); index++) {
+      out.element(index);
+      row(fields);
+    }
   }
 
   private void changes(int affectedField, int rowidField) {

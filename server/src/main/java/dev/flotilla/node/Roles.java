@@ -167,6 +167,7 @@ public final class Roles {
       quotas.onNewEra(host::recount);
       this.host = host;
       port.serve(host.queries());
+      port.inquiries().answerFor(host.jobRunner().sender());
       port.testifyWith(host.replicas()::testify);
 
       port.serveReads(host.readers()::newEngine);

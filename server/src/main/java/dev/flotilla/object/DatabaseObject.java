@@ -217,6 +217,12 @@ public final class DatabaseObject {
     }
   }
 
+  /** Sleeps now, unless it has a request or a stream. */
+  public void sleepIfIdle() {
+    database.used = false;
+    var _ = sleepIfUnused();
+  }
+
   /** Sleeps, unless it is busy or has been used since it was last asked. */
   boolean sleepIfUnused() {
     boolean sleeps = !database.used && requests.isEmpty() && streams.isEmpty();

@@ -59,7 +59,7 @@ public final class EdgeInquiries {
   /** By an edge's id, the node that it runs on. */
   private final Cache<Long, String> senders = Caches.bounded(KNOWN_EDGES).build();
 
-  /** One at most. */
+  /** The node's edge, and the sender of its jobs' requests. */
   private final List<Edge> own = new ArrayList<>();
 
   EdgeInquiries(Network network) {

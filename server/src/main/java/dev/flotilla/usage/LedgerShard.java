@@ -1,5 +1,8 @@
 package dev.flotilla.usage;
 
+import dev.flotilla.job.JobChanges;
+import dev.flotilla.job.StoredJobs;
+
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -85,9 +88,11 @@ public final class LedgerShard extends Shard {
   private final Hours hours;
   private final SizeAudit audit;
   private final AuditBlocks auditBlocks;
+  private final JobChanges jobChanges;
   private final AgreedClock clock;
   private final Supplier<CommitTime> hostTime;
   private CompletableFuture<Void> clockCheck = completedFuture(null);
+  private long leaderships;
   private int reportsInFlight;
   private int auditBytesInFlight;
 
@@ -105,12 +110,22 @@ public final class LedgerShard extends Shard {
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
     this.auditBlocks = new AuditBlocks(context.store(), replica.shard());
+    this.jobChanges = new JobChanges(new StoredJobs(context.store(), replica.shard()));
     this.audit =
         new SizeAudit(
             context.store(),
             replica.shard(),
             this::sourcesOf,
             corrections -> log(Report.newBuilder().addAllCorrections(corrections)));
+  }
+
+  public StoredJobs jobs() {
+    return jobChanges.jobs();
+  }
+
+  /** How often this replica has begun to lead. */
+  public long leaderships() {
+    return leaderships;
   }
 
   /** Call it about once a second. */
@@ -321,6 +336,10 @@ public final class LedgerShard extends Shard {
   @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
     Report report = Records.parse(Report.parser(), command);
+    if (report.hasJob()) {
+      jobChanges.apply(report.getJob(), batch);
+      return;
+    }
     if (report.hasAuditBlock()) {
       auditBlocks.add(report.getAuditBlock(), batch);
       return;
@@ -375,6 +394,7 @@ public final class LedgerShard extends Shard {
   @Override
   public void onLeading() {
     super.onLeading();
+    leaderships++;
     if (!overLimit.hasReached(replica.era())) {
       CompletableFuture<Void> ofThisTerm = new CompletableFuture<>();
       recounted = ofThisTerm;

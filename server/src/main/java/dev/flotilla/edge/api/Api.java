@@ -1,5 +1,7 @@
 package dev.flotilla.edge.api;
 
+import dev.flotilla.edge.api.rest.JobApi;
+
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.hrana.HranaEndpoints;
@@ -53,6 +55,7 @@ public final class Api {
     new UsageApi(edge.management()).addTo(routes);
     new MintApi(edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
+    new JobApi(context, edge.management(), edge.shards()).addTo(routes);
     new DatabaseApi(edge.management(), urls).addTo(routes);
   }
 

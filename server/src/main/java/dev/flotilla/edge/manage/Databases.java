@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -296,7 +297,7 @@ public final class Databases {
         terms.lifetime());
   }
 
-  private static String checkKey(String key) {
+  public static String checkKey(String key) {
     if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
       throw Code.BAD_REQUEST.because(
           "Idempotency-Key must be at most " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");

@@ -80,7 +80,8 @@ final class Packer {
                       .clearStagedParts()
                       .clearStagedHistoryBytes()
                       .clearRecent())
-              .setWrites(record.getWrites())
+              .addAllJobs(record.getJobsList())
+.setWrites(record.getWrites())
               .setRowsWritten(record.getRowsWritten())
               .setRowsRead(record.getRowsRead()));
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.host.query;
 
+
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -152,12 +153,12 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   /** Whether the feed has an entry with this number that the shard has not had. */
-  boolean isBehind(long sequence) {
+  public boolean isBehind(long sequence) {
     return sequence > shard.cursor();
   }
 
   /** Tries to fetch the entries that the shard has missed. It never fails. */
-  CompletableFuture<?> catchUp() {
+  public CompletableFuture<?> catchUp() {
     return catchUp.join().handle((_, _) -> true);
   }
 

@@ -39,6 +39,7 @@ public final class QueryGates implements QueryCall.Handler {
   private final Quarantine quarantine;
 
   private final Function<QueryCall, Leadership> leaders;
+  private long arrivals;
 
   /** {@code leaders} gives a query's, and throws {@code NOT_LEADER} if that is not here. */
   public QueryGates(Services services, Function<QueryCall, Leadership> leaders) {
@@ -51,7 +52,13 @@ public final class QueryGates implements QueryCall.Handler {
 
   @Override
   public void handle(QueryCall call) {
+    arrivals++;
     handle(call, /* hasCaughtUp= */ false);
+  }
+
+  /** How many queries have come so far. */
+  public long arrivals() {
+    return arrivals;
   }
 
   /**

@@ -80,7 +80,8 @@ public record MoveState(View store, int shard, ShardState state) {
       after
           .clearArrival()
           .setVolume(handover.getVolume())
-          .setWrites(handover.getWrites())
+          .addAllJobs(handover.getJobsList())
+.setWrites(handover.getWrites())
           .setRowsWritten(handover.getRowsWritten())
           .setRowsRead(handover.getRowsRead());
       count(index, before.getDatabase(), handover.getVolume(), 1);

@@ -137,11 +137,12 @@ public final class Receipts {
     batch.put(STATE, key(today(), sequence, receipt.getKey()), receipt.toByteArray());
   }
 
-  void keep(long account, CommitEntry commit, Batch batch) {
+  /** Gives the idempotency key of the request that committed, which may be empty. */
+  String keep(long account, CommitEntry commit, Batch batch) {
     Receipt receipt = of(commit);
     if (commit.isOfFormat1()) {
       keep(commit.layer(), receipt, batch);
-      return;
+      return receipt.getKey();
     }
     List<Receipt> keyed = new ArrayList<>(1);
     if (!receipt.getKey().isEmpty()) {
@@ -161,6 +162,7 @@ public final class Receipts {
     if (!receipt.getStream().isEmpty()) {
       keepTurn(account, commit.layer(), receipt, batch);
     }
+    return receipt.getKey();
   }
 
   void keep(LateAnswer late, Batch batch) {

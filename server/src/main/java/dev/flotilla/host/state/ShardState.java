@@ -1,5 +1,7 @@
 package dev.flotilla.host.state;
 
+import dev.flotilla.job.JobKeys;
+
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
@@ -257,7 +259,10 @@ public final class ShardState {
     }
     receipts.noteAttempt(commit.receipt());
     if (commit.isKeyed()) {
-      receipts.keep(object.account, commit, batch);
+      String key = receipts.keep(object.account, commit, batch);
+      if (JobKeys.isOfCommit(key)) {
+        records.update(JobMarks.add(object.toRecord(), JobKeys.idInCommit(key)), batch);
+      }
     }
     listener.onCommit(object.account, commit);
   }

@@ -1,0 +1,189 @@
+package dev.flotilla.edge.api.rest;
+
+import dev.flotilla.edge.api.route.ApiCall;
+import dev.flotilla.edge.http.ApiJson;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.concurrent.CompletableFuture;
+import dev.flotilla.edge.manage.Databases;
+import java.time.Duration;
+import dev.flotilla.edge.api.route.Endpoint;
+import dev.flotilla.edge.api.route.Fields;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.edge.manage.Groups;
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobKeys;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.job.JobScripts;
+import dev.flotilla.wire.job.JobTerms;
+import java.util.List;
+import dev.flotilla.edge.manage.Management;
+import com.google.protobuf.MessageLite;
+import dev.flotilla.transport.Method;
+import dev.flotilla.edge.locate.Names;
+import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.fleet.NodeContext;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.regex.Pattern;
+import dev.flotilla.wire.job.ReduceQuery;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.wire.job.ResultsQuery;
+import dev.flotilla.edge.api.route.Routes;
+import dev.flotilla.wire.job.Selection;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.edge.api.route.Endpoint.Trait;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNullElse;
+import static com.google.common.base.Strings.nullToEmpty;
+
+/** An account's calls about its jobs. Each goes to its ledger shard, and none to the centre. */
+public final class JobApi {
+  record Create(
+      Select select,
+      String sql,
+      @Nullable Boolean readOnly,
+      Fields.@Nullable Count ifUserVersion,
+      @Nullable Boolean dryRun,
+      Fields.@Nullable Count canary,
+      Fields.@Nullable Count maxFailures) {}
+
+  record Select(
+      @Nullable String group, @Nullable String prefix, @Nullable List<@Nullable String> names) {}
+
+  record Reduce(String sql) {}
+
+  private static final String JOBS = Routes.ORGANIZATION + "/jobs";
+  private static final String JOB = JOBS + "/{job}";
+  private static final int MAX_PAGE = 1_000;
+
+  /** It covers an election, and listing the most targets that a job may have. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final Groups groups;
+
+  public JobApi(NodeContext context, Management management, ShardClient shards) {
+    this.context = context;
+    this.shards = shards;
+    this.groups = management.groups();
+  }
+
+  public void addTo(Routes routes) {
+    routes.forAccount(
+        Endpoint.post(JOBS).with(Trait.KEYED, Trait.SLOW), Create.class, this::create);
+    routes.forAccount(Endpoint.get(JOBS), (account, _) -> list(account));
+    routes.forAccount(
+        Endpoint.get(JOB),
+        (account, call) ->
+            read(account, JobCalls.GET, ref(account, call)).thenApply(JobViews::answer));
+    routes.forAccount(
+        Endpoint.get(JOB + "/results").taking("status", "limit", "cursor"), this::results);
+    routes.forAccount(
+        Endpoint.post(JOB + "/cancel").with(Trait.SLOW),
+        (account, call) -> change(account, JobCalls.CANCEL, ref(account, call)));
+    routes.forAccount(
+        Endpoint.post(JOB + "/retry").with(Trait.SLOW),
+        (account, call) -> change(account, JobCalls.RETRY, ref(account, call)));
+    routes.forAccount(
+        Endpoint.post(JOB + "/reduce").with(Trait.HARMLESS), Reduce.class, this::reduce);
+  }
+
+  private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
+    NewJob wanted =
+        NewJob.newBuilder()
+            .setRef(ref(account))
+            .setSelection(selection(body.select()))
+            .setTerms(terms(body))
+            .setScript(JobScripts.parse(body.sql()))
+            .setIdempotencyKey(Databases.checkKey(call.request().idempotencyKey()))
+            .build();
+    String group = body.select().group();
+    CompletableFuture<?> checked = group == null ? completedFuture(null) : groups.get(account, group);
+    return checked.thenCompose(_ -> change(account, JobCalls.CREATE, wanted));
+  }
+
+  private static Selection selection(Select select) {
+    String prefix = nullToEmpty(select.prefix());
+    if (!prefix.isEmpty()) {
+      Names.check("the prefix", prefix);
+    }
+    Selection.Builder selection =
+        Selection.newBuilder().setGroup(nullToEmpty(select.group())).setPrefix(prefix);
+    if (select.names() != null) {
+      selection.setByName(true);
+      for (String name : select.names()) {
+        selection.addNames(Names.check("a database's name", nullToEmpty(name)));
+      }
+    }
+    return selection.build();
+  }
+
+  private static JobTerms terms(Create body) {
+    JobTerms.Builder terms =
+        JobTerms.newBuilder()
+            .setReadOnly(requireNonNullElse(body.readOnly(), false))
+            .setDryRun(requireNonNullElse(body.dryRun(), false))
+            .setCanary(body.canary() == null ? 0 : body.canary().value());
+    if (body.maxFailures() != null) {
+      terms.setMaxFailures(body.maxFailures().value());
+    }
+    if (body.ifUserVersion() != null) {
+      if (body.ifUserVersion().value() > Integer.MAX_VALUE) {
+        throw Code.BAD_REQUEST.because("\"if_user_version\" must be at most " + Integer.MAX_VALUE);
+      }
+      terms.setIfUserVersion((int) body.ifUserVersion().value());
+    }
+    return terms.build();
+  }
+
+  private CompletableFuture<?> list(Claims.Api account) {
+    return read(account, JobCalls.LIST, ref(account))
+        .thenApply(
+            all -> ApiJson.object("jobs", all.getJobsList().stream().map(JobViews::job).toList()));
+  }
+
+  private CompletableFuture<?> results(Claims.Api account, ApiCall call) {
+    ResultsQuery.Builder query =
+        ResultsQuery.newBuilder()
+            .setLimit(call.limit(MAX_PAGE))
+            .setAfterName(call.parameter("cursor", ""))
+            .setRef(ref(account, call));
+    call.parameter("status").map(JobViews::parseState).ifPresent(query::setState);
+    return read(account, JobCalls.RESULTS, query.build())
+        .thenCompose(page -> context.offload(() -> Response.json(JobViews.results(page))));
+  }
+
+  private CompletableFuture<?> reduce(Claims.Api account, ApiCall call, Reduce body) {
+    ReduceQuery query =
+        ReduceQuery.newBuilder().setRef(ref(account, call)).setSql(body.sql()).build();
+    Duration timeout = TIMEOUT.plusMillis(context.limits().requestMillis());
+    return Futures.unavailableIfLost(
+            shards.call(account.ledgerShard(), JobCalls.REDUCE, query, timeout))
+        .thenCompose(
+            rows -> context.offload(() -> Response.json(JobViews.addRows(ApiJson.object(), rows))));
+  }
+
+  private <Q extends MessageLite> CompletableFuture<ObjectNode> change(
+      Claims.Api account, Method<Q, JobRecord> method, Q request) {
+    return shards.call(account.ledgerShard(), method, request, TIMEOUT).thenApply(JobViews::answer);
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
+      Claims.Api account, Method<Q, A> method, Q request) {
+    return Futures.unavailableIfLost(shards.read(account.ledgerShard(), method, request, TIMEOUT));
+  }
+
+  private static JobRef ref(Claims.Api account) {
+    return JobRef.newBuilder()
+        .setAccount(account.account())
+        .setLedgerShard(account.ledgerShard())
+        .build();
+  }
+
+  private static JobRef ref(Claims.Api account, ApiCall call) {
+    return ref(account).toBuilder().setId(JobKeys.parse(call.get("job"))).build();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.flotilla.host.job;
+
+import dev.flotilla.runtime.Failure.Code;
+import java.util.concurrent.CompletableFuture;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.routing.DatabasePage;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.routing.ListDatabases;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.wire.job.Selection;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
+
+/** Finds a job's targets at a routing replica, which needs no central region. */
+record JobCatalog(RoutingClient routing) {
+  private static final int PAGE = 1_000;
+
+  /** A driver keeps each target that is left in memory. */
+  private static final int MAX_TARGETS = 200_000;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** Gives the selected databases to {@code sink} a page at a time, in order of name. */
+  CompletableFuture<Void> select(
+      long account, Selection selection, Function<JobTargets, CompletableFuture<Void>> sink) {
+    Walk walk = new Walk(selection);
+    return Futures.whileTrue(
+        () -> walk.from != null,
+        () ->
+            list(account, requireNonNull(walk.from), PAGE).thenApply(walk::take).thenCompose(sink));
+  }
+
+  /** The target at the route that the catalog now has for it, or else as deleted. */
+  CompletableFuture<JobTarget> locate(long account, JobTarget target) {
+    return list(account, justBefore(target.getName()), 1)
+        .thenApply(page ->
+            page.getDatabasesList().stream()
+                .map(Database::getRoute)
+                .filter(route -> route.getId().equals(target.getRoute().getId()))
+                .map(route -> target.toBuilder().setRoute(route).build())
+                .findFirst()
+                .orElseGet(() -> JobPipeline.deleted(target)));
+  }
+
+  private CompletableFuture<DatabasePage> list(long account, String afterName, int limit) {
+    ListDatabases query =
+        ListDatabases.newBuilder()
+            .setAccount(account)
+            .setAfterName(afterName)
+            .setLimit(limit)
+            .build();
+    return Futures.unavailableIfLost(routing.call(RoutingCalls.LIST, query, TIMEOUT));
+  }
+
+  /** Text that sorts after every name below {@code name}. Names have no character above the tilde. */
+  private static String justBefore(String name) {
+    int last = name.length() - 1;
+    return name.isEmpty() ? "" : name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';
+  }
+
+  private static final class Walk {
+    private final Selection selection;
+    private final NavigableSet<String> names;
+    private int count;
+
+    /** The name after which the next page starts, or null at the end. */
+    @Nullable String from;
+
+    Walk(Selection selection) {
+      this.selection = selection;
+      this.names = new TreeSet<>(selection.getNamesList());
+      this.from = nextAfter(justBefore(selection.getPrefix()));
+    }
+
+    JobTargets take(DatabasePage page) {
+      JobTargets.Builder found = JobTargets.newBuilder();
+      String last = "";
+      for (Database database : page.getDatabasesList()) {
+        last = database.getName();
+        if (isSelected(database)) {
+          found.addTargetsBuilder().setName(last).setRoute(database.getRoute());
+        }
+      }
+      count += found.getTargetsCount();
+      if (count > MAX_TARGETS) {
+        throw Code.BAD_REQUEST.because(
+            "a job may have at most %s databases; select fewer".formatted(MAX_TARGETS));
+      }
+      from = page.getMore() && last.startsWith(selection.getPrefix()) ? nextAfter(last) : null;
+      return found.build();
+    }
+
+    private @Nullable String nextAfter(String name) {
+      if (!selection.getByName()) {
+        return name;
+      }
+      String next = names.higher(name);
+      return next == null ? null : justBefore(next);
+    }
+
+    private boolean isSelected(Database database) {
+      return database.getName().startsWith(selection.getPrefix())
+          && (selection.getGroup().isEmpty() || selection.getGroup().equals(database.getGroup()))
+          && (!selection.getByName() || names.contains(database.getName()));
+    }
+  }
+}

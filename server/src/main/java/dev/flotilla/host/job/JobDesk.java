@@ -1,0 +1,259 @@
+package dev.flotilla.host.job;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.flotilla.runtime.Failure;
+import java.util.function.Function;
+import dev.flotilla.runtime.Futures;
+import java.util.HashMap;
+import java.util.HashSet;
+import com.google.common.hash.Hashing;
+import java.util.function.IntFunction;
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.wire.job.JobCommand;
+import dev.flotilla.wire.job.JobList;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.wire.job.JobStatus;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.usage.LedgerShard;
+import java.util.List;
+import java.util.Map;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.fleet.NodeContext;
+import java.util.Optional;
+import dev.flotilla.wire.job.ReduceQuery;
+import dev.flotilla.wire.job.ResultsQuery;
+import dev.flotilla.host.services.Services;
+import java.util.Set;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.job.StoredJobs;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * Serves the calls about jobs, and keeps a driver for each job that is under way, on the ledger
+ * shards that this host leads. Use it on the loop only.
+ */
+public final class JobDesk {
+  private static final int TITLE_CHARS = 200;
+  private static final int MAX_DRAFTS_OF_ACCOUNT = 8;
+
+  /** How long the answer to a cancel waits for the databases that are running the job. */
+  private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration CANCEL_POLL = Duration.ofMillis(20);
+
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final JobCatalog catalog;
+  private final Reducer reducer;
+  private final IntFunction<LedgerShard> ledgers;
+  private final Map<JobRef, JobDriver> drivers = new HashMap<>();
+
+  /** Those whose targets this host is listing. Any other draft was left by an earlier leader. */
+  private final Set<JobRef> drafts = new HashSet<>();
+
+  /** {@code ledgers} gives this node's replica of a ledger shard, or throws {@code NOT_LEADER}. */
+  public JobDesk(Services services, Reducer reducer, IntFunction<LedgerShard> ledgers) {
+    this.context = services.context();
+    this.shards = services.shards();
+    this.catalog = new JobCatalog(services.routing());
+    this.reducer = reducer;
+    this.ledgers = ledgers;
+  }
+
+  public void serve(Network network) {
+    network.serve(JobCalls.CREATE, (_, wanted) -> create(wanted));
+    network.serve(JobCalls.GET, (_, ref) -> read(ref, jobs -> jobs.require(ref)));
+    network.serve(
+        JobCalls.LIST,
+        (_, ref) ->
+            read(
+                ref,
+                jobs -> JobList.newBuilder().addAllJobs(jobs.ofAccount(ref.getAccount())).build()));
+    network.serve(JobCalls.RESULTS, (_, query) -> results(query));
+    network.serve(JobCalls.CANCEL, (_, ref) -> cancel(ref));
+    network.serve(JobCalls.RETRY, (_, ref) -> retry(ref));
+    network.serve(JobCalls.REDUCE, (_, query) -> reduce(query));
+  }
+
+  /** Takes up a ledger shard's jobs that have no driver. Call it about once a second. */
+  public void resume(LedgerShard ledger) {
+    drivers.values().removeIf(driver -> !driver.isAlive());
+    if (!ledger.replica().isLeading()) {
+      return;
+    }
+    JobLog log = JobLog.of(ledger);
+    List<JobRef> active = log.jobs().active();
+    int shard = ledger.replica().shard();
+    drivers.keySet().removeIf(ref -> ref.getLedgerShard() == shard && !active.contains(ref));
+    for (JobRef ref : active) {
+      JobRecord job = log.jobs().find(ref).orElseThrow();
+      if (job.getStatus() != JobStatus.DRAFT) {
+        drivers.computeIfAbsent(ref, _ -> drive(log, job));
+      } else if (!drafts.contains(ref)) {
+        var _ = log.append(ref, JobCommand.newBuilder().setDropDraft(true));
+      }
+    }
+  }
+
+  private JobDriver drive(JobLog log, JobRecord job) {
+    JobDriver driver = new JobDriver(context, shards, catalog, log, job);
+    driver.start();
+    return driver;
+  }
+
+  private CompletableFuture<JobRecord> create(NewJob wanted) {
+    JobLog log = logOf(wanted.getRef());
+    long account = wanted.getRef().getAccount();
+    return log.ledger()
+        .readLatest(() -> firstOf(log, wanted))
+        .thenCompose(first -> {
+          if (first.isPresent()) {
+            return completedFuture(first.get());
+          }
+          throwIf(JobRules.refusalOfNew(wanted.getTerms(), log.jobs().ofAccount(account)));
+          if (drafts.stream().filter(it -> it.getAccount() == account).count()
+              >= MAX_DRAFTS_OF_ACCOUNT) {
+            throw Code.OVERLOADED.because("too many of the organization's jobs are being made");
+          }
+          return make(log, wanted);
+        });
+  }
+
+  /** The job that an earlier call with the same idempotency key has made. */
+  private static Optional<JobRecord> firstOf(JobLog log, NewJob wanted) {
+    Optional<JobRecord> first =
+        log.jobs().withKey(wanted.getRef().getAccount(), wanted.getIdempotencyKey());
+    if (first.isPresent() && !first.get().getFingerprint().equals(fingerprint(wanted))) {
+      throw Code.BAD_REQUEST.because("this Idempotency-Key has been used for another job");
+    }
+    return first;
+  }
+
+  private CompletableFuture<JobRecord> make(JobLog log, NewJob wanted) {
+    JobRef ref = wanted.getRef().toBuilder().setId(context.random().nextLong()).build();
+    String sql = String.join("\n", wanted.getScript().getStatementsList());
+    JobCommand.Builder draft = JobCommand.newBuilder();
+    draft
+        .getDraftBuilder()
+        .setScript(wanted.getScript())
+        .getJobBuilder()
+        .setRef(ref)
+        .setTerms(wanted.getTerms())
+        .setCreatedAtMillis(context.loop().wallMillis())
+        .setIdempotencyKey(wanted.getIdempotencyKey())
+        .setFingerprint(fingerprint(wanted))
+        .setTitle(Ascii.truncate(sql, TITLE_CHARS, "…"));
+    drafts.add(ref);
+    CompletableFuture<Void> listed =
+        log.append(ref, draft)
+            .thenComposeAsync(
+                _ ->
+                    catalog.select(
+                        ref.getAccount(),
+                        wanted.getSelection(),
+                        page -> log.append(ref, JobCommand.newBuilder().setAdd(page))),
+                context.loop());
+    // A draft is no job yet, so a lost entry of one is only a refusal.
+    return Futures.unavailableIfLost(listed)
+        .thenComposeAsync(
+            _ -> log.append(ref, JobCommand.newBuilder().setOpen(true)), context.loop())
+        .whenCompleteAsync((_, _) -> drafts.remove(ref), context.loop())
+        .thenApply(_ -> {
+          resume(log.ledger());
+          return log.jobs()
+              .find(ref)
+              .or(() -> firstOf(log, wanted))
+              .orElseThrow(
+                  () -> Code.OVERLOADED.because("other jobs of the organization came first"));
+        });
+  }
+
+  private static ByteString fingerprint(NewJob wanted) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(wanted.toByteArray()).asBytes());
+  }
+
+  private CompletableFuture<JobRecord> cancel(JobRef ref) {
+    JobLog log = logOf(ref);
+    return read(ref, jobs -> jobs.require(ref))
+        .thenCompose(_ -> log.append(ref, JobCommand.newBuilder().setCancel(true)))
+        .thenComposeAsync(
+            _ ->
+                Futures.poll(
+                    context.loop(),
+                    CANCEL_POLL,
+                    CANCEL_PATIENCE,
+                    () -> log.jobs().find(ref).filter(it -> it.getStarted() > 0).isEmpty()),
+            context.loop())
+        .thenApply(_ -> log.jobs().require(ref));
+  }
+
+  private CompletableFuture<JobRecord> retry(JobRef ref) {
+    JobLog log = logOf(ref);
+    return read(ref, jobs -> jobs.require(ref))
+        .thenCompose(job -> {
+          throwIf(JobRules.refusalOfRetry(job, log.jobs().ofAccount(ref.getAccount())));
+          return log.append(ref, JobCommand.newBuilder().setRetry(job.getRound() + 1))
+              .thenApplyAsync(
+                  _ -> {
+                    resume(log.ledger());
+                    JobRecord after = log.jobs().require(ref);
+                    if (after.getRound() == job.getRound()) {
+                      throw Code.CONFLICT.because("other jobs of the organization came first");
+                    }
+                    return after;
+                  },
+                  context.loop());
+        });
+  }
+
+  private CompletableFuture<JobTargets> results(ResultsQuery query) {
+    StoredJobs jobs = logOf(query.getRef()).jobs();
+    return read(query.getRef(), _ -> jobs.require(query.getRef()))
+        .thenCompose(job -> context.offload(() -> jobs.results(job, query)))
+        .thenApply(page -> ifKept(jobs, query.getRef(), page));
+  }
+
+  private CompletableFuture<StmtResult> reduce(ReduceQuery query) {
+    StoredJobs jobs = logOf(query.getRef()).jobs();
+    return read(query.getRef(), _ -> jobs.require(query.getRef()))
+        .thenCompose(job -> {
+          if (!job.getTerms().getReadOnly()) {
+            throw Code.BAD_REQUEST.because("only a read-only job has rows to reduce");
+          }
+          if (job.getStatus() == JobStatus.RUNNING) {
+            throw Code.CONFLICT.because("the job is still running");
+          }
+          return reducer.run(jobs, job, query.getSql());
+        })
+        .thenApply(rows -> ifKept(jobs, query.getRef(), rows));
+  }
+
+  /** What was read off the loop is whole only if the job has not been dropped meanwhile. */
+  private static <T> T ifKept(StoredJobs jobs, JobRef ref, T answer) {
+    var _ = jobs.require(ref);
+    return answer;
+  }
+
+  private <T> CompletableFuture<T> read(JobRef ref, Function<StoredJobs, T> read) {
+    LedgerShard ledger = ledgers.apply(ref.getLedgerShard());
+    return ledger.readLatest(() -> read.apply(ledger.jobs()));
+  }
+
+  private JobLog logOf(JobRef ref) {
+    return JobLog.of(ledgers.apply(ref.getLedgerShard()));
+  }
+
+  private static void throwIf(Optional<Failure> refusal) {
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.flotilla.host.job;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.wire.job.JobCommand;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.wire.job.JobScript;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTargets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.flotilla.fleet.NodeContext;
+import java.util.Optional;
+import dev.flotilla.wire.job.RunJob;
+import java.util.SequencedMap;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.job.StoredJobs;
+import dev.flotilla.wire.job.TargetState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Takes one round of a job to its end, from its ledger shard's leader. Each data shard gets one lot
+ * of targets at a time, so a slow or absent shard holds up no other.
+ *
+ * <p>A target is logged as started before it is sent, and stays so until its shard has said what
+ * became of it. A driver can therefore be lost at any point: its successor asks for the started
+ * targets again, and a database that has had the job says so.
+ */
+final class JobDriver {
+  private static final int LOT = 64;
+
+  /** Before a target or a shard that could not be reached is tried again. */
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** Added to a request's running time, for a lot's waits and its commits. */
+  private static final Duration SLACK = Duration.ofSeconds(10);
+
+  private static final class Lane {
+    final Deque<JobTarget> started = new ArrayDeque<>();
+    final Deque<JobTarget> waiting = new ArrayDeque<>();
+    boolean isBusy;
+  }
+
+  private final NodeContext context;
+  private final ShardClient shards;
+  private final JobCatalog catalog;
+  private final JobLog log;
+  private final JobRecord first;
+  private final JobScript script;
+
+  /** By data shard. One that has just had a lot comes last. */
+  private final SequencedMap<Integer, Lane> lanes = new LinkedHashMap<>();
+
+  /** The targets whose start is on its way to the log. */
+  private int starting;
+
+  private boolean hasFailed;
+
+  JobDriver(
+      NodeContext context, ShardClient shards, JobCatalog catalog, JobLog log, JobRecord job) {
+    this.context = context;
+    this.shards = shards;
+    this.catalog = catalog;
+    this.log = log;
+    this.first = job;
+    this.script = log.jobs().script(job.getRef());
+  }
+
+  void start() {
+    then(
+        context.offload(this::unsettled),
+        targets -> {
+          targets.forEach(this::enqueue);
+          dispatch();
+        });
+  }
+
+  /** False once it has stopped for good. A job that is still under way then needs a new driver. */
+  boolean isAlive() {
+    return job().isPresent();
+  }
+
+  private Optional<JobRecord> job() {
+    return hasFailed || !log.isCurrent()
+        ? Optional.empty()
+        : log.jobs().find(first.getRef()).filter(it -> it.getRound() == first.getRound());
+  }
+
+  private List<JobTarget> unsettled() {
+    List<JobTarget> targets = new ArrayList<>();
+    log.jobs()
+        .visit(
+            first,
+            "",
+            target -> {
+              if (!StoredJobs.isSettled(target)) {
+                targets.add(target.toBuilder().clearError().build());
+              }
+              return true;
+            });
+    return targets;
+  }
+
+  private void enqueue(JobTarget target) {
+    Lane lane = lanes.computeIfAbsent(target.getRoute().getShard(), _ -> new Lane());
+    (target.getState() == TargetState.STARTED ? lane.started : lane.waiting).addLast(target);
+  }
+
+  private void dispatch() {
+    JobRecord job = job().orElse(null);
+    if (job == null) {
+      return;
+    }
+    for (int shard : List.copyOf(lanes.keySet())) {
+      Lane lane = requireNonNull(lanes.get(shard));
+      if (lane.isBusy) {
+        continue;
+      }
+      List<JobTarget> lot = take(lane.started, LOT);
+      List<JobTarget> fresh =
+          take(lane.waiting, Math.min(LOT - lot.size(), JobRules.room(job) - starting));
+      lot.addAll(fresh);
+      if (!lot.isEmpty()) {
+        lane.isBusy = true;
+        lanes.putLast(shard, lane);
+        starting += fresh.size();
+        then(
+            append(fresh, JobCommand.newBuilder()::setStart),
+            _ -> {
+              starting -= fresh.size();
+              send(shard, lane, lot);
+            });
+      }
+    }
+  }
+
+  private static List<JobTarget> take(Deque<JobTarget> queue, long most) {
+    List<JobTarget> taken = new ArrayList<>();
+    while (taken.size() < most && !queue.isEmpty()) {
+      taken.add(queue.removeFirst().toBuilder().setState(TargetState.STARTED).build());
+    }
+    return taken;
+  }
+
+  private void send(int shard, Lane lane, List<JobTarget> lot) {
+    RunJob run =
+        RunJob.newBuilder()
+            .setRef(first.getRef())
+            .setShard(shard)
+            .setEra(shards.directory().era(shard))
+            .setTerms(first.getTerms())
+            .setScript(script)
+            .addAllTargets(lot)
+            .setFailuresToStop(JobRules.failuresToStop(job().orElseThrow()))
+            .build();
+    then(
+        shards
+            .call(shard, JobCalls.RUN, run, SLACK.plusMillis(context.limits().requestMillis()))
+            .thenApply(JobTargets::getTargetsList)
+            .thenCompose(this::located)
+            .exceptionally(_ -> lot),
+        outcomes -> settle(lane, outcomes));
+  }
+
+  private CompletableFuture<List<JobTarget>> located(List<JobTarget> outcomes) {
+    var each = outcomes.stream().map(this::located).toList();
+    return Futures.all(each).thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<JobTarget> located(JobTarget outcome) {
+    JobTarget target = outcome.toBuilder().clearAskCatalog().build();
+    return outcome.getAskCatalog()
+        ? catalog.locate(first.getRef().getAccount(), target).exceptionally(_ -> target)
+        : completedFuture(target);
+  }
+
+  private void settle(Lane lane, List<JobTarget> outcomes) {
+    List<JobTarget> known =
+        outcomes.stream().filter(it -> it.getState() != TargetState.STARTED).toList();
+    then(
+        known.isEmpty()
+            ? Futures.delay(context.loop(), PAUSE)
+            : append(known, JobCommand.newBuilder()::setSettle),
+        _ -> {
+          outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
+          lane.isBusy = false;
+          dispatch();
+        });
+  }
+
+  private CompletableFuture<Void> append(
+      List<JobTarget> targets, Function<JobTargets, JobCommand.Builder> command) {
+    return targets.isEmpty()
+        ? completedFuture(null)
+        : log.append(
+            first.getRef(), command.apply(JobTargets.newBuilder().addAllTargets(targets).build()));
+  }
+
+  private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
+    Futures.on(
+        context.loop(),
+        step,
+        result -> {
+          if (isAlive()) {
+            next.accept(result);
+          }
+        },
+        _ -> hasFailed = true);
+  }
+}

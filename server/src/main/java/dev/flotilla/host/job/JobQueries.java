@@ -1,0 +1,104 @@
+package dev.flotilla.host.job;
+
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.runtime.Buffer;
+import java.util.concurrent.CompletableFuture;
+import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.job.JobKeys;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.host.query.QueryGates;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.job.RunJob;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * Hands jobs' pipelines to this host's own databases. To the host it is one more edge, whose
+ * clients never hang up. Use it on the loop only.
+ */
+final class JobQueries implements EdgeInquiries.Edge {
+  private final NodeContext context;
+  private final QueryGates gates;
+  private final long edge;
+  private long sent;
+
+  JobQueries(NodeContext context, QueryGates gates) {
+    this.context = context;
+    this.gates = gates;
+    this.edge = context.random().nextLong();
+  }
+
+  /** How many queries the host has had from real edges. */
+  long ofClients() {
+    return gates.arrivals() - sent;
+  }
+
+  /** Gives the encoded answer. */
+  CompletableFuture<Buffer> send(RunJob job, Route route, Buffer requests) {
+    CompletableFuture<Buffer> result = new CompletableFuture<>();
+    QueryCall call =
+        new QueryCall() {
+          @Override
+          public void succeed(Buffer answer) {
+            result.complete(answer.take());
+          }
+
+          @Override
+          public void fail(Failure failure) {
+            result.completeExceptionally(failure);
+          }
+        };
+    call.route = route;
+    call.era = job.getEra();
+    call.grant =
+        Grant.newBuilder()
+            .setAccount(job.getRef().getAccount())
+            .setReadOnly(job.getTerms().getReadOnly())
+            .build();
+    call.requests = requests;
+    call.edge = edge;
+    call.edgeNode = context.name();
+    call.attempt = ++sent;
+    if (JobRules.isMigration(job.getTerms())) {
+      call.idempotencyKey = JobKeys.ofCommit(job.getRef().getId());
+    }
+    gates.handle(call);
+    return result;
+  }
+
+  @Override
+  public boolean hasMade(Attempt attempt) {
+    return attempt.getEdge() == edge;
+  }
+
+  @Override
+  public boolean awaits(Attempt attempt) {
+    return hasMade(attempt);
+  }
+
+  @Override
+  public boolean knows(Attempt attempt) {
+    return hasMade(attempt);
+  }
+
+  @Override
+  public boolean isUnsure(Attempt attempt) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<?> checkClient(Attempt attempt) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public boolean isRevoked(Attempt attempt) {
+    return false;
+  }
+
+  @Override
+  public void onHeavy(Attempt attempt) {}
+}

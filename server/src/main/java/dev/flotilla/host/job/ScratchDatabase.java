@@ -1,0 +1,113 @@
+package dev.flotilla.host.job;
+
+import dev.flotilla.sql.connection.Backing;
+import java.util.HashMap;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.sql.resource.StagedPages;
+import dev.flotilla.object.TurnRunners;
+import static java.util.Objects.requireNonNull;
+
+/** A database on the heap, which one session uses and nothing stores. */
+final class ScratchDatabase implements Backing {
+  private static final long MAX_BYTES = 96 << 20;
+  private static final byte[] ZEROS = new byte[PAGE_BYTES];
+
+  private final long account;
+  private final LongSupplier contentIds;
+  private final TurnRunners.Pace pace;
+  private final Map<Integer, byte[]> pages = new HashMap<>();
+  private SchemaMemo schema = new SchemaMemo();
+  private long contentId;
+  private int pageCount;
+
+  /** {@code contentIds} gives ids that no content on this node has had. */
+  ScratchDatabase(long account, LongSupplier contentIds, TurnRunners.Pace pace) {
+    this.account = account;
+    this.contentIds = contentIds;
+    this.pace = pace;
+    this.contentId = contentIds.getAsLong();
+  }
+
+  @Override
+  public long account() {
+    return account;
+  }
+
+  @Override
+  public void beginRead() {}
+
+  @Override
+  public long contentId() {
+    return contentId;
+  }
+
+  @Override
+  public SchemaMemo schema() {
+    return schema;
+  }
+
+  @Override
+  public int pageCount() {
+    return pageCount;
+  }
+
+  @Override
+  public void read(int page, MemorySegment memory, long offset) {
+    MemorySegment source = MemorySegment.ofArray(pages.getOrDefault(page, ZEROS));
+    MemorySegment.copy(source, 0, memory, offset, PAGE_BYTES);
+  }
+
+  @Override
+  public void endRead() {}
+
+  @Override
+  public Backing.Lock beginWrite() {
+    return Backing.Lock.GRANTED;
+  }
+
+  @Override
+  public void commit(StagedPages written, int count, long rowsWritten, boolean schemaChanged) {
+    for (int page = written.after(0); page != StagedPages.NONE; page = written.after(page)) {
+      pages.put(page, requireNonNull(written.get(page)));
+    }
+    pageCount = count;
+    contentId = contentIds.getAsLong();
+    schema = schemaChanged ? new SchemaMemo() : schema;
+  }
+
+  @Override
+  public void endWrite() {}
+
+  @Override
+  public @Nullable Restriction restriction() {
+    return null;
+  }
+
+  @Override
+  public long deleteCeiling(long pagesInUse) {
+    return pagesInUse;
+  }
+
+  @Override
+  public void liftDeleteCeiling() {}
+
+  @Override
+  public boolean areWritesBlocked() {
+    return false;
+  }
+
+  @Override
+  public long sizeLimitBytes() {
+    return MAX_BYTES;
+  }
+
+  @Override
+  public void onProgress() {
+    pace.onProgress();
+  }
+}

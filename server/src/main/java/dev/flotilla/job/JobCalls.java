@@ -1,0 +1,48 @@
+package dev.flotilla.job;
+
+import dev.flotilla.wire.job.JobList;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.wire.job.ReduceQuery;
+import dev.flotilla.wire.job.ResultsQuery;
+import dev.flotilla.wire.job.RunJob;
+import dev.flotilla.wire.hrana.StmtResult;
+
+/** The calls about jobs. The leader of the account's ledger shard serves all but {@link #RUN}. */
+public final class JobCalls {
+  public static final Method<NewJob, JobRecord> CREATE =
+      new Method<>(800, "job.create", Lane.REQUEST, NewJob.parser(), JobRecord.parser());
+
+  /** The account's jobs, newest first. It ignores the id. */
+  public static final Method<JobRef, JobList> LIST =
+      new Method<>(801, "job.list", Lane.REQUEST, JobRef.parser(), JobList.parser());
+
+  public static final Method<JobRef, JobRecord> GET =
+      new Method<>(802, "job.get", Lane.REQUEST, JobRef.parser(), JobRecord.parser());
+
+  public static final Method<ResultsQuery, JobTargets> RESULTS =
+      new Method<>(803, "job.results", Lane.BULK, ResultsQuery.parser(), JobTargets.parser());
+
+  public static final Method<JobRef, JobRecord> CANCEL =
+      new Method<>(804, "job.cancel", Lane.REQUEST, JobRef.parser(), JobRecord.parser());
+
+  public static final Method<JobRef, JobRecord> RETRY =
+      new Method<>(805, "job.retry", Lane.REQUEST, JobRef.parser(), JobRecord.parser());
+
+  public static final Method<ReduceQuery, StmtResult> REDUCE =
+      new Method<>(806, "job.reduce", Lane.BULK, ReduceQuery.parser(), StmtResult.parser());
+
+  /**
+   * To a data shard. It can be repeated. Each target comes back in its new state: {@code WAITING}
+   * if it was not reached and is unchanged, and {@code STARTED} if it must be asked for again, at
+   * the route that it now has.
+   */
+  public static final Method<RunJob, JobTargets> RUN =
+      new Method<>(807, "job.run", Lane.BULK, RunJob.parser(), JobTargets.parser());
+
+  private JobCalls() {}
+}

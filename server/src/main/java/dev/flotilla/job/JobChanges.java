@@ -1,0 +1,147 @@
+package dev.flotilla.job;
+
+import dev.flotilla.storage.Batch;
+import dev.flotilla.wire.job.JobCommand;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.wire.job.JobStatus;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.storage.Key;
+import java.util.List;
+import dev.flotilla.wire.job.TargetState;
+import static dev.flotilla.storage.Space.STATE;
+
+/**
+ * How each log entry changes a ledger shard's jobs. An entry that no longer fits its job's state
+ * changes nothing, so a leader need not know what is ahead of its own entries in the log.
+ */
+public record JobChanges(StoredJobs jobs) {
+  public void apply(JobCommand command, Batch batch) {
+    JobRef ref = command.getRef();
+    if (command.hasDraft()) {
+      byte[] script = command.getDraft().getScript().toByteArray();
+      batch.put(STATE, jobs.key(StoredJobs.SCRIPT, ref).bytes(), script);
+      store(command.getDraft().getJob().toBuilder(), batch);
+      return;
+    }
+    JobRecord job = jobs.find(ref).orElse(null);
+    if (job == null) {
+      return;
+    }
+    if (job.getStatus() == JobStatus.DRAFT) {
+      applyToDraft(job, command, batch);
+      return;
+    }
+    JobRecord.Builder after = job.toBuilder();
+    switch (command.getKindCase()) {
+      case START -> command.getStart().getTargetsList().forEach(it -> start(after, it, batch));
+      case SETTLE -> command.getSettle().getTargetsList().forEach(it -> settle(after, it, batch));
+      case CANCEL -> {
+        if (job.getStatus() == JobStatus.RUNNING) {
+          after.setStatus(JobStatus.CANCELLED);
+        }
+      }
+      case RETRY -> {
+        if (command.getRetry() == job.getRound() + 1
+            && JobRules.refusalOfRetry(job, jobs.ofAccount(ref.getAccount())).isEmpty()) {
+          after.setStatus(JobStatus.RUNNING).setRound(command.getRetry());
+          after.clearFailed().setDoneBeforeRound(job.getDone());
+        }
+      }
+      case DRAFT, ADD, OPEN, DROP_DRAFT -> {}
+      case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
+    }
+    store(after, batch);
+  }
+
+  private void applyToDraft(JobRecord draft, JobCommand command, Batch batch) {
+    if (command.hasAdd()) {
+      JobRecord.Builder after = draft.toBuilder();
+      command.getAdd().getTargetsList().forEach(it -> put(after, it.toBuilder(), batch));
+      store(after.setTotal(draft.getTotal() + command.getAdd().getTargetsCount()), batch);
+    } else if (command.hasOpen()) {
+      open(draft, batch);
+    } else if (command.hasDropDraft()) {
+      drop(draft.getRef(), batch);
+    }
+  }
+
+  private void open(JobRecord draft, Batch batch) {
+    long account = draft.getRef().getAccount();
+    List<JobRecord> earlier = jobs.ofAccount(account);
+    if (jobs.withKey(account, draft.getIdempotencyKey()).isPresent()
+        || JobRules.refusalOfNew(draft.getTerms(), earlier).isPresent()) {
+      drop(draft.getRef(), batch);
+      return;
+    }
+    long number = earlier.isEmpty() ? 1 : earlier.getFirst().getNumber() + 1;
+    store(draft.toBuilder().setStatus(JobStatus.RUNNING).setNumber(number), batch);
+    dropOldest(earlier, batch);
+  }
+
+  /** No job outlives a later one, so counting a job's successors in the store misses none. */
+  private void dropOldest(List<JobRecord> newestFirst, Batch batch) {
+    int count = newestFirst.size();
+    long rowBytes = newestFirst.stream().mapToLong(JobRecord::getRowBytes).sum();
+    for (JobRecord oldest : newestFirst.reversed()) {
+      boolean fits = count < JobRules.KEPT_JOBS && rowBytes <= JobRules.KEPT_ROW_BYTES;
+      if (fits || oldest.getStatus() == JobStatus.RUNNING) {
+        return;
+      }
+      drop(oldest.getRef(), batch);
+      count--;
+      rowBytes -= oldest.getRowBytes();
+    }
+  }
+
+  private void start(JobRecord.Builder job, JobTarget target, Batch batch) {
+    if (JobRules.failuresToStop(job) > 0 && stateOf(job, target) == TargetState.WAITING) {
+      job.setStarted(job.getStarted() + 1);
+      put(job, target.toBuilder().setState(TargetState.STARTED), batch);
+    }
+  }
+
+  private void settle(JobRecord.Builder job, JobTarget outcome, Batch batch) {
+    if (stateOf(job, outcome) != TargetState.STARTED) {
+      return;
+    }
+    switch (outcome.getState()) {
+      case DONE -> job.setDone(job.getDone() + 1);
+      case FAILED -> job.setFailed(job.getFailed() + 1);
+      case SKIPPED -> job.setSkipped(job.getSkipped() + 1);
+      case WAITING -> {}
+      case STARTED, UNRECOGNIZED -> throw new IllegalStateException("a target has no outcome");
+    }
+    job.setStarted(job.getStarted() - 1).setRowBytes(job.getRowBytes() + outcome.getRows().size());
+    put(job, outcome.toBuilder(), batch);
+  }
+
+  private TargetState stateOf(JobRecord.Builder job, JobTarget target) {
+    return JobRules.stateOf(jobs.target(job.getRef(), target.getName()), job);
+  }
+
+  private void put(JobRecord.Builder job, JobTarget.Builder target, Batch batch) {
+    byte[] key = jobs.key(StoredJobs.TARGET, job.getRef()).text(target.getName()).bytes();
+    batch.put(STATE, key, target.setRound(job.getRound()).build().toByteArray());
+  }
+
+  private void store(JobRecord.Builder job, Batch batch) {
+    JobRef ref = job.getRef();
+    job.setStatus(JobRules.statusOf(job));
+    batch.put(STATE, jobs.key(StoredJobs.JOB, ref).bytes(), job.build().toByteArray());
+    byte[] active = jobs.key(StoredJobs.ACTIVE, ref).bytes();
+    if (job.getStatus() == JobStatus.DRAFT || JobRules.isUnderWay(job)) {
+      batch.put(STATE, active, ref.toByteArray());
+    } else {
+      batch.delete(STATE, active);
+    }
+  }
+
+  private void drop(JobRef ref, Batch batch) {
+    for (char kind : List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT)) {
+      batch.delete(STATE, jobs.key(kind, ref).bytes());
+    }
+    byte[] targets = jobs.key(StoredJobs.TARGET, ref).bytes();
+    batch.deleteRange(STATE, targets, Key.after(targets));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.flotilla.job;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Comparator;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.wire.job.JobScript;
+import dev.flotilla.wire.job.JobStatus;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.storage.Key;
+import java.util.List;
+import java.util.Optional;
+import com.google.protobuf.Parser;
+import java.util.function.Predicate;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.job.ResultsQuery;
+import dev.flotilla.wire.job.TargetState;
+import dev.flotilla.storage.View;
+import static java.util.Objects.requireNonNull;
+import static dev.flotilla.storage.Space.STATE;
+
+/**
+ * Reads a ledger shard's jobs, on any thread. After the shard's number and a {@code J}, the keys
+ * are:
+ *
+ * <pre>
+ * a account id        the JobRef of a draft, or of a job that is under way
+ * j account id        JobRecord
+ * s account id        JobScript
+ * t account id name   JobTarget
+ * </pre>
+ */
+public record StoredJobs(View store, int shard) {
+  static final char ACTIVE = 'a';
+  static final char JOB = 'j';
+  static final char SCRIPT = 's';
+  static final char TARGET = 't';
+
+  private static final int PAGE_BYTES = 2 << 20;
+
+  Key key(char kind, JobRef ref) {
+    return prefix(kind).int64(ref.getAccount()).int64(ref.getId());
+  }
+
+  private Key prefix(char kind) {
+    return new Key().int32(shard).tag('J').tag(kind);
+  }
+
+  /** It may be a draft. */
+  public Optional<JobRecord> find(JobRef ref) {
+    return Optional.ofNullable(
+        Records.get(store, STATE, key(JOB, ref).bytes(), JobRecord.parser()));
+  }
+
+  /** Throws {@code NOT_FOUND} unless the account has such a job. */
+  public JobRecord require(JobRef ref) {
+    return find(ref).filter(it -> it.getStatus() != JobStatus.DRAFT).orElseThrow(JobKeys::notFound);
+  }
+
+  public JobScript script(JobRef ref) {
+    return requireNonNull(Records.get(store, STATE, key(SCRIPT, ref).bytes(), JobScript.parser()));
+  }
+
+  /** Newest first, and without drafts. */
+  public List<JobRecord> ofAccount(long account) {
+    return all(prefix(JOB).int64(account), JobRecord.parser()).stream()
+        .filter(it -> it.getStatus() != JobStatus.DRAFT)
+        .sorted(Comparator.comparingLong(JobRecord::getNumber).reversed())
+        .toList();
+  }
+
+  public Optional<JobRecord> withKey(long account, String idempotencyKey) {
+    return idempotencyKey.isEmpty()
+        ? Optional.empty()
+        : ofAccount(account).stream()
+            .filter(it -> it.getIdempotencyKey().equals(idempotencyKey))
+            .findFirst();
+  }
+
+  /** The drafts, and the jobs that are under way. */
+  public List<JobRef> active() {
+    return all(prefix(ACTIVE), JobRef.parser());
+  }
+
+  JobTarget target(JobRef ref, String name) {
+    return requireNonNull(
+        Records.get(store, STATE, key(TARGET, ref).text(name).bytes(), JobTarget.parser()));
+  }
+
+  /** Gives the targets after a name, in order of name, for as long as the visitor returns true. */
+  public void visit(JobRecord job, String afterName, Predicate<JobTarget> visitor) {
+    byte[] from = Key.next(key(TARGET, job.getRef()).text(afterName).bytes());
+    byte[] until = Key.after(key(TARGET, job.getRef()).bytes());
+    try (View.Scan scan = store.stream(STATE, from, until)) {
+      boolean wantsMore = true;
+      while (wantsMore && scan.next()) {
+        JobTarget stored = Records.parse(JobTarget.parser(), scan.value());
+        wantsMore =
+            visitor.test(stored.toBuilder().setState(JobRules.stateOf(stored, job)).build());
+      }
+    }
+  }
+
+  /** One page of the targets that have an outcome. It may read all of them. */
+  public JobTargets results(JobRecord job, ResultsQuery query) {
+    JobTargets.Builder page = JobTargets.newBuilder();
+    AtomicLong bytes = new AtomicLong();
+    visit(
+        job,
+        query.getAfterName(),
+        target -> {
+          if (!isSettled(target) || (query.hasState() && query.getState() != target.getState())) {
+            return true;
+          }
+          if (page.getTargetsCount() == query.getLimit() || bytes.get() > PAGE_BYTES) {
+            page.setNext(page.getTargets(page.getTargetsCount() - 1).getName());
+            return false;
+          }
+          page.addTargets(target);
+          bytes.addAndGet(target.getSerializedSize());
+          return true;
+        });
+    return page.build();
+  }
+
+  public static boolean isSettled(JobTarget target) {
+    return target.getState() != TargetState.WAITING && target.getState() != TargetState.STARTED;
+  }
+
+  private <T> List<T> all(Key prefix, Parser<T> parser) {
+    List<T> records = new ArrayList<>();
+    try (View.Scan scan = store.scanPrefix(STATE, prefix.bytes())) {
+      while (scan.next()) {
+        records.add(Records.parse(parser, scan.value()));
+      }
+    }
+    return records;
+  }
+}
