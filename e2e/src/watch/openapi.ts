@@ -7,6 +7,7 @@ import { before, describe, it } from "node:test";
 import { parse } from "yaml";
 import { ok } from "../support/http.js";
 import { Account } from "../support/account.js";
+import { runJob } from "../support/jobs.js";
 import { cluster } from "./cluster.js";
 
 type Content = Record<string, { schema?: object; example?: unknown }>;
@@ -61,6 +62,8 @@ function resolve(node: unknown): unknown {
 
 let acme: Account;
 let stranger: Account;
+/** The values that no example can know. */
+let assigned: Record<string, string>;
 
 async function tokenOf(account: Account, operation: Operation): Promise<string> {
   const [kind] = Object.keys(operation.security[0] ?? {});
@@ -84,7 +87,7 @@ async function check(operation: (typeof operations)[number], status: string, cha
   let path = operation.path;
   const query = new URLSearchParams();
   for (const parameter of operation.parameters ?? []) {
-    const value = changes.parameters?.[parameter.name] ?? parameter.example?.toString();
+    const value = changes.parameters?.[parameter.name] ?? assigned[parameter.name] ?? parameter.example?.toString();
     if (parameter.in === "path") {
       path = path.replace(`{${parameter.name}}`, value ?? "");
     } else if (value !== undefined) {
@@ -162,6 +165,8 @@ describe("the OpenAPI file", () => {
     });
     acme = new Account(cluster, "acme", ok(made).api_token);
     await acme.create("shop", "CREATE TABLE orders (id INTEGER PRIMARY KEY)");
+    const job = await runJob(acme, { select: {}, sql: "SELECT 1 AS n", read_only: true });
+    assigned = { job: job.id };
     await acme.create("imported");
     stranger = await cluster.newAccount();
   });

@@ -1306,6 +1306,213 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/organizations/{org}/jobs:
+    post:
+      operationId: createJob
+      summary: Run one script on many databases
+      description: On each database it is one transaction, which is applied exactly once.
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [select, sql]
+              properties:
+                select:
+                  type: object
+                  description: A database must match every field. An empty object selects all.
+                  properties:
+                    group: { type: string }
+                    prefix: { type: string }
+                    names: { type: array, items: { type: string } }
+                sql: { type: string }
+                read_only: { type: boolean, description: "Keep the last statement's rows." }
+                if_user_version: { type: integer, minimum: 0, description: Skip the others. }
+                dry_run: { type: boolean, description: Roll every transaction back. }
+                canary: { type: integer, minimum: 0, description: So many must succeed first. }
+                max_failures: { type: integer, minimum: 0, description: "By default, any number." }
+            example: { select: { prefix: shop }, sql: SELECT 1 AS n, read_only: true }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobAnswer" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: listJobs
+      summary: List the latest jobs, newest first
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs: { type: array, items: { $ref: "#/components/schemas/Job" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/jobs/{job}:
+    get:
+      operationId: getJob
+      summary: Show how far a job has come
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/job" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobAnswer" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/jobs/{job}/results:
+    get:
+      operationId: listJobResults
+      summary: List what became of each database, in order of name
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/job" }
+        - { name: status, in: query, schema: { type: string, enum: [done, failed, skipped] } }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 50 }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, next_cursor]
+                properties:
+                  next_cursor: { type: [string, "null"] }
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [database, status]
+                      properties:
+                        database: { type: string }
+                        status: { type: string, enum: [done, failed, skipped] }
+                        error: { type: string }
+                        code: { type: string }
+                        columns: { type: array, items: { type: string } }
+                        rows:
+                          type: array
+                          items: { type: array, items: { $ref: "#/components/schemas/Value" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/jobs/{job}/reduce:
+    post:
+      operationId: reduceJob
+      summary: Query the table `results` of a read-only job's rows
+      description: Its first column is `database`. A job that still runs gives 409.
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/job" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sql]
+              properties:
+                sql: { type: string }
+            example: { sql: SELECT sum(n) FROM results }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [columns, rows]
+                properties:
+                  columns: { type: array, items: { type: string } }
+                  rows:
+                    type: array
+                    items: { type: array, items: { $ref: "#/components/schemas/Value" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/jobs/{job}/cancel:
+    post:
+      operationId: cancelJob
+      summary: Start it on no more databases
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/job" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobAnswer" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/jobs/{job}/retry:
+    post:
+      operationId: retryJob
+      summary: Run it on the databases that failed or were not reached
+      description: A job that still runs gives 409.
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/job" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobAnswer" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /db/{org}/{name}/v1/upload:
     post:
       operationId: upload
@@ -1648,6 +1855,12 @@ components:
       description: never, or a duration such as 2w1d30m.
       schema: { type: string }
       example: 1h
+    job:
+      name: job
+      in: path
+      required: true
+      schema: { type: string }
+      example: 5f0c1e9a7b3d2468
     key:
       name: Idempotency-Key
       in: header
@@ -2185,6 +2398,30 @@ components:
         type: { type: string, enum: ["null", integer, float, text, blob] }
         value: { type: [string, number] }
         base64: { type: string }
+    JobAnswer:
+      type: object
+      required: [job]
+      properties:
+        job: { $ref: "#/components/schemas/Job" }
+    Job:
+      type: object
+      required: [id, status, total, done, failed, skipped, under_way, title, created_at]
+      properties:
+        id: { type: string }
+        status: { type: string, enum: [running, done, stopped, cancelled] }
+        total: { type: integer }
+        done: { type: integer }
+        failed: { type: integer }
+        skipped: { type: integer }
+        under_way: { type: integer, description: Databases whose outcome is not known yet. }
+        title: { type: string, description: The start of its script. }
+        created_at: { type: string, format: date-time }
+        retries: { type: integer }
+        read_only: { type: boolean }
+        dry_run: { type: boolean }
+        canary: { type: integer }
+        if_user_version: { type: [integer, "null"] }
+        max_failures: { type: [integer, "null"] }
     Move:
       type: object
       required: [id, shard, moving_to, called_off]

@@ -125,7 +125,7 @@ class ArchitectureTest {
             List.of("host.services"),
             List.of("host.usage"),
             List.of("host.query"),
- List.of("host.job")));
+            List.of("host.job")));
   }
 
   @Test

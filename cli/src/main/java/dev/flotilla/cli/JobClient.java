@@ -1,21 +1,21 @@
 package dev.flotilla.cli;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.function.Function;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Stopwatch;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.flotilla.client.Result;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
 import dev.flotilla.client.Reply;
+import dev.flotilla.client.Result;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One job, as the commands follow and show it. */
 record JobClient(Target target, ManagementClient api, String id) {
@@ -79,7 +79,8 @@ record JobClient(Target target, ManagementClient api, String id) {
 
   String describe(JsonNode job) {
     String kind = job.path("dry_run").asBoolean() ? "Dry run" : "Job";
-    String summary = "%s %s is %s: %s.".formatted(kind, id, job.path("status").asText(), counts(job));
+    String summary =
+        "%s %s is %s: %s.".formatted(kind, id, job.path("status").asText(), counts(job));
     if (job.path("failed").asLong() == 0) {
       return summary;
     }

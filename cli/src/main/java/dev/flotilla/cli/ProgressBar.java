@@ -9,9 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Shows on standard error how a task is going: in place on a terminal, else a line at times.
- */
+/** Shows on standard error how a task is going: in place on a terminal, else a line at times. */
 final class ProgressBar implements AutoCloseable {
   private static final String CLEAR_LINE = "\r\033[K";
   private static final Duration TERMINAL_PERIOD = Duration.ofMillis(200);

@@ -1,10 +1,5 @@
 package dev.flotilla.host;
 
-import dev.flotilla.job.JobCalls;
-import dev.flotilla.host.job.JobDesk;
-import dev.flotilla.host.job.JobRunner;
-import dev.flotilla.host.job.Reducer;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
@@ -17,12 +12,16 @@ import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
+import dev.flotilla.host.job.JobDesk;
+import dev.flotilla.host.job.JobRunner;
+import dev.flotilla.host.job.Reducer;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.read.ReadHost;
 import dev.flotilla.host.read.Readers;
 import dev.flotilla.host.services.Services;
+import dev.flotilla.job.JobCalls;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.TurnRunners;
@@ -222,7 +221,8 @@ public final class Host {
   private void serve(Network network) {
     HostPolls.serve(context, this::summary, replicas::sightings);
     jobs.serve(network);
-    network.serve(JobCalls.RUN, (_, job) -> jobRunner.run(leader(job.getShard(), job.getEra()), job));
+    network.serve(
+        JobCalls.RUN, (_, job) -> jobRunner.run(leader(job.getShard(), job.getEra()), job));
     network.serve(
         FleetCalls.HAND_OFF_STREAMS,
         (_, handed) -> {

@@ -211,7 +211,9 @@ final class JsonResults {
     out.put(DURATION).real(Double.longBitsToDouble(duration)).put('}');
   }
 
-  /** Takes a reader that is open on a {@code StmtResult}, and writes no brackets around its rows. */
+  /**
+   * Takes a reader that is open on a {@code StmtResult}, and writes no brackets around its rows.
+   */
   void rows(WireReader fields) {
     for (int index = 0; fields.next(StmtResult.ROWS_FIELD_NUMBER); index++) {
       out.element(index);

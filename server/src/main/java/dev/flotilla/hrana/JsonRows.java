@@ -1,8 +1,8 @@
 package dev.flotilla.hrana;
 
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.runtime.WireReader;
+import dev.flotilla.wire.hrana.StmtResult;
 
 /** A statement's rows as Hrana's JSON spells them, for answers that are not Hrana's. */
 public final class JsonRows {

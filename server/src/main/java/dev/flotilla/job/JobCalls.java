@@ -1,16 +1,16 @@
 package dev.flotilla.job;
 
+import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobList;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.transport.Method.Lane;
-import dev.flotilla.transport.Method;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.RunJob;
-import dev.flotilla.wire.hrana.StmtResult;
 
 /** The calls about jobs. The leader of the account's ledger shard serves all but {@link #RUN}. */
 public final class JobCalls {

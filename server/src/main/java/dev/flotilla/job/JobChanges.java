@@ -1,15 +1,16 @@
 package dev.flotilla.job;
 
+import static dev.flotilla.storage.Space.STATE;
+
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.storage.Key;
-import java.util.List;
 import dev.flotilla.wire.job.TargetState;
-import static dev.flotilla.storage.Space.STATE;
+import java.util.List;
 
 /**
  * How each log entry changes a ledger shard's jobs. An entry that no longer fits its job's state

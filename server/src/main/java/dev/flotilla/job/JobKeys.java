@@ -1,7 +1,7 @@
 package dev.flotilla.job;
 
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 

@@ -1,20 +1,20 @@
 package dev.flotilla.job;
 
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRecordOrBuilder;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTerms;
+import dev.flotilla.wire.job.TargetState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import dev.flotilla.wire.job.TargetState;
 
 /**
- * What a job may do next, and which jobs an account may have. Replicas apply entries by these rules,
- * so a change of one needs a new format.
+ * What a job may do next, and which jobs an account may have. Replicas apply entries by these
+ * rules, so a change of one needs a new format.
  */
 public final class JobRules {
   /**

@@ -1,9 +1,9 @@
 package dev.flotilla.job;
 
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.job.JobScript;
 import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.wire.job.JobScript;
 
 /** Splits a job's SQL into statements. */
 public final class JobScripts {
@@ -16,7 +16,8 @@ public final class JobScripts {
     SqlSplitter splitter = new SqlSplitter();
     JobScript script =
         JobScript.newBuilder()
-            .addAllStatements(splitter.feed(sql.startsWith(BYTE_ORDER_MARK) ? sql.substring(1) : sql))
+            .addAllStatements(
+                splitter.feed(sql.startsWith(BYTE_ORDER_MARK) ? sql.substring(1) : sql))
             .addAllStatements(splitter.finish())
             .build();
     if (script.getStatementsCount() == 0) {

@@ -1,25 +1,26 @@
 package dev.flotilla.job;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Comparator;
+import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Parser;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobScript;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.storage.Key;
-import java.util.List;
-import java.util.Optional;
-import com.google.protobuf.Parser;
-import java.util.function.Predicate;
-import dev.flotilla.storage.Records;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.TargetState;
-import dev.flotilla.storage.View;
-import static java.util.Objects.requireNonNull;
-import static dev.flotilla.storage.Space.STATE;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Reads a ledger shard's jobs, on any thread. After the shard's number and a {@code J}, the keys

@@ -1,8 +1,5 @@
 package dev.flotilla.usage;
 
-import dev.flotilla.job.JobChanges;
-import dev.flotilla.job.StoredJobs;
-
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -10,6 +7,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.job.JobChanges;
+import dev.flotilla.job.StoredJobs;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;

@@ -1,7 +1,5 @@
 package dev.flotilla.edge.api;
 
-import dev.flotilla.edge.api.rest.JobApi;
-
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.hrana.HranaEndpoints;
@@ -9,6 +7,7 @@ import dev.flotilla.edge.api.hrana.QueryEndpoint;
 import dev.flotilla.edge.api.rest.AccountApi;
 import dev.flotilla.edge.api.rest.ApiTokenApi;
 import dev.flotilla.edge.api.rest.DatabaseApi;
+import dev.flotilla.edge.api.rest.JobApi;
 import dev.flotilla.edge.api.rest.MintApi;
 import dev.flotilla.edge.api.rest.MoveApi;
 import dev.flotilla.edge.api.rest.NodeApi;

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.manage;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 

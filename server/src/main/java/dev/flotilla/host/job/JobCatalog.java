@@ -1,22 +1,23 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.routing.DatabasePage;
-import java.time.Duration;
-import java.util.function.Function;
-import dev.flotilla.runtime.Futures;
-import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.wire.routing.ListDatabases;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.Selection;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.routing.ListDatabases;
+import java.time.Duration;
+import java.util.NavigableSet;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a job's targets at a routing replica, which needs no central region. */
 record JobCatalog(RoutingClient routing) {
@@ -59,7 +60,9 @@ record JobCatalog(RoutingClient routing) {
     return Futures.unavailableIfLost(routing.call(RoutingCalls.LIST, query, TIMEOUT));
   }
 
-  /** Text that sorts after every name below {@code name}. Names have no character above the tilde. */
+  /**
+   * Text that sorts after every name below {@code name}. Names have no character above the tilde.
+   */
   private static String justBefore(String name) {
     int last = name.length() - 1;
     return name.isEmpty() ? "" : name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';

@@ -1,40 +1,41 @@
 package dev.flotilla.host.job;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.base.Ascii;
-import com.google.protobuf.ByteString;
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.flotilla.runtime.Failure;
-import java.util.function.Function;
-import dev.flotilla.runtime.Futures;
-import java.util.HashMap;
-import java.util.HashSet;
 import com.google.common.hash.Hashing;
-import java.util.function.IntFunction;
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.job.StoredJobs;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Network;
+import dev.flotilla.usage.LedgerShard;
+import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobList;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
-import dev.flotilla.job.JobRules;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.usage.LedgerShard;
-import java.util.List;
-import java.util.Map;
-import dev.flotilla.transport.Network;
 import dev.flotilla.wire.job.NewJob;
-import dev.flotilla.fleet.NodeContext;
-import java.util.Optional;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
-import dev.flotilla.host.services.Services;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import dev.flotilla.shard.ShardClient;
-import dev.flotilla.wire.hrana.StmtResult;
-import dev.flotilla.job.StoredJobs;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Serves the calls about jobs, and keeps a driver for each job that is under way, on the ledger

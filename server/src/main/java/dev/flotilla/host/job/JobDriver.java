@@ -1,31 +1,32 @@
 package dev.flotilla.host.job;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.function.Function;
-import dev.flotilla.runtime.Futures;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.job.StoredJobs;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobRecord;
-import dev.flotilla.job.JobRules;
 import dev.flotilla.wire.job.JobScript;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.RunJob;
+import dev.flotilla.wire.job.TargetState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.flotilla.fleet.NodeContext;
 import java.util.Optional;
-import dev.flotilla.wire.job.RunJob;
 import java.util.SequencedMap;
-import dev.flotilla.shard.ShardClient;
-import dev.flotilla.job.StoredJobs;
-import dev.flotilla.wire.job.TargetState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Takes one round of a job to its end, from its ledger shard's leader. Each data shard gets one lot

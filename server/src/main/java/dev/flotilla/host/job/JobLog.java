@@ -1,12 +1,13 @@
 package dev.flotilla.host.job;
 
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.job.StoredJobs;
+import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobRef;
-import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.wire.usage.Report;
-import dev.flotilla.job.StoredJobs;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import java.util.concurrent.CompletableFuture;
 
 /** A ledger shard's jobs, as its leader reads and changes them in one term. */
 record JobLog(LedgerShard ledger, long term) {

@@ -1,15 +1,15 @@
 package dev.flotilla.host.job;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
-import java.util.function.LongSupplier;
-import dev.flotilla.runtime.Loop;
-import java.util.Map;
 import com.google.common.collect.Multiset;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * How many databases an account's jobs may have running on this host. The more queries the host

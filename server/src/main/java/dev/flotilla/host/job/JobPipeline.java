@@ -1,21 +1,14 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.wire.shard.Answer;
 import com.google.common.base.Ascii;
-import dev.flotilla.wire.hrana.BatchResult;
-import dev.flotilla.runtime.Buffer;
 import com.google.protobuf.ByteString;
-import java.util.Collections;
-import dev.flotilla.wire.hrana.Condition;
-import java.util.HashMap;
 import dev.flotilla.job.JobRules;
-import dev.flotilla.wire.job.JobScript;
-import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.JobTerms;
-import java.util.Map;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.BatchResult;
+import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.Step;
@@ -24,7 +17,14 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.job.JobScript;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTerms;
 import dev.flotilla.wire.job.TargetState;
+import dev.flotilla.wire.shard.Answer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * A job's script as one pipeline, and what its answer means. Each step runs only if the one before

@@ -1,19 +1,20 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.wire.shard.Attempt;
-import dev.flotilla.runtime.Buffer;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.shard.EdgeInquiries;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.wire.shard.Grant;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.job.JobKeys;
 import dev.flotilla.job.JobRules;
-import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.QueryCall;
-import dev.flotilla.host.query.QueryGates;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.RunJob;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.flotilla.wire.shard.Attempt;
+import dev.flotilla.wire.shard.Grant;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Hands jobs' pipelines to this host's own databases. To the host it is one more edge, whose

@@ -1,30 +1,31 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.object.DatabaseObject;
-import java.time.Duration;
-import dev.flotilla.shard.EdgeInquiries;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.shard.Forwarding;
-import dev.flotilla.runtime.Futures;
-import java.util.HashSet;
-import dev.flotilla.job.JobKeys;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.disk.Quarantine;
+import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.job.JobKeys;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.host.query.Leadership;
-import dev.flotilla.runtime.Loop;
-import dev.flotilla.fleet.NodeContext;
-import org.jspecify.annotations.Nullable;
-import dev.flotilla.host.disk.Quarantine;
-import dev.flotilla.host.query.QueryGates;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.RunJob;
-import java.util.Set;
 import dev.flotilla.wire.job.TargetState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs lots of a job's targets, on the shards that this host leads. Use it on the loop only. */
 public final class JobRunner {

@@ -1,20 +1,21 @@
 package dev.flotilla.host.job;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.HashSet;
-import dev.flotilla.wire.job.JobRecord;
-import java.util.function.LongSupplier;
-import dev.flotilla.runtime.Loop;
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.sql.pipeline.Session;
-import java.util.Set;
-import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.job.StoredJobs;
 import dev.flotilla.object.TurnRunners;
-import static java.util.Objects.requireNonNull;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.job.JobRecord;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 
 /** Runs a tenant's query over a job's rows, in the same sandbox as any other SQL. */
 public final class Reducer {

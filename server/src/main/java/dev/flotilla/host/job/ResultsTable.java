@@ -1,26 +1,28 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.wire.shard.Answer;
-import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ascii;
-import dev.flotilla.runtime.Buffer;
 import com.google.protobuf.ByteString;
+import dev.flotilla.job.StoredJobs;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.hrana.Col;
-import java.util.HashSet;
-import dev.flotilla.wire.job.JobRecord;
-import java.util.List;
-import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.storage.Records;
-import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.sql.pipeline.Session;
-import java.util.Set;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.Col;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
-import dev.flotilla.job.StoredJobs;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
-import static java.util.stream.Collectors.joining;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Grant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * The table {@code results} of a read-only job's rows. Databases may have given different columns,
@@ -114,7 +116,8 @@ final class ResultsTable {
     PipelineRequest.Builder pipeline = PipelineRequest.newBuilder();
     statements.forEach(it -> pipeline.addRequestsBuilder().getExecuteBuilder().setStmt(it));
     Buffer encoded = new Buffer();
-    session.start(Buffer.of(pipeline.build()), encoded, readOnly, deadlineNanos);
+    Grant grant = Grant.newBuilder().setReadOnly(readOnly).build();
+    session.start(Buffer.of(pipeline.build()), encoded, grant, deadlineNanos);
     try {
       var _ = session.advance(/* brief= */ false);
     } finally {

@@ -1,16 +1,17 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.sql.connection.Backing;
-import java.util.HashMap;
-import java.util.function.LongSupplier;
-import java.util.Map;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
-import dev.flotilla.sql.resource.Restriction;
-import dev.flotilla.sql.connection.SchemaMemo;
-import dev.flotilla.sql.resource.StagedPages;
-import dev.flotilla.object.TurnRunners;
 import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.object.TurnRunners;
+import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.resource.StagedPages;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A database on the heap, which one session uses and nothing stores. */
 final class ScratchDatabase implements Backing {

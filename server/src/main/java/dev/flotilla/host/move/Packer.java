@@ -81,7 +81,7 @@ final class Packer {
                       .clearStagedHistoryBytes()
                       .clearRecent())
               .addAllJobs(record.getJobsList())
-.setWrites(record.getWrites())
+              .setWrites(record.getWrites())
               .setRowsWritten(record.getRowsWritten())
               .setRowsRead(record.getRowsRead()));
     }

@@ -1,6 +1,5 @@
 package dev.flotilla.host.query;
 
-
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 

@@ -1,8 +1,8 @@
 package dev.flotilla.host.state;
 
 import dev.flotilla.job.JobRules;
-import java.util.List;
 import dev.flotilla.wire.host.ObjectRecord;
+import java.util.List;
 
 /**
  * The migrations that a database has had. A mark is made by the migration's own commit, and is part

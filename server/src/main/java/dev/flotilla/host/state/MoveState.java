@@ -81,7 +81,7 @@ public record MoveState(View store, int shard, ShardState state) {
           .clearArrival()
           .setVolume(handover.getVolume())
           .addAllJobs(handover.getJobsList())
-.setWrites(handover.getWrites())
+          .setWrites(handover.getWrites())
           .setRowsWritten(handover.getRowsWritten())
           .setRowsRead(handover.getRowsRead());
       count(index, before.getDatabase(), handover.getVolume(), 1);

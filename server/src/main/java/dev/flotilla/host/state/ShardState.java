@@ -1,8 +1,7 @@
 package dev.flotilla.host.state;
 
-import dev.flotilla.job.JobKeys;
-
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.job.JobKeys;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.History;

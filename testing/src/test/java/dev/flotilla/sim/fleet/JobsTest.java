@@ -1,54 +1,54 @@
 package dev.flotilla.sim.fleet;
 
-import dev.flotilla.edge.query.Access;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import dev.flotilla.runtime.Buffer;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.Deadline;
-import java.time.Duration;
-import dev.flotilla.edge.Edge;
-import dev.flotilla.wire.shard.Grant;
-import java.util.stream.IntStream;
+import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.hrana.Typed;
 import dev.flotilla.job.JobCalls;
-import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.job.JobRules;
 import dev.flotilla.job.JobScripts;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.World;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTerms;
-import java.util.List;
-import com.google.protobuf.MessageLite;
-import dev.flotilla.transport.Method;
 import dev.flotilla.wire.job.NewJob;
-import java.util.Optional;
-import java.util.OptionalLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.flotilla.edge.query.Queries;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.RunJob;
-import dev.flotilla.fleet.Shards;
-import dev.flotilla.wire.hrana.Stmt;
-import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.TargetState;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
-import static java.time.Duration.ofMillis;
-
-import dev.flotilla.edge.manage.NewDatabases;
-import dev.flotilla.hrana.Typed;
-import dev.flotilla.sim.Machine;
-import dev.flotilla.sim.World;
-import dev.flotilla.wire.catalog.Account;
-import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.shard.Grant;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs over the databases of one account, on five hosts. Each database has a table of one row. */
 class JobsTest {
@@ -188,7 +188,8 @@ class JobsTest {
       world.runFor(ofSeconds(5));
     }
     world.await(NewDatabases.delete(edge(), account, name(1), ""));
-    databases.set(1, world.await(NewDatabases.create(edge(), account, NewDatabases.empty(name(1)))));
+    databases.set(
+        1, world.await(NewDatabases.create(edge(), account, NewDatabases.empty(name(1)))));
     sql(1, "CREATE TABLE t AS SELECT 0 AS n");
     run("CREATE TABLE gate (x)", PLAIN);
 
@@ -333,8 +334,14 @@ class JobsTest {
             0);
     Stmt statement = Stmt.newBuilder().setSql(text).setWantRows(true).build();
     Buffer requests = Typed.encode(List.of(Sql.chain(List.of(statement)), Sql.CLOSE));
-    Buffer answer = world.await(edge().queries().run(access, "", requests, Queries.THE_EDGE)).answer();
-    return Typed.answer(answer).getResults(0).getOk().getBatch().getResult().getStepResultsOrThrow(0);
+    Buffer answer =
+        world.await(edge().queries().run(access, "", requests, Queries.THE_EDGE)).answer();
+    return Typed.answer(answer)
+        .getResults(0)
+        .getOk()
+        .getBatch()
+        .getResult()
+        .getStepResultsOrThrow(0);
   }
 
   private static long number(StmtResult result) {

@@ -1,42 +1,42 @@
 package dev.flotilla.edge.api.rest;
 
-import dev.flotilla.edge.api.route.ApiCall;
-import dev.flotilla.edge.http.ApiJson;
+import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.edge.manage.Databases;
-import java.time.Duration;
+import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
+import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.api.route.Fields;
-import dev.flotilla.runtime.Futures;
+import dev.flotilla.edge.api.route.Routes;
+import dev.flotilla.edge.http.ApiJson;
+import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.locate.Names;
+import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Groups;
+import dev.flotilla.edge.manage.Management;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.job.JobKeys;
+import dev.flotilla.job.JobScripts;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Method;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
-import dev.flotilla.job.JobScripts;
 import dev.flotilla.wire.job.JobTerms;
-import java.util.List;
-import dev.flotilla.edge.manage.Management;
-import com.google.protobuf.MessageLite;
-import dev.flotilla.transport.Method;
-import dev.flotilla.edge.locate.Names;
 import dev.flotilla.wire.job.NewJob;
-import dev.flotilla.fleet.NodeContext;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.regex.Pattern;
 import dev.flotilla.wire.job.ReduceQuery;
-import dev.flotilla.edge.http.Response;
 import dev.flotilla.wire.job.ResultsQuery;
-import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.wire.job.Selection;
-import dev.flotilla.shard.ShardClient;
-import dev.flotilla.edge.api.route.Endpoint.Trait;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.Objects.requireNonNullElse;
-import static com.google.common.base.Strings.nullToEmpty;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An account's calls about its jobs. Each goes to its ledger shard, and none to the centre. */
 public final class JobApi {
@@ -101,7 +101,8 @@ public final class JobApi {
             .setIdempotencyKey(Databases.checkKey(call.request().idempotencyKey()))
             .build();
     String group = body.select().group();
-    CompletableFuture<?> checked = group == null ? completedFuture(null) : groups.get(account, group);
+    CompletableFuture<?> checked =
+        group == null ? completedFuture(null) : groups.get(account, group);
     return checked.thenCompose(_ -> change(account, JobCalls.CREATE, wanted));
   }
 

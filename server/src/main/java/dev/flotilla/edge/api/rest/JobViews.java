@@ -1,23 +1,23 @@
 package dev.flotilla.edge.api.rest;
 
-import dev.flotilla.edge.http.ApiJson;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Ascii;
-import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.hrana.Col;
+import com.google.common.base.Strings;
+import dev.flotilla.edge.http.ApiJson;
+import dev.flotilla.hrana.JsonRows;
 import dev.flotilla.job.JobKeys;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.Col;
+import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.JobTerms;
-import dev.flotilla.hrana.JsonRows;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
-import dev.flotilla.storage.Records;
-import dev.flotilla.wire.hrana.StmtResult;
-import java.util.stream.Stream;
-import com.google.common.base.Strings;
 import dev.flotilla.wire.job.TargetState;
+import java.util.stream.Stream;
 
 /** Jobs and their results, as JSON. */
 final class JobViews {

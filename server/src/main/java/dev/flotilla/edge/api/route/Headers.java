@@ -34,8 +34,8 @@ public final class Headers {
     ONLY_ON_READS.forEach(name -> refuse(request, name));
     if (!endpoint.is(Trait.KEYED) && !request.idempotencyKey().isEmpty()) {
       throw Code.BAD_REQUEST.because(
-          "the header Idempotency-Key is not supported here; only a query, a new job, and a database's"
-              + " create or delete can be repeated under a key");
+          "the header Idempotency-Key is not supported here; only a query, a new job, and a"
+              + " database's create or delete can be repeated under a key");
     }
   }
 
