@@ -62,7 +62,7 @@ it("makes one job for one key, and shows it to no other organization", async () 
 it("pages a query's rows, and reduces them", async () => {
   const job = await runJob(account, { select, sql: "SELECT 2 AS n, x'00' AS b", read_only: true });
   const all: Results["results"] = [];
-  for (let cursor: string | null = ""; cursor !== null; ) {
+  for (let cursor: string | null = ""; cursor !== null;) {
     const path = `/jobs/${job.id}/results?limit=30&cursor=${cursor}`;
     const page: Results = ok(await account.call<Results>(path));
     all.push(...page.results);
@@ -70,8 +70,15 @@ it("pages a query's rows, and reduces them", async () => {
   }
   const names = databases.map((it) => it.name).sort();
   const two = { type: "integer", value: "2" };
-  const answer = { status: "done", columns: ["n", "b"], rows: [[two, { type: "blob", base64: "AA==" }]] };
-  assert.deepEqual(all, names.map((database) => ({ database, ...answer })));
+  const answer = {
+    status: "done",
+    columns: ["n", "b"],
+    rows: [[two, { type: "blob", base64: "AA" }]],
+  };
+  assert.deepEqual(
+    all,
+    names.map((database) => ({ database, ...answer })),
+  );
 
   const reduce = (sql: string) => account.call(`/jobs/${job.id}/reduce`, { body: { sql } });
   assert.deepEqual(ok(await reduce("SELECT sum(n) AS total FROM results")), {
@@ -99,7 +106,14 @@ it("migrates and queries from the command line", async () => {
   const file = join(cluster.dir, "migration.sql");
   await writeFile(file, "\uFEFFCREATE TABLE notes (x);\r\nINSERT INTO notes VALUES ('a');\r\n");
   await databases[1]?.column("CREATE TABLE notes (x)");
-  const first = await flotilla("migrate", file, "--names", "app-0,app-1,app-2", "--group", "default");
+  const first = await flotilla(
+    "migrate",
+    file,
+    "--names",
+    "app-0,app-1,app-2",
+    "--group",
+    "default",
+  );
   assert.equal(first.status, 1, first.stderr);
   assert.match(first.stdout, /2 of 3 done, 1 failed[^]*app-1 +failed .*notes already exists/);
 

@@ -87,7 +87,10 @@ async function check(operation: (typeof operations)[number], status: string, cha
   let path = operation.path;
   const query = new URLSearchParams();
   for (const parameter of operation.parameters ?? []) {
-    const value = changes.parameters?.[parameter.name] ?? assigned[parameter.name] ?? parameter.example?.toString();
+    const value =
+      changes.parameters?.[parameter.name] ??
+      assigned[parameter.name] ??
+      parameter.example?.toString();
     if (parameter.in === "path") {
       path = path.replace(`{${parameter.name}}`, value ?? "");
     } else if (value !== undefined) {
