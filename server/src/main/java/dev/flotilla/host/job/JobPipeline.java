@@ -90,8 +90,10 @@ final class JobPipeline {
   /** The target in the state that an encoded {@link Answer} gives it. */
   JobTarget outcome(JobTarget target, Buffer answer) {
     if (answer.size() > MAX_ROW_BYTES && keepsRows) {
-      String reason = "a job keeps at most %s KiB of rows from one database";
-      return failed(target, "RESPONSE_TOO_LARGE", reason.formatted(MAX_ROW_BYTES >> 10));
+      return failed(
+          target,
+          "RESPONSE_TOO_LARGE",
+          "a job keeps at most %s KiB of rows from one database".formatted(MAX_ROW_BYTES >> 10));
     }
     StreamResult result = Records.parse(Answer.parser(), answer.toByteString()).getResults(0);
     if (result.hasError()) {
