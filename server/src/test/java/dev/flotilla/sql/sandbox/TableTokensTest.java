@@ -162,6 +162,20 @@ class TableTokensTest extends TableTokenFixture {
   }
 
   @Test
+  void noCascadeReachesAnotherTable() {
+    owner.run(
+        "CREATE TABLE tags (note REFERENCES notes ON DELETE SET NULL ON UPDATE CASCADE)",
+        "INSERT INTO tags VALUES (1)");
+    refuses(
+        token("notes:" + ALL_DATA + ",schema_delete", "tags:data_read"),
+        "DROP TABLE notes",
+        "REPLACE INTO notes VALUES (9, 'a')",
+        "UPDATE notes SET k = 9 WHERE k = 1",
+        "UPDATE OR REPLACE notes SET v = 'a' WHERE k = 2");
+    token("notes:" + ALL_DATA).run("UPDATE notes SET v = 'c' WHERE k = 1");
+  }
+
+  @Test
   void triggersRunWithTheTokensRights() {
     owner.run(
         "CREATE TABLE log (v)",
