@@ -9,6 +9,7 @@ import dev.flotilla.raft.log.RaftKeys;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.EntryLog;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Append;
@@ -36,6 +37,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The core alone, as member a of a, b and c. Section numbers are the Raft paper's. */
 final class RaftTest {
+  /** What a checkpoint needs of a core that has no state machine. */
+  private final class LogOnly implements EntryLog.Owner {
+    @Override
+    public boolean stageSomeState() {
+      return true;
+    }
+
+    @Override
+    public long prepareCheckpoint() {
+      Batch start = new Batch();
+      long oldest = raft.log.prepareCheckpoint(start);
+      store.stage(start);
+      return oldest;
+    }
+  }
+
   private static final List<String> VOTERS = List.of("a", "b", "c");
 
   private MemoryStore store = new MemoryStore();
@@ -164,7 +181,8 @@ final class RaftTest {
     ReplicaRecord stored =
         Records.get(store, Space.LOG, RaftKeys.record(1), ReplicaRecord.parser());
     ReplicaRecord record = stored == null ? ReplicaRecord.getDefaultInstance() : stored;
-    Log log = new Log(1, store, store.open(null).get(1), new Entries.Budget(1 << 20), 1 << 20);
+    Log log =
+        new Log(1, store, store.open(new LogOnly()).get(1), new Entries.Budget(1 << 20), 1 << 20);
     Raft.Node node =
         new Raft.Node(
             "a",
