@@ -243,9 +243,15 @@ public final class Leadership implements ShardPort, ShardLeader {
   public void onReadsOfCopy(String copy, ReadReport report) {
     Database database = report.getDatabase();
     Route route = database.getRoute();
-    Optional<ObjectRecord> frozen = state.records.find(route).filter(ObjectRecords::isFrozen);
-    if (frozen.isPresent()) {
-      throw Forwarding.to(frozen.get().getDeparture().getDestination());
+    Optional<Route> destination =
+        state
+            .records
+            .find(route)
+            .filter(ObjectRecords::isFrozen)
+            .map(frozen -> frozen.getDeparture().getDestination())
+            .or(() -> hot.movedTo(route.getSequence()));
+    if (destination.isPresent()) {
+      throw Forwarding.to(destination.get());
     }
     hot.onReport(copy, report);
     report
@@ -284,6 +290,9 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   public void onDeleted(ObjectRecord last) {
     billing.onDeleted(last);
+    if (ObjectRecords.isFrozen(last)) {
+      hot.onMovedAway(sequenceOf(last), last.getDeparture().getDestination());
+    }
     reclaimer.onDeleted();
     deleteCeilings.lift(sequenceOf(last));
     DatabaseObject object = awake.remove(sequenceOf(last));

@@ -5,6 +5,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
 import java.util.List;
@@ -26,6 +27,9 @@ final class HotDatabase {
 
   /** Null until a copy has asked, so that a database which is only written keeps none. */
   private @Nullable RecentCommits commits;
+
+  /** Set once it has moved, and its record has left this shard. */
+  @Nullable Route movedTo;
 
   private @Nullable SchemaMemo schema;
   private long schemaNumber;

@@ -33,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,19 @@ public final class HotDatabases {
     if (database != null) {
       database.onCommit(commit);
     }
+  }
+
+  /** A copy's last report may come after the record that names the destination has gone. */
+  public void onMovedAway(long sequence, Route destination) {
+    HotDatabase database = find(sequence);
+    if (database != null) {
+      database.movedTo = destination;
+    }
+  }
+
+  /** Where a database has gone, if it was hot a moment ago. */
+  public Optional<Route> movedTo(long sequence) {
+    return Optional.ofNullable(find(sequence)).map(database -> database.movedTo);
   }
 
   public void onReport(String copy, ReadReport report) {
