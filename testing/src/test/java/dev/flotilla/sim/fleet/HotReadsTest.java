@@ -203,24 +203,39 @@ class HotReadsTest {
   }
 
   @Test
-  void eachReadIsBilledOnceAlsoAcrossAMove() {
+  void eachReadIsBilledOnceAlsoAcrossMoves() {
     long before = describe().getUsage().getRowsRead();
     heat();
-    int otherShard =
-        fleet.edge(home).shards().directory().known().stream()
-            .map(Placement::getShard)
-            .filter(it -> !Shards.isLedger(it) && it != database.getRoute().getShard())
-            .findFirst()
-            .orElseThrow();
-    world.await(
-        fleet.edge(home).management().databases().move(account, "app", otherShard, deadline()));
-    world.runFor(ofSeconds(4));
+    List<Integer> otherShards = otherShards();
+    for (int shard : otherShards) {
+      world.await(
+          fleet.edge(home).management().databases().move(account, "app", shard, deadline()));
+      world.runFor(ofMillis(2_030));
+    }
     isHeating = false;
     world.runFor(ofSeconds(3));
 
-    assertThat(describe().getDatabase().getRoute().getShard()).isEqualTo(otherShard);
+    assertThat(describe().getDatabase().getRoute().getShard()).isEqualTo(otherShards.getLast());
     assertThat(background).allMatch(Reply::ok);
     assertThat(describe().getUsage().getRowsRead() - before).isEqualTo(background.size());
+  }
+
+  @Test
+  void aReportThatComesAfterAMoveFollowsTheDatabase() {
+    long before = describe().getUsage().getRowsRead();
+    heat();
+    isHeating = false;
+    world.runFor(ofMillis(400));
+    assertThat(ask(near, "SELECT x FROM t LIMIT 1").value().servedBy()).isEqualTo(near.name());
+
+    near.pause();
+    int shard = otherShards().getFirst();
+    world.await(fleet.edge(home).management().databases().move(account, "app", shard, deadline()));
+    world.runFor(ofSeconds(2));
+    near.resume();
+    world.runFor(ofSeconds(3));
+
+    assertThat(describe().getUsage().getRowsRead() - before).isEqualTo(background.size() + 1);
   }
 
   @ParameterizedTest
@@ -297,6 +312,14 @@ class HotReadsTest {
         Stream.of(statements)
             .map(sql -> Stmt.newBuilder().setSql(sql).setWantRows(true).build())
             .toList());
+  }
+
+  private List<Integer> otherShards() {
+    return fleet.edge(home).shards().directory().known().stream()
+        .map(Placement::getShard)
+        .filter(it -> !Shards.isLedger(it) && it != database.getRoute().getShard())
+        .limit(4)
+        .toList();
   }
 
   private List<String> copies() {

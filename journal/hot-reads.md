@@ -1,0 +1,84 @@
+# Spreading a hot database's reads
+
+**Problem.** Every read of a database ran on one core of one node. At the customer's load the hottest database gets 17,000 queries a second, and a
+small host refused from 8,500. All five promises had to stay, with the clients unchanged and with no clock.
+
+**The design** is in [hot-reads.md](../docs/internals/hot-reads.md).
+
+## Choices
+
+Only the chosen design was built. The others were set aside by reasoning, and have no figures.
+
+| Question | Chosen | Set aside, and why |
+|---|---|---|
+| Ask the leader before a read, or after? | Before. The read then runs once, on the version in the answer. | After, with a check of the pages that it read. The wait is one round trip either way. But every answer must be held, every page noted, SQLite's own cache hides pages from that note, and on a small database with many writes nearly every read would run twice. Only a read on a worker asks again, for deletes. |
+| What does a follower read? | A copy, like any other host | Its own store. It applies up to 100 ms late, and would have to apply at every question or wait. That is a second path, for two hosts. |
+| What does the answer carry? | The log's own entries, which are deltas with a checksum of the resulting page | Numbers of pages to drop: each write would make every copy miss. Whole pages: 4 KiB for each write and copy, where a small update's entry is about 100 bytes. |
+| Who notices the heat? | The leader, from the counts that it bills | The edges. A thousand edges with 17 reads a second each would notice nothing. |
+| Where are copies? | In the leader's region | At far edges too. A linearizable read there still needs the round trip, and waits for the question under way as well. One region also keeps pinned pages at home with no rule of its own. |
+| Where are a copy's pages? | In a tree on the heap that never changes in place | In the node's page cache, which has only the newest version. A read on a worker or a client loop would lose its pages at each write. |
+| A missing page | The read goes to the leader, and the copy fetches | Waiting for the fetch. It saves a far edge one trip while a copy warms, and needs a loop of reruns. |
+| A full copy | It keeps what it has | Eviction. A database larger than the copy would cost the leader a fetch on top of each missed read. |
+
+A version is named by a random *lineage* for each term of a leader, since an override uses versions again and a move changes the shard. So every
+change of leader empties the copies. That costs some reads on the leader, and needs no reasoning about which pages survive.
+
+For read regions, `ReadSources.confirm` is the one place that decides when reads may run. The engine and the copy's pages do not know who was asked.
+
+## Figures
+
+`bin/compare --small-hosts --databases 13 --active 1 --writes 0,0.1 --open 0.7` gives each host one core and spreads the clients evenly over the edges, with
+`--remote 0.917 --cores 13 --neighbour 12` for 12 hosts. It ran on an idle machine, in turn with 702dbc66, three times each. The warm-up was only 14 s, so
+the compilers still took 6 to 45% of the CPU. **This build, a66b21fd, had the first bug below**, and its questions were not paced.
+
+| One database, a second | 702dbc66 | a66b21fd |
+|---|---|---|
+| Reads on 12 hosts, 768 clients | 80,875; 83,698; 86,273 | 132,559; 129,849; 155,758 |
+| With 10% writes | 39,008; 42,515; 41,507 | 59,863; 64,862; 62,349 |
+| Reads on 3 hosts, 192 clients | 45,401; 44,080; 52,744 | 62,903; 62,912; 65,094 |
+| With 10% writes | 27,010; 40,002; 38,274 | 41,535; 33,497; 36,291 |
+| A neighbour's p99 in ms, at 70% of each one's peak of reads on 12 hosts | 5,805; 3,859; 23 | 13; 31; 11 |
+
+That misses the targets: 1.5 times the old rate with writes, where 3 was wanted, and over 10 ms for the neighbour.
+
+After the fix, 3 hosts were measured on a busy machine with `wrk`, which checks only the status. The builds did not alternate, and the runs vary twofold.
+
+| Thousands a second, busy machine | 702dbc66 | With copies |
+|---|---|---|
+| Reads at the leader's edge alone | 34; 40; 50 | 43; 46; 70 |
+| Reads at all three edges | 64; 64; 75 | 76; 115; 151, with hosts 70 to 83% busy |
+| With 10% writes | 30; 41; 43 | 35; 81; 94, with the leader's core full |
+
+**What limits it.** In a profile of a copy, 46% of the time is the kernel's, mostly for clients' sockets, and the SQL is 9%. So for a point read, an edge that
+only forwards already does most of the work, and the old build on 12 hosts was well above one host's rate. Copies gain most where the SQL is dearer.
+With 10% writes the leader's core is the limit. It has all the writes, and its own edge's clients cannot be sent elsewhere.
+
+## What it costs the others
+
+| Who | Cost |
+|---|---|
+| A hot database's writes | They wait for no copy. At about 5,000 a second on 3 hosts, keeping their entries took 0.4% of the leader's CPU, and applying them 1.2% of a copy's. That is by profile, on a busy machine. |
+| Its leader | Building the answers took 0.9%, and counting and planning 0.3%. The messages cost more: with reads alone, 2,000 questions a second and their rounds took about 13%. |
+| A cold database | One look-up in an empty map at the edge and one at the leader, and a comparison of its counts. It sends no message and keeps no memory for this. No difference was measured. |
+
+Eleven copies that ask as fast as those two did would take most of the leader's core. So a database's copies together ask at most 5,000 times a second.
+That figure is computed, and what the pace gains by itself has not been measured. A trial with 12 hosts on four cores never reached the limit.
+
+## Wrong guesses
+
+- **That a silent host is a dead one.** A copy that had reported nothing for a second was left out for 10 s. So a pause in the load put every host out, and the
+  load then came back to the leader alone. The simulator passed, since every answer was right. A profile showed no questions at all. Now silence counts only while the host is dealt reads.
+- **That a moved database's record outlasts its copies' last reports.** It can go sooner. The account was billed, but the database's own `rows_read` ended up to 0.7% low.
+  The tester found that. The leader now remembers where a hot database went.
+- **That only pipelines which close their stream matter.** Over a WebSocket, `@libsql/client` closes a batch's stream only after its answer. A copy therefore also takes a stream that stays open with no state.
+
+## What catches a mistake
+
+| Planted bug | The simulator | `flotilla check`, with no faults |
+|---|---|---|
+| A read joins a question that was already sent | Seed 8 | Not caught in 45 s, with sites 10 ms apart. It needs an answer that is slower than a whole write. |
+| A copy keeps an old page | Seed 8 | `linearizable` |
+| A copy outlives a delete | Seed 14 | `deleted-stays-deleted` |
+| A copy ignores a rotation | Seed 8 | Not tried |
+| A question is answered with no confirmation | Seed 187 | Not tried |
+| A page misses a commit that came during its fetch | Not in 400 seeds, so `HotReadsTest` has that race | Not tried |
