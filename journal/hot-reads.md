@@ -59,7 +59,7 @@ With 10% writes the leader's core is the limit. It has all the writes, and its o
 |---|---|
 | A hot database's writes | They wait for no copy. At about 5,000 a second on 3 hosts, keeping their entries took 0.4% of the leader's CPU, and applying them 1.2% of a copy's. That is by profile, on a busy machine. |
 | Its leader | Building the answers took 0.9%, and counting and planning 0.3%. The messages cost more: with reads alone, 2,000 questions a second and their rounds took about 13%. |
-| A cold database | One look-up in an empty map at the edge and one at the leader, and a comparison of its counts. It sends no message and keeps no memory for this. No difference was measured. |
+| A cold database | One look-up in an empty map at the edge and one at the leader, and a comparison of its counts. It sends no message and keeps no memory for this. That is read from the code, and was not timed. |
 
 Eleven copies that ask as fast as those two did would take most of the leader's core. So a database's copies together ask at most 5,000 times a second.
 That figure is computed, and what the pace gains by itself has not been measured. A trial with 12 hosts on four cores never reached the limit.
