@@ -61,7 +61,8 @@ Half of the block cache is now kept for indexes and filters; that was not measur
 ## Wrong guesses
 
 - **`SELECT like(0, 0)` looked as if it read no page.** SQLite reads the schema for any `SELECT`, to learn the text's encoding. A page that was refused there left a connection
-  without its statistics, and `ReuseDifferentialTest` failed 12 seeds of 20. The patterns' definitions are now found as they are allocated, with no statement.
+  without its statistics, and `ReuseDifferentialTest` failed 12 seeds of 20. Finding the patterns' definitions as SQLite allocates them needed no statement, but failed on a build with ICU, which has defined `like` already.
+  That query now runs after the first schema has loaded.
 - **A schema is not all that SQLite keeps of a file.** It never forgets the encoding. Connections pass only between files of one format; without that rule, 18 seeds of 20 fail.
 - **Fixed shares of the pool were the wrong measure of "stale" and of "lately".** Twice, an account whose schemas came round in turn stayed out of a pool that was full of dead connections.
   Both are now measured against the age of another connection.

@@ -1,6 +1,5 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
 import static dev.flotilla.sqlite.Memory.WORD_BYTES;
 
 import java.lang.foreign.MemorySegment;
@@ -35,26 +34,21 @@ record Allocator(NativeFunction ownAllocate, NativeFunction ownReallocate, Nativ
   }
 
   long allocate(int bytes) {
-    CallingThread thread = beforeAllocating(bytes);
-    long block = ownAllocate.callLeaf(bytes, 0);
-    if (thread.firstBlock == NULL) {
-      thread.firstBlock = block;
-    }
-    return block;
+    beforeAllocating(bytes);
+    return ownAllocate.callLeaf(bytes, 0);
   }
 
   long reallocate(long block, int bytes) {
-    var _ = beforeAllocating(bytes - size.callLeaf(block, 0));
+    beforeAllocating(bytes - size.callLeaf(block, 0));
     return ownReallocate.call(block, bytes);
   }
 
-  private static CallingThread beforeAllocating(long bytes) {
+  private static void beforeAllocating(long bytes) {
     CallingThread thread = CallingThread.current();
     Connection connection = thread.connection;
     if (connection != null) {
       thread.settleMemory();
       connection.beforeAllocating(bytes);
     }
-    return thread;
   }
 }

@@ -33,9 +33,6 @@ final class CallingThread {
   /** The connection that last called SQLite on this thread. */
   @Nullable Connection connection;
 
-  /** The first block that SQLite has allocated since this was last set to null. */
-  long firstBlock;
-
   /** Room for a call's arguments and results. It holds nothing between calls. */
   final MemorySegment scratch = Arena.ofAuto().allocate(SCRATCH_BYTES, Memory.WORD_BYTES);
 

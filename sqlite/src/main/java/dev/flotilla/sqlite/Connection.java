@@ -103,6 +103,7 @@ public final class Connection implements AutoCloseable {
               .toArray());
 
   private final SqliteApi api;
+  private final long patternMatcher;
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
   private final RowCounts rowCounts = new RowCounts();
@@ -126,8 +127,9 @@ public final class Connection implements AutoCloseable {
   private boolean brief;
   private volatile boolean refusesPatterns;
 
-  private Connection(SqliteApi api, Supervisor supervisor) {
+  private Connection(SqliteApi api, long patternMatcher, Supervisor supervisor) {
     this.api = api;
+    this.patternMatcher = patternMatcher;
     this.supervisor = supervisor;
     this.costlyFunctions = new CostlyFunctions(this, api);
     this.rollbackDetector = new RollbackDetector(this);
@@ -136,9 +138,9 @@ public final class Connection implements AutoCloseable {
   }
 
   static Connection open(SqliteApi api, long patternMatcher, Supervisor supervisor) {
-    Connection connection = new Connection(api, supervisor);
+    Connection connection = new Connection(api, patternMatcher, supervisor);
     try {
-      connection.connect(patternMatcher);
+      connection.connect();
       return connection;
     } catch (RuntimeException e) {
       connection.close();
@@ -146,7 +148,7 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  private void connect(long patternMatcher) {
+  private void connect() {
     long result = enter().scratch.address();
     long code = api.open.call(DATABASE_NAME, result, OPEN_FLAGS, NULL);
     handle = Memory.getLong(result);
@@ -165,7 +167,7 @@ public final class Connection implements AutoCloseable {
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
-    patterns = new PatternFunctions(api, handle, patternMatcher);
+    PatternFunctions.define(api, handle, patternMatcher);
     // Only now, because each function that is defined would keep two of these blocks for good.
     check(
         api.dbConfig.callVariadic(
@@ -273,8 +275,8 @@ public final class Connection implements AutoCloseable {
 
   /** SQLite is about to compile this action. False if the supervisor is not to be asked. */
   boolean beforeAuthorizing(Action action) {
-    if (action == Action.PRAGMA) {
-      requireNonNull(patterns).beforePragma();
+    if (action == Action.PRAGMA && patterns != null) {
+      patterns.beforePragma();
     }
     return isAuthorizing;
   }
@@ -387,7 +389,10 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  /** Reads the schema unless it has one. If that fails, a part of it may have been loaded. */
+  /**
+   * Reads the schema unless it has one. If that fails, a part of it may have been loaded. No
+   * tenant's statement may be compiled until this has succeeded once.
+   */
   public void loadSchema() {
     enter();
     // Asking about a table compiles no statement.
@@ -395,6 +400,9 @@ public final class Connection implements AutoCloseable {
     if (hasFailedCallback()) {
       // SQLite carries on when it cannot load the statistics.
       throw error(ResultCode.INTERRUPT);
+    }
+    if (patterns == null) {
+      patterns = new PatternFunctions(api, handle, patternMatcher);
     }
   }
 

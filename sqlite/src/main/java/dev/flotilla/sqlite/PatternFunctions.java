@@ -16,6 +16,9 @@ import java.lang.invoke.MethodHandles;
  * set only within {@link Connection#withIndexedPatterns}. See journal/patterns-on-blobs.md.
  */
 final class PatternFunctions {
+  /** The offset of {@code pFunc} in a {@code sqlite3_context}. */
+  private static final int DEFINITION = 8;
+
   // The offsets of funcFlags, pUserData and xSFunc in a FuncDef.
   private static final int FLAGS = 4;
   private static final int USER_DATA = 8;
@@ -31,46 +34,54 @@ final class PatternFunctions {
 
   private static final long LIKE = Memory.constant("like");
   private static final long GLOB = Memory.constant("glob");
+  private static final long LOCATE = new Upcalls(MethodHandles.lookup()).pointer("locate");
+  private static final long CALL_EACH = Memory.constant("SELECT like(0,0), like(0,0,0), glob(0,0)");
 
   private final long matcher;
 
   /** Those of {@code like} with two arguments and with three, and of {@code glob}. */
-  private final long[] definitions;
+  private final long[] definitions = new long[3];
 
   private boolean mayBeReplaced;
 
-  /** The connection must have no lookaside yet. {@code matcher} is from {@link #linkMatcher}. */
+  /**
+   * Completes what {@link #define} began. It runs a query, before which SQLite would load a schema
+   * that it lacks. {@code matcher} is from {@link #linkMatcher}.
+   */
   PatternFunctions(SqliteApi api, long connection, long matcher) {
     this.matcher = matcher;
-    this.definitions =
-        new long[] {
-          define(api, connection, LIKE, 2, LIKE_SYNTAX),
-          define(api, connection, LIKE, 3, LIKE_SYNTAX),
-          define(api, connection, GLOB, 2, GLOB_SYNTAX)
-        };
+    define(api, connection, LOCATE);
+    check(api.exec.call(connection, CALL_EACH));
+    long located = CallingThread.current().scratch.address();
+    for (int index = 0; index < definitions.length; index++) {
+      definitions[index] = Memory.getLong(located + (long) index * WORD_BYTES);
+      checkLayout(Memory.getLong(definitions[index] + BODY) == LOCATE);
+    }
     setFlag(definitions[2], CASE_SENSITIVE, true);
+    install();
   }
 
-  /** Gives the function's definition, which is the first thing that SQLite allocates for it. */
-  private long define(SqliteApi api, long connection, long name, int arguments, long syntax) {
-    CallingThread thread = CallingThread.current();
-    thread.firstBlock = NULL;
+  /** With the matcher as their body, the functions work at once, but use no index. */
+  static void define(SqliteApi api, long connection, long body) {
+    define(api, connection, LIKE, 2, LIKE_SYNTAX, body);
+    define(api, connection, LIKE, 3, LIKE_SYNTAX, body);
+    define(api, connection, GLOB, 2, GLOB_SYNTAX, body);
+  }
+
+  private static void define(
+      SqliteApi api, long connection, long name, int arguments, long syntax, long body) {
     check(
         api.createFunction.call(
-            connection,
-            name,
-            arguments,
-            UTF8_DETERMINISTIC_INNOCUOUS,
-            syntax,
-            matcher,
-            NULL,
-            NULL));
-    long definition = thread.firstBlock;
-    checkLayout(
-        definition != NULL
-            && Memory.getLong(definition + USER_DATA) == syntax
-            && Memory.getLong(definition + BODY) == matcher);
-    return definition;
+            connection, name, arguments, UTF8_DETERMINISTIC_INNOCUOUS, syntax, body, NULL, NULL));
+  }
+
+  /**
+   * A body for one query, which leaves the address of each one's definition in the scratch.
+   */
+  static void locate(long context, int count) {
+    long definition = Memory.getLong(context + DEFINITION);
+    long index = Memory.getLong(definition + USER_DATA) == GLOB_SYNTAX ? 2 : count - 2;
+    Memory.putLong(CallingThread.current().scratch.address() + index * WORD_BYTES, definition);
   }
 
   private void install() {
@@ -113,8 +124,7 @@ final class PatternFunctions {
     check(api.open.call(Memory.constant(":memory:"), result, Connection.OPEN_FLAGS, NULL));
     long connection = Memory.getLong(result);
     try {
-      long neverCalled = api.valueType.address().address();
-      long like = new PatternFunctions(api, connection, neverCalled).definitions[0];
+      long like = new PatternFunctions(api, connection, LOCATE).definitions[0];
       int both = MAY_USE_INDEX | CASE_SENSITIVE;
       check(api.exec.call(connection, Memory.constant("PRAGMA case_sensitive_like = ON")));
       checkLayout((Memory.getInt(like + FLAGS) & both) == both);
@@ -122,7 +132,7 @@ final class PatternFunctions {
       checkLayout((Memory.getInt(like + FLAGS) & both) == MAY_USE_INDEX);
       checkLayout(Memory.getInt(Memory.getLong(like + USER_DATA)) == Memory.getInt(LIKE_SYNTAX));
       long own = Memory.getLong(like + BODY);
-      checkLayout(own != neverCalled);
+      checkLayout(own != LOCATE);
       return new Matcher(
               new NativeFunction(MemorySegment.ofAddress(own)), api.valueType, api.valueText)
           .link();

@@ -127,7 +127,11 @@ public final class Sqlite {
   public Connection open(Supervisor supervisor) {
     Connection connection = connect(supervisor);
     try {
-      connection.execute("PRAGMA journal_mode = MEMORY");
+      connection.loadSchema();
+      connection.withoutAuthorizer(() -> {
+        connection.execute("PRAGMA journal_mode = MEMORY");
+        return true;
+      });
       return connection;
     } catch (RuntimeException e) {
       connection.close();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * times a point read, and an account's databases often have the very same schema. No two accounts
  * ever share a connection. Thread-safe.
  *
- * <p>When the pool is full, a schema that has no connection takes another of its account, which
+ * <p>When the pool is nearly full, a schema that has no connection takes another of its account, which
  * saves opening one and closing one. Unless that schema has missed lately, it is only a
  * <em>visitor</em>: it displaces no other, and is dropped as its stream ends, while its memory is
  * still in the processor's cache. The connection is then a spare for the next miss.
@@ -158,7 +158,8 @@ public final class ConnectionPool {
     long miss = misses.incrementAndGet();
     long sinceLast = miss - bucket.lastMiss;
     bucket.lastMiss = miss;
-    if (!isFull()) {
+    // The pool's size wavers, and each dip would admit a schema that has not earned its place.
+    if (bytes <= limitBytes / 4 * 3) {
       return false;
     }
     members.addLast(members.removeFirst());
