@@ -27,8 +27,8 @@ Plain SQLite takes 33 µs to load a schema, compile and run such a join, with ev
 - **Freeing makes no call into Java.** jemalloc counts what each thread frees, and a connection reads that count before each allocation and after each call.
   That halves the upcalls, and ends the question about each block's size, which was 17% of loading and compiling in a cluster's profile. Some of that moved into `free`.
   It was not timed alone. Allocating must still ask, since that is where the limits on memory, time and stack hold.
-- **Opening reads no page.** Before, a turn on the loop opened a connection, missed page 1 and closed it again. An open with its first query and close took 68 µs at the end,
-  and 90 before this work and before functions were defined only where mentioned.
+- **Opening reads no page.** Before, a turn on the loop opened a connection, missed page 1 and closed it again. An open with its first query and close took 68 µs while it located
+  no function by a query (see below), and 90 before this work and before functions were defined only where mentioned.
 
 On the wide load, a host then opened 0.02 connections a query, of which most belong to new databases. They are closed because they have met an empty file.
 
@@ -57,6 +57,21 @@ Half of the block cache is now kept for indexes and filters; that was not measur
 
 - A second cache in a plain file would make a load one `pread`. With `RWF_NOWAIT` the loop could even do it, and save the trip to a worker. It needs room on the disk, and its own handling of faults.
 - Each worker could keep its iterator. That would pin old memtables while the worker sleeps.
+
+## The peaks
+
+One run of `bin/load` for each load, at 38adb5f2 against 702dbc66, on an otherwise idle machine of 32 cores. These figures hold all of that day's work, not only this entry's.
+The six clusters ran side by side and shared one disk, which stalled writes for a second while the others were being filled. The system's cache held all of the full load's files.
+
+| Load | Peak a second | 702dbc66 | Ratio, and the goal | CPU µs at the peak | A read's p99 in ms at 5,000 a second |
+|---|---|---|---|---|---|
+| Usual | 12,561 | 6,986 | 1.80, for 2 | 235, against 414 | 41, against 95 |
+| Wide | 9,720 | 5,405 | 1.80, for 2 | 305, against 544 | 16.5, against 237 |
+| Full | 8,248 | 6,422 | 1.28, for 1.5 | 355, against 446 | 66, against 151 |
+
+So all three goals were missed, and so was a p99 of 10 ms. The search's steps are 9% apart. The usual and wide loads held 14,900 and 13,700 for six seconds.
+At their peaks, a wide query costs 70 µs more than a usual one, where it cost 130 more. A full one costs 120 more, so that is where page loads have headroom.
+Past the full load's peak, a host's resident memory was 3,970 MiB, against 2,776. The cause was not found.
 
 ## Wrong guesses
 

@@ -75,9 +75,7 @@ final class PatternFunctions {
             connection, name, arguments, UTF8_DETERMINISTIC_INNOCUOUS, syntax, body, NULL, NULL));
   }
 
-  /**
-   * A body for one query, which leaves the address of each one's definition in the scratch.
-   */
+  /** A body for one query, which leaves the address of each one's definition in the scratch. */
   static void locate(long context, int count) {
     long definition = Memory.getLong(context + DEFINITION);
     long index = Memory.getLong(definition + USER_DATA) == GLOB_SYNTAX ? 2 : count - 2;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * times a point read, and an account's databases often have the very same schema. No two accounts
  * ever share a connection. Thread-safe.
  *
- * <p>When the pool is nearly full, a schema that has no connection takes another of its account, which
- * saves opening one and closing one. Unless that schema has missed lately, it is only a
+ * <p>When the pool is nearly full, a schema that has no connection takes another of its account,
+ * which saves opening one and closing one. Unless that schema has missed lately, it is only a
  * <em>visitor</em>: it displaces no other, and is dropped as its stream ends, while its memory is
  * still in the processor's cache. The connection is then a spare for the next miss.
  *
