@@ -27,8 +27,8 @@ Plain SQLite takes 33 µs to load a schema, compile and run such a join, with ev
 - **Freeing makes no call into Java.** jemalloc counts what each thread frees, and a connection reads that count before each allocation and after each call.
   That halves the upcalls, and ends the question about each block's size, which was 17% of loading and compiling in a cluster's profile. Some of that moved into `free`.
   It was not timed alone. Allocating must still ask, since that is where the limits on memory, time and stack hold.
-- **Opening reads no page.** Before, a turn on the loop opened a connection, missed page 1 and closed it again. An open with its first query and close took 68 µs while it located
-  no function by a query (see below), and 90 before this work and before functions were defined only where mentioned.
+- **Opening reads no page.** Before, a turn on the loop opened a connection, missed page 1 and closed it again. An open with its first query and close took 90 µs before this work,
+  and 68 once functions were also defined only where mentioned. A query that the first wrong guess below put back has added to that: it took 93 on a far busier machine.
 
 On the wide load, a host then opened 0.02 connections a query, of which most belong to new databases. They are closed because they have met an empty file.
 
