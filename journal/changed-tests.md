@@ -255,3 +255,27 @@ A review by a non-author read every change to a test, a rig, a judge or a worklo
 
 The testers' script `disk-known-override-delete` cannot run, since it overrides with no centre. Its replacement orders the override with the centre down, and again with a centre that dies during it.
 No query at any edge may succeed from the restart to the end, and none did (*run*).
+
+## Tests changed after d18063f7, up to 9ee6d115
+
+A review by a non-author read the changes to tests, rigs and workloads after the division of packages. It ran only what is marked *run*. No judge of `flotilla check` changed.
+
+| Test | Verdict |
+|---|---|
+| The checker's `Transactions`: at most 8 interactive writers for each database | **Weaker.** Distant sites force it, as [that bug](bugs/record-lock-queue-busy.md) shows, but it holds at every distance. A turn at the lock must now take 4 s to fail a soak, where 0.2 s did, and only virtual time bounds the turn. Writes and judges are the same, and a soak of 3 minutes passed with it (*run*). |
+| `ProcessFaults.CLEAN_STOP`, 45 s for 20 | **Weaker, and forced** by a change of a promise: a stop now waits for a request of up to 35 s. The longer limit also holds when no request waits, so only `SocketTest` would notice a stop that idles. It is within the manual's 70 s. |
+| `SocketTest`, on a clean stop | As strict at the stop's new times, with the same outcomes. Two cases that were expected to fail must now pass. `aCleanStopWaitsForARequestUnderWay` closes its stream, and a new case bounds the wait for an open one at 10.1 s. |
+| `restart.test.ts` | Stricter: the old callers remain, and four more use interactive transactions. |
+| `SequencerHandoverTest`, with the case from `control.KnownBugsTest` | As strict. A refusal is no longer demanded, but the vacancy and the new epoch that it stood for are, within the same 300 ms. The moved case is unchanged, and must now pass. |
+| `OverrideTest.overrideAndLoseCentre` | Looser, but sound: any member may report the wait for a sequencer, since the lead may have been handed on. The checks of answers are the same. |
+| `RestartRuleTest.aDiskThatWasLeftServesAgainOnceItHasRecovered` | Sound: it waits for a sync before the next crash. A member whose recovery is not yet stored must recover again, which it cannot with a second member down. The assertion is the same. |
+| `raft.core.HealingTest`, on a move off every copy | Sound: the same three members, in any order. |
+| `LedgerShardTest.everythingSurvivesARestart` | **Weaker, and forced:** its rig has no log, so it takes a checkpoint first, and no longer covers a crash. On real processes, writes stayed exact through kills of all hosts, and through power cuts (*run*). |
+| The simulator's `Scenario` and `Workload`; the checker's `Heating` | More load and the same judges. A third of the seeds have copies, and all of them fold, so a seed means another run. |
+| `PlantedBug` | Six bugs follow the source, and are the same bugs. Eleven are new. The review planted none. |
+| `HotReadsTest.eachReadIsBilledOnceAlsoAcrossMoves` | Stricter: several moves for one. |
+| `PageCacheTest.pagesInUseOutlastAScan` | Sound: only a copy for SQLite now counts as a use, and an unused page must go. |
+| `PatternDifferentialTest`, `ReuseDifferentialTest` | Stricter: more outer joins, so a seed means another run; and a second form with a full pool. |
+| `BulkThreadsTest` | **Weaker:** it runs with the serial collector, so nothing shows that the threads of G1's pauses keep their priority. It guards speed, and no promise. |
+| `AllocatorTest`, 250 allocations for an open where it had 180 | **Weaker:** the limit rose with the fix for a SQLite with ICU. The test is new in this release, and guards only speed. |
+| `RaftTest`'s store, and all others | New signatures, helpers or cases. No expectation changed. |
