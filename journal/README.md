@@ -50,6 +50,9 @@ Each file gives the state of things when it was written, under the names that th
 - [SQL on the loop, and what is left above the limit](sql-on-the-loop.md)
 - [Planning a statement once](stable-plans.md)
 - [Scanning a database that is larger than the cache](long-scans.md)
+- [Confirming reads, and what a message costs](confirming-reads.md)
+- [Spreading a hot database's reads](hot-reads.md)
+- [When a query misses its connection or its pages](cheap-misses.md)
 
 ### SQL
 
@@ -115,6 +118,8 @@ Each file gives the state of things when it was written, under the names that th
 - [Seeing the fleet](seeing-the-fleet.md)
 - [A create during a brief stall](brief-stalls.md)
 - [The audit list in the ledger](audit-in-the-ledger.md)
+- [Tokens for tables](tokens-for-tables.md)
+- [Jobs: one script over all of a tenant's databases](jobs.md)
 
 ### Measuring, checking and the code
 

@@ -16,8 +16,8 @@ const cluster = await Cluster.start("regions", [
 const database = await cluster.newDatabase("CREATE TABLE t (x); INSERT INTO t VALUES ('kept')");
 
 /**
- * A read goes to the leader, which confirms with its nearest follower that it still leads. A busy
- * machine adds time, so a slow read is tried again.
+ * A read goes to the leader, which confirms with its nearest follower that it still leads, unless
+ * the read has come from a follower. A busy machine adds time, so a slow read is tried again.
  */
 async function assertReadsTake(regionDelay: number, siteDelay: number): Promise<void> {
   await cluster.settled();
@@ -28,7 +28,8 @@ async function assertReadsTake(regionDelay: number, siteDelay: number): Promise<
   const followers = placement.replicas.filter((name) => name !== leader.name);
   const confirmation = Math.min(...followers.map((name) => fromLeader(cluster.node(name).entry)));
   for (const [edge, { site, region }] of cluster.file.edges.entries()) {
-    const delay = fromLeader({ site, region }) + confirmation;
+    const isFollower = followers.some((name) => cluster.node(name).entry.site === site);
+    const delay = fromLeader({ site, region }) + (isFollower ? 0 : confirmation);
     const millis = await eventually(async () => {
       const start = performance.now();
       assert.deepEqual(await database.column("SELECT x FROM t", edge), ["kept"]);

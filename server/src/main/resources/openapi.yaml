@@ -963,7 +963,10 @@ paths:
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
       requestBody:
-        content: { application/json: { schema: { $ref: "#/components/schemas/Mint" } } }
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Mint" }
+            example: { fine_grained_permissions: [{ t: [orders], a: [data_read] }] }
       responses:
         "200":
           description: Done.
@@ -1240,7 +1243,10 @@ paths:
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
       requestBody:
-        content: { application/json: { schema: { $ref: "#/components/schemas/Mint" } } }
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Mint" }
+            example: { fine_grained_permissions: [{ t: [orders], a: [data_read] }] }
       responses:
         "200":
           description: Done.
