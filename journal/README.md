@@ -53,6 +53,8 @@ Each file gives the state of things when it was written, under the names that th
 - [Confirming reads, and what a message costs](confirming-reads.md)
 - [Spreading a hot database's reads](hot-reads.md)
 - [When a query misses its connection or its pages](cheap-misses.md)
+- [An allocator that needs no trim](allocator.md)
+- [The slowest 1% on hosts of one core](slowest-percent.md)
 
 ### SQL
 

@@ -262,7 +262,7 @@ A review by a non-author read the changes to tests, rigs and workloads after the
 
 | Test | Verdict |
 |---|---|
-| The checker's `Transactions`: at most 8 interactive writers for each database | **Weaker.** Distant sites force it, as [that bug](bugs/record-lock-queue-busy.md) shows, but it holds at every distance. A turn at the lock must now take 4 s to fail a soak, where 0.2 s did, and only virtual time bounds the turn. Writes and judges are the same, and a soak of 3 minutes passed with it (*run*). |
+| The checker's `Transactions`: at most 8 interactive writers for each database | **Weaker.** Distant sites force it, as [that bug](bugs/record-lock-queue-busy.md) shows, but it holds at every distance. A turn at the lock must now take 4 s to fail a soak, where 0.2 s did, and only virtual time bounds the turn. Writes and judges are the same, and a soak of 3 minutes passed with it (*run*). **The change was then taken back.** |
 | `ProcessFaults.CLEAN_STOP`, 45 s for 20 | **Weaker, and forced** by a change of a promise: a stop now waits for a request of up to 35 s. The longer limit also holds when no request waits, so only `SocketTest` would notice a stop that idles. It is within the manual's 70 s. |
 | `SocketTest`, on a clean stop | As strict at the stop's new times, with the same outcomes. Two cases that were expected to fail must now pass. `aCleanStopWaitsForARequestUnderWay` closes its stream, and a new case bounds the wait for an open one at 10.1 s. |
 | `restart.test.ts` | Stricter: the old callers remain, and four more use interactive transactions. |
@@ -279,3 +279,5 @@ A review by a non-author read the changes to tests, rigs and workloads after the
 | `BulkThreadsTest` | **Weaker:** it runs with the serial collector, so nothing shows that the threads of G1's pauses keep their priority. It guards speed, and no promise. |
 | `AllocatorTest`, 250 allocations for an open where it had 180 | **Weaker:** the limit rose with the fix for a SQLite with ICU. The test is new in this release, and guards only speed. |
 | `RaftTest`'s store, and all others | New signatures, helpers or cases. No expectation changed. |
+
+After that review, `regions.test.ts` came to expect no round trip of confirmation for a read from a follower's edge. Both of its bounds moved with that. Nobody else has checked it.

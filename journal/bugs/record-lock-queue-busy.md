@@ -38,5 +38,5 @@ One that begins with a read does wait, and took about 1 ms more on real processe
 
 **The soak offered more than one lock can serve.** Its hottest database gets 35% of 200 transactions a second, and 8% of those keep the lock over two round trips: 5.5 a second.
 That needs round trips of under 90 ms, whatever the server does, and a soak with sites 150 ms apart has longer ones at two edges of three.
-The checker now has at most eight interactive writers under way for each database, and sends a further one's writes as a batch. So the rate of writes is the same, and `SQLITE_BUSY` still fails a soak.
-A turn would now have to take 4 s to cause one, where 0.2 s did. The test in virtual time bounds the turn instead.
+c3aee683 gave the checker at most eight interactive writers for each database, and sent a further one's writes as a batch. A review found that weaker at every distance:
+a turn would have had to take 4 s to fail a soak, where 0.2 s did. So it was taken back, and a soak with distant sites can still fail in this way. A replacement must be as strict where sites are close.

@@ -4,9 +4,7 @@ import static dev.flotilla.check.workload.LogSchema.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Multiset;
 import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.Transaction;
@@ -36,9 +34,6 @@ final class Transactions {
   private static final int THINK_MILLIS = 10;
   private static final int KEYED_ATTEMPTS = 3;
 
-  /** How many interactive writers one database has at a time, as with an app's connection pool. */
-  private static final int POOL = 8;
-
   private static final Sql BEGIN = Sql.of("BEGIN");
   private static final Sql BEGIN_IMMEDIATE = Sql.of("BEGIN IMMEDIATE");
   private static final Sql COMMIT = Sql.of("COMMIT");
@@ -60,9 +55,6 @@ final class Transactions {
 
   private final Edges edges;
   private final AtomicLong count = new AtomicLong();
-
-  /** The id of its database, for each interactive writer that is under way. */
-  private final Multiset<String> keepingLock = ConcurrentHashMultiset.create();
 
   Transactions(Edges edges) {
     this.edges = edges;
@@ -119,30 +111,11 @@ final class Transactions {
     } else if (draw < 88) {
       draft.interactive(BEGIN, Transactions::think, List.of(READ), Transactions::think);
     } else if (draw < 91) {
-      fromPool(draft, draft::overSocket);
+      draft.overSocket();
     } else {
       Sql begin = draw < 95 ? BEGIN : BEGIN_IMMEDIATE;
-      fromPool(
-          draft,
-          () -> draft.interactive(begin, Transactions::think, draft.writes(), Transactions::think));
+      draft.interactive(begin, Transactions::think, draft.writes(), Transactions::think);
     }
-  }
-
-  /**
-   * A transaction that keeps the lock over its round trips. Once those are slow, no server could
-   * take them at a fixed rate. So one that finds the pool empty makes its writes in one batch.
-   */
-  private void fromPool(Draft draft, Runnable transaction) {
-    String id = draft.database.id();
-    try {
-      if (keepingLock.add(id, 1) < POOL) {
-        transaction.run();
-        return;
-      }
-    } finally {
-      keepingLock.remove(id);
-    }
-    draft.batch(draft.writes());
   }
 
   void read(CheckedDatabase database, EdgeClient edge) {
