@@ -41,16 +41,18 @@ seeds. With the commit's key taken out, all four seeds fail, and so do the tests
 
 ## Speed
 
-The target was three times the rate of the best client's script. It is missed. One run on a busy machine, with five nodes, the client and a
-compiler on three cores, and new JVMs:
+The target was three times the rate of the best client's script. It is missed: a job was a quarter slower. These are single runs at 1ca9668d on
+a busy machine, with five new nodes and the client on three cores. The `reduce` showed the update exactly once in all 80,000.
 
-| On 10,000 databases | Time |
+| On 80,000 databases | Time |
 |---|---|
-| Making a job | 0.3 to 0.5 s |
-| Adding a column and updating a row, as a job | 12.8 s |
-| The same by a script with 128 connections, afterwards | 7.8 s |
-| A read-only job | 2.9 s |
-| A `reduce` over its 3 MB | 0.5 s |
+| Making a job | 0.6 to 0.7 s |
+| Adding a column and updating a row, as a job | 29.8 s |
+| Adding a column by a script with 128 connections, afterwards. Its update left the row as it was. | 22.8 s |
+| A read-only job | 7.8 s |
+| A `reduce` over its 24 MB | 0.7 s |
+
+An earlier run on 10,000, beside a compiler, gave 12.8 s against 7.8 s.
 
 Nothing was profiled. The guess is that both spend their time on the same work in the host: a change of schema closes its connection, so each
 database opens one and loads its schema. A job saves only HTTP and one hop. If so, the target needs a migration to keep its connection from one
@@ -58,7 +60,9 @@ database to the next.
 
 ## What remains
 
-- A run on 80,000 databases, and a read's p99 beside a job. The pace, which follows the host's rate of queries, has been neither tuned nor tested.
+- A tester found two gaps, which are [known issues](../docs/reference/known-issues.md). A dry run never commits, and so misses `size_limit`. A restore
+  from another database brings its pages and not its marks.
+- A read's p99 beside a job. The pace, which follows the host's rate of queries, has been neither tuned nor tested.
 - A job's objects sleep at once, but their pages still pass through the page cache, and their schemas through the pool of connections.
 - The console's list of jobs, and a judge in `flotilla check`.
 - Tests of jobs across restores and overrides, and of the limits on rows and on kept jobs.
