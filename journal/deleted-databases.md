@@ -39,4 +39,5 @@ Of 26,586 writes, 17,346 were folded, and the group's sum equalled the organizat
 
 On a quiet machine of 32 cores, three sites were offered 4,000 lifecycles a second. That is past their capacity: creates waited 9 s, many deletes failed,
 and the heap of 500 MiB ended with 277,000 objects in it. So the run says nothing about growth. The group's sum and the organization's were both 1,208,710 writes at its end, with 989,438 of them folded.
-The generator counted two wrong answers among 940,095 lifecycles, and the script had cut off the lines that name them. It counts any unexpected status as one. Two overloads of 40 s on three cores had none. **They are unexplained.**
+The generator counted two wrong answers among 940,095 lifecycles, and the script had cut off the lines that name them. It counts any unexpected status as one. Two overloads of 40 s on three cores had none.
+The same command gave two again, and both were one create's 409. The fault was the generator's: it named a database by the nanosecond at which it was due, and its seed draws two arrivals of one thread in the same nanosecond.

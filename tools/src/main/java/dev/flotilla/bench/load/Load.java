@@ -158,13 +158,13 @@ public final class Load {
   private CompletableFuture<?> runLifecycle(int thread, long dueNanos, RandomGenerator random) {
     int home = doors.home(random.nextInt(Integer.MAX_VALUE));
     return new Lifecycle(
-            population, freshName("preview", thread, dueNanos), dueNanos, random, samples)
+            population, freshName("preview", thread, dueNanos, random), dueNanos, random, samples)
         .run(workers.edge(thread, home), workers.edge(thread, doors.homeOrElsewhere(home, random)));
   }
 
   private CompletableFuture<?> queryMissing(int thread, long dueNanos, RandomGenerator random) {
     Account account = population.anyAccount(random);
-    String name = freshName("missing", thread, dueNanos);
+    String name = freshName("missing", thread, dueNanos, random);
     return workers
         .edge(thread, random.nextInt(workers.edges().size()))
         .database(account.slug(), name, account.groupToken())
@@ -182,7 +182,15 @@ public final class Load {
         .thenAccept(samples);
   }
 
-  private static String freshName(String prefix, int thread, long dueNanos) {
-    return prefix + "-" + thread + "-" + Long.toUnsignedString(dueNanos, 36);
+  /** The time alone would not do: of a million arrivals, two may be due in the same nanosecond. */
+  private static String freshName(
+      String prefix, int thread, long dueNanos, RandomGenerator random) {
+    return prefix
+        + "-"
+        + thread
+        + "-"
+        + Long.toUnsignedString(dueNanos, 36)
+        + "-"
+        + Integer.toUnsignedString(random.nextInt(), 36);
   }
 }
