@@ -24,4 +24,15 @@ A thread of jemalloc's gives unused pages back over about 10 s. RocksDB, TLS and
 SQLite grows into a block's real size, and [a simulation once failed to replay](reusing-connections.md#what-went-wrong) for that reason. jemalloc's sizes depend on the request alone, which `JemallocTest` holds.
 A stream's memory is now counted in those sizes, which are up to a quarter above what was asked for. The 24 bytes of headers for each block are gone.
 
-The library for Arm has not been run.
+The library for Arm has not been run. The gain in CPU was not timed by itself.
+
+## Memory without the trim
+
+The usual load ran at the customer's rate for 41 minutes, on a busy machine, with every answer of its finished runs right. This is the host that had most, in MiB.
+
+| Minute | 2 | 5 | 10 | 15 | 20 | 25 | 30 | 32 | 33 | 37 | 38 | 41 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Resident outside the Java heap | 896 | 1,057 | 1,164 | 1,289 | 1,327 | 1,351 | 1,369 | 1,370 | 1,406 | 1,408 | 1,426 | 1,420 |
+
+It rose while the caches filled. In the last ten minutes it was level, but for two steps where a new generator opened thousands of connections at once. The budget for that memory is 2,560 MiB.
+The live heap stayed at about 215 MiB. An hour was not run, and neither was the wide load.

@@ -80,7 +80,7 @@ The harness is that of 1377589, on an idle virtual machine of 32 AMD EPYC cores.
 
 ## The rebuilt data path, beside PostgreSQL
 
-By the commands of [Performance](../docs/reference/performance.md#beside-other-systems), in turn on an idle machine, but with `--seconds 10 --warm-up 80` for Flotilla
+By the commands of [the earlier figures](figures-of-earlier-releases.md#beside-other-systems), in turn on an idle machine, but with `--seconds 10 --warm-up 80` for Flotilla
 and `--seconds 6 --warm-up 6` for PostgreSQL. Each cell has the three runs in order.
 
 | 10,000 databases on 4 cores | Flotilla, da2eb7d2 | PostgreSQL | Tuned |
@@ -111,7 +111,7 @@ and `--seconds 6 --warm-up 6` for PostgreSQL. Each cell has the three runs in or
 
 ## The rebuilt data path, under `flotilla bench`
 
-Commit 6400716c alternated with f6cb6e1, by the commands of [Performance](../docs/reference/performance.md#the-main-job), but with `--seconds 10` for `overload`, whose own span
+Commit 6400716c alternated with f6cb6e1, by the commands of [the earlier figures](figures-of-earlier-releases.md#the-main-job), but with `--seconds 10` for `overload`, whose own span
 gave the waits at 70%, and `--warm-up 5 --seconds 8` at 11,000 a second. Each cell has the three runs in order.
 The virtual cores waited 10, 28 and 29 s for their host's in the new runs, and 4, 26 and 3 s in the old ones.
 
@@ -147,7 +147,7 @@ now stayed open. At 35,000 queries a second, a read after 4 s of rest had a p99 
 
 ## 5fd3ab03 beside PostgreSQL
 
-By the first two commands of [Performance](../docs/reference/performance.md#beside-other-systems), in turn on an idle machine, whose virtual cores waited under 1 s a run. Each cell has the three runs in order.
+By the first two commands of [the earlier figures](figures-of-earlier-releases.md#beside-other-systems), in turn on an idle machine, whose virtual cores waited under 1 s a run. Each cell has the three runs in order.
 
 | 10,000 databases on 4 cores | Flotilla, 5fd3ab03 | PostgreSQL |
 |---|---|---|
@@ -182,7 +182,7 @@ By the first two commands of [Performance](../docs/reference/performance.md#besi
 
 ## 5fd3ab03 under `flotilla bench`
 
-By the commands of [Performance](../docs/reference/performance.md#the-main-job). 3d9d716a alternated with f6cb6e1. 5fd3ab03 ran later on another machine of that kind, between the rounds of the comparison above.
+By the commands of [the earlier figures](figures-of-earlier-releases.md#the-main-job). 3d9d716a alternated with f6cb6e1. 5fd3ab03 ran later on another machine of that kind, between the rounds of the comparison above.
 3d9d716a had two client loops a node and one spare core for a scan, and 5fd3ab03 has three and two. Each cell has the three runs in order.
 
 | Waits in ms | 5fd3ab03 | 3d9d716a | f6cb6e1 |
@@ -220,7 +220,7 @@ By the commands of [Performance](../docs/reference/performance.md#the-main-job).
 
 ### Wakes
 
-Each round of 5fd3ab03 ended with [`bench wakes`](../docs/reference/performance.md#sleeping-databases) on a new cluster. About 6,020 reads of small databases were timed in each, and none failed.
+Each round of 5fd3ab03 ended with [`bench wakes`](figures-of-earlier-releases.md#sleeping-databases) on a new cluster. About 6,020 reads of small databases were timed in each, and none failed.
 
 | Waits in ms | The three runs |
 |---|---|
@@ -237,7 +237,7 @@ Databases do sleep with 32 MiB, but after about 8 s, and `--idle` was 4. The nex
 
 ### A million databases
 
-Two separate runs of [`bin/compare`](../docs/reference/performance.md#a-million-databases) on a noisy, shared machine of 8 cores. A cell has every measure of 15 s. The second run measured 400,000 first.
+Two separate runs of [`bin/compare`](figures-of-earlier-releases.md#a-million-databases) on a noisy, shared machine of 8 cores. A cell has every measure of 15 s. The second run measured 400,000 first.
 
 | Queries a second | b0c96e48 | bc2504cd with the change of dbcb4cb7 |
 |---|---|---|

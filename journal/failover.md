@@ -27,7 +27,7 @@ A shard whose nearest follower is more than 100 ms away, there and back, pays th
 
 ## On real processes
 
-[Performance](../docs/reference/performance.md#failover) has the final figures. The old code was not run again on that idle machine, so how much of its 3.7 s was the busy cores is not known.
+[The earlier figures](figures-of-earlier-releases.md#failover) has the final figures. The old code was not run again on that idle machine, so how much of its 3.7 s was the busy cores is not known.
 The new code, on six cores of a machine with a load average of 65, still had one wait of 2.3 s in eight trials.
 
 At 12,000 queries a second, the logs showed new leaders 50 to 140 ms after the connections broke, yet waits of up to 1 s. So the rest comes after the election, as the new leader wakes the lost node's

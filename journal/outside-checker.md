@@ -332,5 +332,5 @@ None of these loses data. The [journal](#the-last-check-before-release-020) has 
 | An export of 20 to 40 MB takes over 3 s, which `available-without-centre` counts as waiting for the centre. | The cores are busy. Such exports took 1 to 6 s over a whole run. |
 | A create or a delete is answered after 3.3 s. | Its edge is starved of CPU. Seen once, with seed 61 on a slow machine. |
 | After every node restarts under load, queries fail for 15 to 30 s. | The new JVMs are compiling. Seen with 7,000 queries a second, and five nodes on three cores. |
-| A paused leader costs over 1 s. | Up to 1.7 s at [12,000 queries a second](../docs/reference/performance.md#failover), with five nodes and their load on six cores. |
+| A paused leader costs over 1 s. | Up to 1.7 s at [12,000 queries a second](figures-of-earlier-releases.md#failover), with five nodes and their load on six cores. |
 | A database answers 503 for good, and cannot be deleted. | It was moving, its source was [restored from the backup](../docs/operate/backups.md#a-shard), and its target was founded empty by the override. `flotilla backup restore` still has its data. |

@@ -49,6 +49,15 @@ Only the first step is beyond the noise, since single windows ranged from 0.4% t
 | `SCHED_IDLE` | 2.3; 2.4 |
 | None, which shows the machine's noise | 4.6; 4.7 |
 
+The cluster was asked again later, on a quieter machine, 24 times 3 s each at 5,000 queries a second. Its heap had shrunk, so [collections](#the-collector) were much of what was left.
+
+| Those threads | Reads over 5 ms | Over 10 ms | p99 in ms |
+|---|---|---|---|
+| As before | 10.6% | 3.2% | 21 |
+| Nice 10 | 7.0% | 1.7% | 15 |
+| **That, with turns of 0.2 ms** | 6.1% | 1.5% | 13 |
+| Nice 19, with those turns | 5.2% | 1.4% | 14 |
+
 Nice 10 with turns of 0.2 ms was chosen. Nice 19 and `SCHED_IDLE` would give the compiler and the checkpoints 1.5% and 0.3% of a full core, and a process without privileges cannot raise a priority again.
 A node that is overloaded because its code is cold would then stay cold. The first compiler keeps its priority for the [same reason](cold-start.md#a-cold-fleet-that-is-short-of-cpu), and the background threads keep theirs because large requests wait for them.
 
@@ -69,8 +78,8 @@ What is left on the loop: an object's record and a route that no cache holds, th
 A young collection takes 15 to 45 ms on one core. Most of what survives it is pooled connections. Shenandoah had already made the waits worse on one core, and a full collection by Serial or Parallel would outlast an election's timeout, so G1 stays and was not compared again.
 The pauses cannot be made short, so they must take well under 1% of the time.
 
-A busy node's heap grew to 1,145 MiB, with a pause every 15 s. But its first marking shrank it to about 500 MiB, and from then on it paused every 5 s and marked every 15, for 0.7% of its time.
-Now it never shrinks, and grows until pauses take 0.1%. A whole heap from the start (`-Xms`) would do the same, but an idle node would in time touch a gigabyte. It did nothing for a cold start.
+A busy node's heap grew to 1,145 MiB, with a pause every 15 s. But its first marking shrank it to 540 MiB. In the next half hour it paused 247 times, for 0.3% of its time, and another cluster for 0.7%. A query depends on two nodes.
+Now it never shrinks, and grows until pauses take 0.1%. That change was not timed by itself. A whole heap from the start (`-Xms`) would do the same, but an idle node would in time touch a gigabyte. It did nothing for a cold start.
 
 ## Cold nodes
 
