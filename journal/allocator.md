@@ -19,7 +19,7 @@ The plan was to preload jemalloc, as the first experiments had done. It has to c
 | No trim, and nothing else | Not tried. One large statement on each of 64 workers would leave its memory in as many arenas. |
 | **jemalloc from LWJGL's natives, for SQLite alone** | Chosen. It is on Maven Central for x86-64 and Arm, and is built to be loaded by `dlopen`. Its functions fit `sqlite3_mem_methods` as they are, so no C is needed, and no launcher has to set a variable. |
 
-A thread of jemalloc's gives unused pages back over about 10 s. RocksDB, TLS and the JVM stay with the C library, untrimmed. Their blocks are bounded by caches, and are reused.
+A thread of jemalloc's gives unused pages back over about 10 s. RocksDB, TLS and the JVM stay with the C library, untrimmed.
 
 SQLite grows into a block's real size, and [a simulation once failed to replay](reusing-connections.md#what-went-wrong) for that reason. jemalloc's sizes depend on the request alone, which `JemallocTest` holds.
 A stream's memory is now counted in those sizes, which are up to a quarter above what was asked for. The 24 bytes of headers for each block are gone.
@@ -36,3 +36,17 @@ The usual load ran at the customer's rate for 41 minutes, on a busy machine, wit
 
 It rose while the caches filled. In the last ten minutes it was level, but for two steps where a new generator opened thousands of connections at once. The budget for that memory is 2,560 MiB.
 The live heap stayed at about 215 MiB. An hour was not run, and neither was the wide load.
+
+## Large blocks
+
+The guess that the C library needs no trim once SQLite has left it was wrong for large databases. Past the full load's peak, a host held 3,970 MiB, where 702dbc66 held 2,776. The heap, which no longer shrinks, may be part of that.
+Four clusters then took 300 full databases and were overloaded, side by side, for 130 s in all. One run each, and the MiB outside the heap of one host:
+
+| The C library's setting | At the host's most | At the end |
+|---|---|---|
+| None | 1,153 | 1,153 |
+| Two arenas | 1,100 | 1,100 |
+| **Blocks from 128 KiB are always mapped apart** | 808 | 764 |
+| A trim every 10 s | 999 | 742 |
+
+`LargeBlocks` makes that setting. Its cost in page faults has not been timed, and the whole full load has not been run with it.

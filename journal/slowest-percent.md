@@ -104,3 +104,24 @@ So the rehearsal is as it was, and only the inlining changed. On one host of thr
 
 In a profile of the first 20 s, the first compiler had 22% of the hosts' CPU, the second 8%, SQL workers 23% and the loop 36%. An eighth of the loop's part replayed the log, and the rest was flat.
 Every database is asleep, no connection is open, and the code is the first compiler's, so a cold host serves well under half of its warm peak. No option that was tried changes that.
+
+## Every run beside 702dbc66
+
+These are the runs of the [manual](../docs/reference/performance.md#three-small-hosts), at 067f68e9. A cell has the CPU a query in µs, and the p99 in ms of a read, a write and a create to its first answer.
+Four more clusters shared the first run's disk for two minutes, and its time ran out before the last steps and the check of its writes.
+
+| Seconds of load | Run | 702dbc66 | 067f68e9 |
+|---|---|---|---|
+| 15 to 60 | 1 | 582; 55; 116; 482 | 516; 22; 80; 342 |
+| | 2 | 576; 199; 195; 526 | 515; 23; 27; 97 |
+| | 3 | 582; 128; 143; 387 | 545; 27; 30; 95 |
+| 60 to 120 | 1 | 542; 48; 54; 194 | 461; 10.5; 13; 53 |
+| | 2 | 537; 145; 161; 381 | 436; 8.8; 12; 44 |
+| | 3 | 546; 186; 202; 474 | 447; 9.3; 13; 47 |
+| 120 to 175 | 1 | 514; 42; 46; 139 | 431; 9.7; 14; 51 |
+| | 2 | 523; 178; 185; 448 | 412; 7.7; 9.7; 39 |
+| | 3 | 499; 98; 103; 299 | 421; 7.5; 9.9; 38 |
+| 175 to 235 | 2 | 507; 161; 173; 398 | 416; 7.8; 10; 42 |
+| | 3 | 510; 140; 151; 386 | 420; 8.4; 11; 45 |
+
+In the same runs `bin/compare` cost 82 µs a query with 256 clients, where 702dbc66 had cost 64 on another day, beside the same figure for PostgreSQL. The cause is not known. The limits on inlining are one suspect, since they were never timed at a peak.
