@@ -135,5 +135,6 @@ Each file gives the state of things when it was written, under the names that th
 - [Where the manual disagreed with itself](manual-disagreements.md)
 - [Tests that were changed, and their review](changed-tests.md)
 - [The figures of the first release](first-release-figures.md)
+- [The figures of earlier releases](figures-of-earlier-releases.md)
 - [The first run at full load](first-full-load.md)
 - [Names, packages and modules](structure.md)

@@ -281,3 +281,4 @@ A review by a non-author read the changes to tests, rigs and workloads after the
 | `RaftTest`'s store, and all others | New signatures, helpers or cases. No expectation changed. |
 
 After that review, `regions.test.ts` came to expect no round trip of confirmation for a read from a follower's edge. Both of its bounds moved with that. Nobody else has checked it.
+The set-up of `hostile.alone.ts` now repeats its first create, which once met the sequencer's old view of a restarted host under a clean status. That is a [known issue](../docs/reference/known-issues.md), and no assertion of the test changed.

@@ -125,3 +125,17 @@ Four more clusters shared the first run's disk for two minutes, and its time ran
 | | 3 | 510; 140; 151; 386 | 420; 8.4; 11; 45 |
 
 In the same runs `bin/compare` cost 82 µs a query with 256 clients, where 702dbc66 had cost 64 on another day, beside the same figure for PostgreSQL. The cause is not known. The limits on inlining are one suspect, since they were never timed at a peak.
+
+## `bin/compare` beside 702dbc66
+
+A query cost 82 µs with 256 clients, where 702dbc66 had cost 64 on another day. That looked like a regression, and the limits on inlining were a suspect. It was the day.
+Four systems ran at the same time on a quiet machine, each on 4 cores with 4 more for its client, with 10,000 databases of mixed schemas. They kept their cores from run to run, and the machine's cores waited for their host for 7 to 10% of their time.
+
+| CPU µs a query, in each of three runs | 256 clients | 32 clients |
+|---|---|---|
+| 702dbc66 | 87, 89, 93 | 163, 159, 169 |
+| 3cdababf | 87, 87, 91 | 160, 154, 187 |
+| 3cdababf with the JVM's own inlining | 85, 85, 70 | 143, 157, 174 |
+| PostgreSQL | 115, 96, 112 | 117, 127, 116 |
+
+So this release's work gained nothing on that load. Full inlining was cheaper in five of six pairs, by 2 to 24%. The limits stay, because they halve the compiler's work on a host of one core, but that trade has not been settled at a peak.

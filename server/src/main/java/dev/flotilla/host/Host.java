@@ -244,7 +244,13 @@ public final class Host {
     network.serve(
         ShardCalls.SETTLE,
         (_, settle) ->
-            leader(settle.getRoute().getShard(), settle.getEra()).deduplicator.settle(settle));
+            leader(settle.getRoute().getShard(), settle.getEra())
+                .deduplicator
+                .settle(settle)
+                .thenApply(it ->
+                    it.toBuilder()
+                        .setQuarantined(services.quarantine().holds(settle.getRoute().getId()))
+                        .build()));
     network.serve(
         ShardCalls.DESCRIBE, (_, route) -> atRest(route, leader -> leader.descriptions.at(route)));
     network.serve(

@@ -331,7 +331,7 @@ final class Delivery extends QueryCall implements Call {
       sender.onDelivered(leader(), Buffer.wrap(settlement.getApplied().getAnswer().toByteArray()));
     } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
       sender.onUndelivered(unknown);
-    } else if (heavy) {
+    } else if (heavy && !settlement.getQuarantined()) {
       sender.onUndelivered(
           Forwarding.notAgain(
               "the database's leader was lost while it ran this long request, which changed"

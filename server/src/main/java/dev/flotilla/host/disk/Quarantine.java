@@ -53,9 +53,14 @@ public final class Quarantine {
     context.metrics().gaugeMapSize("flotilla.quarantined", Tags.empty(), suspects);
   }
 
+  /** For any thread. */
+  public boolean holds(String id) {
+    return !suspects.isEmpty() && suspects.containsKey(id);
+  }
+
   /** Throws if the database's SQL may not run. For any thread. */
   public void check(String id) {
-    if (!suspects.isEmpty() && suspects.containsKey(id)) {
+    if (holds(id)) {
       throw Code.BLOCKED.because(
           "the database is in quarantine, because its SQL crashed a host; its data is safe, and"
               + " the fleet's operator can release it");
