@@ -49,6 +49,21 @@ After the fix, 3 hosts were measured on a busy machine with `wrk`, which checks 
 | Reads at all three edges | 64; 64; 75 | 76; 115; 151, with hosts 70 to 83% busy |
 | With 10% writes | 30; 41; 43 | 35; 81; 94, with the leader's core full |
 
+With both bugs fixed, 3cdababf ran three times on an idle machine, with 20 to 40 s of warm-up. Two clusters ran at a time, on separate cores.
+
+| One database, a second | 702dbc66 | 3cdababf |
+|---|---|---|
+| Reads at the leader's edge alone, 192 clients | | 57,273; 56,860; 46,386 |
+| Reads on 3 hosts, 384 clients | | 74,103; 79,406; 77,993 |
+| Reads on 12 hosts, 1,440 clients | 72,039; 103,916; 69,398 | 219,751; 182,524; 194,028 |
+| With 10% writes | 49,213; 46,797; 50,672 | 122,119; 117,691; 113,938 |
+| A neighbour's p99 in ms at 70% of the peak of reads, on 12 hosts | | 19; 10.2; 10.2 |
+| On 3 hosts | | 9.6; 34; 42 |
+| `bin/compare --hot`'s reads; PostgreSQL gave 111,252; 110,064; 104,135 | | 46,473; 47,244; 47,830 |
+
+Every target is still missed. A read costs 20 µs at a lone leader, and 34 µs over three hosts and 48 over twelve, so the cores are added faster than the reads.
+The old build's client had 5 cores on 12 hosts, and the new one's had 12.
+
 **What limits it.** In a profile of a copy, 46% of the time is the kernel's, mostly for clients' sockets, and the SQL is 9%. So for a point read, an edge that
 only forwards already does most of the work, and the old build on 12 hosts was well above one host's rate. Copies gain most where the SQL is dearer.
 With 10% writes the leader's core is the limit. It has all the writes, and its own edge's clients cannot be sent elsewhere.

@@ -115,3 +115,10 @@ All are caught. The seeds are those of commit `442bd02`.
 | `LATE_REPORT_WINS` | `TIMELY_USAGE` | 22 |
 | `NEW_LEADER_REPORTS_NOTHING` | `NO_ORPHANS` | 6 |
 | `LIMIT_IS_HEARD_LATE` | `TIMELY_USAGE` | 1 |
+
+## Seeds during the work on release 0.4.0
+
+Seeds 1,000 to 13,999 ran in batches of a thousand, each on the newest commit of its time. None lost data or gave a wrong answer, and 11 failed.
+
+- Nine failed `WORKS_WITHOUT_CENTRE`. The four that were replayed are fleets of one host, which [waits for the centre](bugs/lone-host-waits-for-centre.md).
+- Two failed `PLACER_RESTS`: seed 7213 at b15ce812, and seed 9247 at b1c5a238. In the first, moves of replicas went on, but with pauses of 40 to 70 s. A wait for a scrub is a guess, and was not confirmed.
