@@ -12,6 +12,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
@@ -22,14 +23,18 @@ import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Requester;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.read.Question;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -68,6 +73,29 @@ class RestoreTest extends OneDatabase {
               }
               return CompletableFuture.completedFuture(Empty.getDefaultInstance());
             });
+  }
+
+  /** The object that a restore stops no longer follows the commits that it has left in the log. */
+  @Test
+  void aCopyIsNeverToldOfAnOlderVersionThanAnExportHasShown() {
+    Snapshot empty = rig.snapshot(database);
+    Question question = Question.newBuilder().setRoute(database.getRoute()).build();
+    Set<Long> versionsBehind = new HashSet<>();
+    HostRig.HOSTS.forEach(it -> world.machine(it).disk().setSyncTime(Duration.ofMillis(500)));
+
+    for (int i = 0; i < 10; i++) {
+      for (CompletableFuture<?> restore = restore(empty); !restore.isDone(); ) {
+        rig.send(rig.query(database, INSERT));
+        rig.snapshot(database, TakeSnapshot.newBuilder())
+            .thenApply(shown -> shown.getRevision().getVersion())
+            .thenCompose(shown ->
+                rig.call(HostRig.SHARD, ReadCalls.ASK, question)
+                    .thenAccept(news -> versionsBehind.add(shown - news.getVersion())));
+        world.runFor(Duration.ofMillis(10));
+      }
+    }
+
+    assertThat(versionsBehind).isNotEmpty().allMatch(behind -> behind <= 0);
   }
 
   @Test

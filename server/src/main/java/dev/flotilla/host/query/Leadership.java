@@ -526,7 +526,12 @@ public final class Leadership implements ShardPort, ShardLeader {
       throw Code.UNAVAILABLE.because("the database is between two shards");
     }
     services.quarantine().check(route.getId());
-    return objectAt(route);
+    DatabaseObject object = objectAt(route);
+    if (!object.view().isServing()) {
+      // It no longer follows the commits that it has left in the log, which exports already show.
+      throw Code.UNAVAILABLE.because("the database's object has stopped");
+    }
+    return object;
   }
 
   private DatabaseObject wake(ObjectRecord record) {
