@@ -148,6 +148,11 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /** Opens a connection of the same library. Afterward, {@link #enter} this one again. */
+  Connection openAnother(Supervisor other) {
+    return open(api, patternMatcher, other);
+  }
+
   private void connect() {
     long result = enter().scratch.address();
     long code = api.open.call(DATABASE_NAME, result, OPEN_FLAGS, NULL);

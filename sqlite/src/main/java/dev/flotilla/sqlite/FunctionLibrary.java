@@ -20,8 +20,7 @@ import java.util.List;
  */
 public final class FunctionLibrary {
   /** These list a connection's functions, so they mention all of them. */
-  private static final List<String> LISTINGS =
-      List.of("function_list", "module_list", "pragma_function_list", "pragma_module_list");
+  private static final List<String> LISTINGS = List.of("function_list", "module_list");
 
   public static final FunctionLibrary EMPTY = new FunctionLibrary(List.of());
 

@@ -2,6 +2,7 @@ package dev.flotilla.sql.sandbox;
 
 import com.google.common.collect.ImmutableList;
 import dev.flotilla.sqlite.FunctionLibrary;
+import dev.flotilla.sqlite.ListingPragmas;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.function.TursoFunctions;
 import dev.flotilla.sqlite.vector.VectorFunctions;
@@ -14,6 +15,7 @@ public final class AddedFunctions {
               .addAll(VectorFunctions.ALL)
               .add(VectorSearch.FUNCTION)
               .addAll(TursoFunctions.ALL)
+              .addAll(ListingPragmas.TABLES)
               .build());
 
   private AddedFunctions() {}

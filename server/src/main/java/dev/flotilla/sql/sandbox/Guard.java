@@ -188,6 +188,13 @@ public final class Guard {
   private boolean authorizePragma(String name, boolean sets) {
     return switch (Pragmas.rule(name)) {
       case OPEN -> true;
+      case LISTING -> {
+        if (compiling != null) {
+          // This is a table of ListingPragmas. With that prefix, no table of the database hides it.
+          compiling.substitute("SELECT * FROM temp.pragma_" + name);
+        }
+        yield false;
+      }
       case STREAM -> !sets || authorizeSetting(name);
       case FIXED -> !sets;
       case FIXED_AND_ECHOED -> {

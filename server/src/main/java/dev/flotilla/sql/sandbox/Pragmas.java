@@ -11,11 +11,13 @@ final class Pragmas {
     /** It inspects or changes the database, and leaves nothing on the connection. */
     OPEN(
         """
-        application_id collation_list compile_options data_version database_list foreign_key_check
-        foreign_key_list freelist_count function_list incremental_vacuum index_info index_list
-        index_xinfo integrity_check module_list optimize page_count pragma_list quick_check
-        shrink_memory table_info table_list table_xinfo user_version wal_checkpoint
+        application_id compile_options data_version database_list foreign_key_check foreign_key_list
+        freelist_count incremental_vacuum index_info index_list index_xinfo integrity_check optimize
+        page_count pragma_list quick_check shrink_memory table_info table_list table_xinfo
+        user_version wal_checkpoint
         """),
+    /** SQLite's answer would show what the connection's earlier streams used. */
+    LISTING("collation_list function_list module_list"),
     /** A setting that lasts for the stream. */
     STREAM(
         """

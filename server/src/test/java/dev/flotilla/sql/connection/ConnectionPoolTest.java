@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionPoolTest extends SessionFixture {
   /** Makes a database whose one row is {@code value}, and reads it on a stream of its own. */
@@ -47,6 +49,30 @@ class ConnectionPoolTest extends SessionFixture {
     newDatabase(2, "a", 1);
     assertThat(sessions.idleBytes()).isGreaterThan(bytes + (10 << 10));
     newDatabase(1, "b, a", 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PRAGMA module_list, generate_series",
+    "SELECT group_concat(name) FROM pragma_module_list, fts5",
+    "PRAGMA main.function_list, md5",
+    "SELECT group_concat(name || typeof(narg)) FROM pragma_function_list(), sha1integer",
+    "PRAGMA collation_list, NOCASE",
+    "SELECT * FROM PRAGMA_Collation_List, RTRIM"
+  })
+  void aListingShowsNothingOfTheStreamsThatHadTheConnectionBefore(String listing, String entry) {
+    String ofNew = newDatabase(2, "a", 0).query(listing);
+    Client earlier = newDatabase(1, "a", 1);
+    Client later = newDatabase(1, "a", 2);
+    earlier.run(
+        "SELECT sha1(value), md5(value) FROM json_each('[1]'), jsonb_tree('[]') USING (value)",
+        "SELECT * FROM generate_series(1, 2), pragma_page_size",
+        "SELECT * FROM pragma_table_list WHERE 0");
+    earlier.session.reset();
+    long opens = sessions.opens();
+
+    assertThat(later.query(listing)).contains(entry).isEqualTo(ofNew);
+    assertThat(sessions.opens()).isEqualTo(opens);
   }
 
   @Test
