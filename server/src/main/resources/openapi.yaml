@@ -354,6 +354,9 @@ paths:
               required: [accept_data_loss]
               properties:
                 accept_data_loss: { type: boolean, description: It must be true. }
+                discard_backup:
+                  type: boolean
+                  description: If no member has a copy, found the shard empty, and not from its backup.
             example: { accept_data_loss: true }
       responses:
         "200":

@@ -32,6 +32,10 @@ final class ShardCommand {
               description = "Their numbers, from `flotilla status`.")
           List<Integer> shards,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
+      @Option(
+              names = "--discard-backup",
+              description = "If no member has a copy, found it empty, and not from its backup.")
+          boolean discardBackup,
       @Mixin Target target)
       throws IOException {
     checkArgument(accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RISK);
@@ -40,7 +44,10 @@ final class ShardCommand {
           target
               .admin()
               .at("shards", Integer.toString(shard), "override")
-              .post(ManagementClient.object().put("accept_data_loss", true));
+              .post(
+                  ManagementClient.object()
+                      .put("accept_data_loss", true)
+                      .put("discard_backup", discardBackup));
       target.print(
           answer, "Shard " + shard + " has a leader. `flotilla status` names what it has lost.");
     }

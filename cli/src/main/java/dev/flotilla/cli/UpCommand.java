@@ -186,7 +186,8 @@ final class UpCommand implements Callable<Integer> {
       }
       System.err.printf(
           "%s%nWaiting for `flotilla shard restore` of the shards that are left. If that one's"
-              + " backup is of no use, `flotilla shard override` founds it empty.%n",
+              + " backup is of no use, `flotilla shard override --discard-backup`"
+              + " founds it empty.%n",
           e.getMessage());
     }
   }

@@ -52,7 +52,7 @@ final class ShardLoad {
   private final NodeContext context;
   private final LoopCalls onLoop;
   private final int shard;
-  private final boolean acceptsOlder;
+  private final LoadBackup order;
   private final Restoration target;
   private final Path tempDir;
   private final Loading.Builder progress = Loading.newBuilder();
@@ -63,7 +63,7 @@ final class ShardLoad {
     this.context = context;
     this.onLoop = new LoopCalls(context.loop());
     this.shard = order.getShard();
-    this.acceptsOlder = order.getAcceptOlder();
+    this.order = order;
     this.target = target;
   }
 
@@ -76,7 +76,7 @@ final class ShardLoad {
   void run(List<Origin> origins) {
     for (Origin origin : origins) {
       Backup backup = origin.backup().get();
-      if (!origin.equals(origins.getLast())) {
+      if (order.getIfAny() || !origin.equals(origins.getLast())) {
         checkIsThere(backup);
       }
       if (backup.shard(shard).isBegun()) {
@@ -87,10 +87,13 @@ final class ShardLoad {
         return;
       }
     }
-    throw noSnapshot();
+    if (!order.getIfAny()) {
+      throw noSnapshot();
+    }
+    onLoop.run(() -> progress.setAbsent(true));
   }
 
-  /** An earlier fleet's backup must not stand in for one that is only out of reach. */
+  /** No earlier fleet's backup, and no empty shard, may stand in for one that is out of reach. */
   private static void checkIsThere(Backup backup) {
     for (int second = 0; !backup.isInReach(); second++) {
       if (second == BEGINNING_SECONDS) {
@@ -128,7 +131,7 @@ final class ShardLoad {
             .findFirst()
             .orElseThrow(ShardLoad::noSnapshot);
     Chain chain = archive.latestFrom(snapshot);
-    if (!acceptsOlder && chain.end().era() < feed(Long.MAX_VALUE).getWholeSinceEra()) {
+    if (!order.getAcceptOlder() && chain.end().era() < feed(Long.MAX_VALUE).getWholeSinceEra()) {
       throw ofEarlierEra(chain);
     }
     load(chain, origin.cut());

@@ -66,7 +66,7 @@ public final class ShardLoads {
 
   private Loading load(LoadBackup order) {
     int shard = order.getShard();
-    if (origins.isEmpty()) {
+    if (origins.isEmpty() && !order.getIfAny()) {
       throw Code.BAD_REQUEST.because("the fleet file of " + context.name() + " names no backup");
     }
     running.values().removeIf(it -> !it.target().isUndisturbed());
@@ -76,6 +76,9 @@ public final class ShardLoads {
       throw Code.CONFLICT.because(
           "shard %s cannot be restored: %s"
               .formatted(shard, Failure.of(it.end().exceptionNow()).getMessage()));
+    }
+    if (it.load().progress().getAbsent()) {
+      running.remove(shard);
     }
     return it.load().progress();
   }

@@ -109,7 +109,7 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return nodes.stream().filter(node -> !byNode.containsKey(node)).toList();
   }
 
-  boolean areAllEmpty() {
+  public boolean areAllEmpty() {
     return byNode.values().stream().allMatch(Copy::getEmpty);
   }
 

@@ -16,6 +16,7 @@ import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
@@ -45,6 +46,9 @@ public final class Fleet {
   private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(1);
 
   private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
+
+  /** How long an override waits for a backup to load. */
+  private static final Duration RESTORE_WAIT = Duration.ofSeconds(10);
 
   private final NodeContext context;
   private final Reads reads;
@@ -102,23 +106,8 @@ public final class Fleet {
    * answer here, and the sequencer must not pass over one that only it cannot reach.
    */
   public CompletableFuture<List<String>> override(int shard, Deadline deadline) {
-    return placement(shard)
-        .thenCompose(placement -> {
-          deadline.check();
-          Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastSend().dividedBy(2));
-          CopyQuery query = CopyQuery.newBuilder().setShard(shard).build();
-          return Futures.gather(
-                  Shards.holders(placement),
-                  node -> context.network().call(node, ReplicaCalls.DESCRIBE_COPY, query, timeout))
-              .thenApply(answers -> new Copies(placement, answers));
-        })
-        .thenCompose(inReach -> {
-          // With so few nodes up, a small fleet has no sequencer to say whom to start.
-          if (!inReach.haveLeader()) {
-            inReach.requireEnough();
-          }
-          return override(shard, inReach.byNode().keySet(), deadline);
-        });
+    return survey(shard, deadline)
+        .thenCompose(inReach -> override(shard, inReach.byNode().keySet(), deadline));
   }
 
   /** The same, but it is called off unless each of the {@code expected} nodes takes part. */
@@ -135,12 +124,81 @@ public final class Fleet {
             awaitLeader(shard, decided.getEra()).thenApply(_ -> decided.getMembersList()));
   }
 
+  /** An override for which the backup counts as the last of the shard's copies. */
+  public CompletableFuture<List<String>> overrideOrRestore(int shard, Deadline deadline) {
+    return survey(shard, deadline)
+        .thenCompose(inReach -> {
+          List<String> members = List.copyOf(inReach.byNode().keySet());
+          if (!inReach.areAllEmpty()) {
+            return override(shard, members, deadline);
+          }
+          deadline.check();
+          long endNanos = context.loop().nanoTime() + RESTORE_WAIT.toNanos();
+          return restoreIfAny(shard, endNanos)
+              .thenCompose(restored ->
+                  restored
+                      ? completedFuture(members)
+                      : override(shard, members, new Deadline(context.loop())));
+        });
+  }
+
+  private CompletableFuture<Boolean> restoreIfAny(int shard, long endNanos) {
+    LoadBackup load = LoadBackup.newBuilder().setShard(shard).setIfAny(true).build();
+    return restore(load, new Deadline(context.loop()))
+        .exceptionally(thrown -> {
+          Failure failure = Failure.of(thrown);
+          throw failure.code() == Code.CONFLICT ? orDiscard(failure.getMessage()) : failure;
+        })
+        .thenCompose(loading -> {
+          if (loading.getDone() || loading.getAbsent()) {
+            return completedFuture(loading.getDone());
+          }
+          if (context.loop().nanoTime() - endNanos > 0) {
+            throw orDiscard(
+                "shard %s has no copy, and its backup is still loading".formatted(shard)
+                    + "; `flotilla shard restore` finishes that");
+          }
+          return Futures.delay(context.loop(), PROBE_PAUSE)
+              .thenCompose(_ -> restoreIfAny(shard, endNanos));
+        });
+  }
+
+  private static Failure orDiscard(String refusal) {
+    return Code.CONFLICT.because(
+        refusal + ". To found the shard empty instead, override it with `--discard-backup`");
+  }
+
+  private CompletableFuture<Copies> survey(int shard, Deadline deadline) {
+    return placement(shard)
+        .thenCompose(placement -> {
+          deadline.check();
+          Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastSend().dividedBy(2));
+          CopyQuery query = CopyQuery.newBuilder().setShard(shard).build();
+          return Futures.gather(
+                  Shards.holders(placement),
+                  node -> context.network().call(node, ReplicaCalls.DESCRIBE_COPY, query, timeout))
+              .thenApply(answers -> new Copies(placement, answers));
+        })
+        .thenApply(inReach -> {
+          // With so few nodes up, a small fleet has no sequencer to say whom to start.
+          if (!inReach.haveLeader()) {
+            inReach.requireEnough();
+          }
+          return inReach;
+        });
+  }
+
   /**
    * Takes the restore of a shard that has no copy a step further, and says how far it is. One
    * member loads the backup, and the call that finds it ready has the shard founded anew on that.
    */
   public CompletableFuture<Loading> restore(int shard, boolean acceptOlder, Deadline deadline) {
     LoadBackup load = LoadBackup.newBuilder().setShard(shard).setAcceptOlder(acceptOlder).build();
+    return restore(load, deadline);
+  }
+
+  private CompletableFuture<Loading> restore(LoadBackup load, Deadline deadline) {
+    int shard = load.getShard();
     CopyQuery query = CopyQuery.newBuilder().setShard(shard).build();
     return placement(shard)
         .thenApply(Shards::holders)

@@ -33,7 +33,7 @@ public final class OperatorApi {
   record AccountChange(
       Fields.@Nullable Setting storageLimitBytes, Fields.@Nullable Setting historySeconds) {}
 
-  record Consent(@Nullable Boolean acceptDataLoss) {}
+  record Consent(@Nullable Boolean acceptDataLoss, @Nullable Boolean discardBackup) {}
 
   record RestoreConsent(@Nullable Boolean acceptDataLoss, @Nullable Boolean acceptOlder) {}
 
@@ -117,10 +117,12 @@ public final class OperatorApi {
             call,
             body.acceptDataLoss(),
             "an override loses the writes that only the absent members hold");
-    return management
-        .fleet()
-        .override(shard, call.deadline())
-        .thenApply(members -> ApiJson.object().put("shard", shard).putPOJO("members", members));
+    CompletableFuture<List<String>> overridden =
+        Boolean.TRUE.equals(body.discardBackup())
+            ? management.fleet().override(shard, call.deadline())
+            : management.fleet().overrideOrRestore(shard, call.deadline());
+    return overridden.thenApply(
+        members -> ApiJson.object().put("shard", shard).putPOJO("members", members));
   }
 
   private CompletableFuture<?> restore(ApiCall call, RestoreConsent body) {
