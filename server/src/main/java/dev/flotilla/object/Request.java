@@ -67,6 +67,7 @@ final class Request {
   final long deadlineNanos;
   final Grant grant;
   private final @Nullable WriteKey writeKey;
+  private final boolean dryRun;
 
   /** The call's, until a worker needs them: a request can end while its worker still runs. */
   Buffer requests;
@@ -136,6 +137,7 @@ final class Request {
     this.connection = connection;
     this.deadlineNanos = deadlineNanos;
     this.grant = call.grant;
+    this.dryRun = call.dryRun;
     this.requests = call.requests;
     this.writeKey =
         call.idempotencyKey.isEmpty()
@@ -210,6 +212,7 @@ final class Request {
         session.unpack(carried);
       }
       connection.writeKey = writeKey;
+      connection.dryRun = dryRun;
       session.start(requests, connection.answer.clear(), grant, deadlineNanos);
       if (dropped != null) {
         session.interrupt();

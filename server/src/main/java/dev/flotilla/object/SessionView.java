@@ -10,6 +10,7 @@ import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
@@ -41,6 +42,9 @@ final class SessionView implements Backing {
 
   /** The running request's, until a commit has it. */
   @Nullable WriteKey writeKey;
+
+  /** Whether the running request's commits are made, so that they meet each check, and dropped. */
+  boolean dryRun;
 
   private final Executor background;
   private final PageLoader loader = new PageLoader();
@@ -242,6 +246,10 @@ final class SessionView implements Backing {
                 nextCommitGrows,
                 isUpkeep ? List.of() : keysOfCommit())
             .build(written, pageCount, rowsWritten, schema, database.nextTime());
+    if (dryRun && !isUpkeep) {
+      discard(List.of(commit));
+      throw SqlFailure.Code.DRY_RUN.because("the transaction would have been committed");
+    }
     commits.add(commit);
     writeKey = isUpkeep ? writeKey : null;
     committedBytes += commit.version().weightBytes;

@@ -5,7 +5,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * A commit, or a part of a large one, as the log holds it. It is flat, so that a replica reads it
@@ -26,7 +28,7 @@ import java.util.function.IntConsumer;
  * 60  u32  those of them in use
  * 64  u32  where the receipt starts
  * 68  for each page: u32 number, u16 length and FIRST, its record (PageCodec)
- *     the receipt, if any, which is the caller's
+ *     the receipt, if any, which is the caller's; or in a restore, an i64 for each job
  * </pre>
  */
 public final class CommitEntry {
@@ -53,6 +55,9 @@ public final class CommitEntry {
 
   /** The receipt has an idempotency key, so replicas store it. */
   private static final int KEYED = 4;
+
+  /** It replaces the whole content, and ends with the jobs that the new one has had. */
+  private static final int RESTORE = 8;
 
   /** In a page's length: the layer may have no earlier record of this page. */
   static final int FIRST = 1 << 15;
@@ -83,6 +88,25 @@ public final class CommitEntry {
     return unsafeWrap(whole);
   }
 
+  /** This last part, as that of a restore whose content has had these jobs. */
+  public CommitEntry asRestoreOf(List<Long> jobs) {
+    ByteBuffer whole = ByteBuffer.allocate(size() + jobs.size() * Long.BYTES).order(LITTLE_ENDIAN);
+    whole.put(bytes.slice(0, size())).put(FLAGS, (byte) (bytes.get(FLAGS) | RESTORE));
+    jobs.forEach(whole::putLong);
+    return new CommitEntry(unsafeWrap(whole.array()));
+  }
+
+  public boolean isRestore() {
+    return has(RESTORE);
+  }
+
+  /** See {@link #asRestoreOf}. */
+  public List<Long> restoredJobs() {
+    return IntStream.iterate(size(), at -> at < command.size(), at -> at + Long.BYTES)
+        .mapToObj(bytes::getLong)
+        .toList();
+  }
+
   /** What to propose for another time. The commit may be from {@code earliestMillis} on. */
   public ByteString commandAt(long timeMillis, long earliestMillis) {
     ByteBuffer whole = ByteBuffer.wrap(command.toByteArray()).order(LITTLE_ENDIAN);
@@ -101,7 +125,7 @@ public final class CommitEntry {
   }
 
   public ByteString receipt() {
-    return command.substring(size());
+    return isRestore() ? ByteString.EMPTY : command.substring(size());
   }
 
   public boolean isKeyed() {

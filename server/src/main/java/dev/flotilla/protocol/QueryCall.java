@@ -61,6 +61,9 @@ public abstract class QueryCall {
   public boolean endsWithEdge;
   public Testimony testimony = Testimony.getDefaultInstance();
 
+  /** A commit that has met every check fails with {@code DRY_RUN}. Only jobs set this. */
+  public boolean dryRun;
+
   /**
    * Takes an encoded {@code Answer}. The host reuses the buffer once this returns, so whoever needs
    * the bytes for longer calls {@link Buffer#take}.

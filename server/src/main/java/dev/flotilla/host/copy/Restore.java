@@ -8,6 +8,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
@@ -230,7 +231,7 @@ final class Restore {
         .thenCompose(now -> {
           checkedRecord();
           writer.stamp(after(head, now.latestMillis()), now.earliestMillis());
-          return propose(writer.end(0));
+          return propose(writer.end(0).asRestoreOf(request.getContent().getJobsList()));
         })
         // A delete that came first has made the log leave the commit out.
         .thenRun(() -> leader.state().records.require(request.getRoute()));
@@ -293,6 +294,7 @@ final class Restore {
     leader.checkLeading();
     ObjectRecord record = leader.state().records.require(request.getRoute());
     Grants.checkWrite(request.getGrant(), record.getDatabase());
+    JobMarks.checkRoomForRestore(record);
     int pagesInUse = request.getContent().getRevision().getPagesInUse();
     boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
     leader.checkWrite(record.getDatabase().getAccount(), grows);

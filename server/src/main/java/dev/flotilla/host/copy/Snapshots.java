@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
@@ -91,6 +92,7 @@ public final class Snapshots {
               : record.getVolume().getHead();
       return hold(request.getRoute(), revision).toBuilder()
           .setGroup(record.getDatabase().getGroup())
+          .addAllJobs(JobMarks.at(record, revision.getVersion()))
           .build();
     });
   }

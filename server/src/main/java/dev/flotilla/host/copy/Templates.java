@@ -97,7 +97,8 @@ public final class Templates {
     long layer = context.random().nextLong(Long.MIN_VALUE + 1, -1);
     CompletableFuture<Seed> seed =
         leader
-            .propose(DataCommand.newBuilder().setAddTemplate(layer))
+            .propose(
+                DataCommand.newBuilder().setAddTemplate(layer).addAllJobs(snapshot.getJobsList()))
             .thenCompose(_ -> {
               Volume empty = volumeOf(layer);
               var target = leader.state().volumes.reader(layer, empty);

@@ -6,8 +6,10 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
+import dev.flotilla.job.JobKeys;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.Turn;
@@ -58,6 +60,15 @@ public final class Deduplicator {
   public void checkNotFenced(QueryCall call) {
     if (leader.state().receipts.isFenced(call.edge, call.attempt)) {
       throw Code.FENCED.because("the request was overtaken during a failover");
+    }
+  }
+
+  /** A restore may have brought a migration's mark while its request waited, and no receipt. */
+  public void checkNotMigrated(QueryCall call) {
+    if (JobKeys.isOfCommit(call.idempotencyKey)
+        && JobMarks.has(
+            leader.state().records.require(call.route), JobKeys.idInCommit(call.idempotencyKey))) {
+      throw Code.CONFLICT.because("the database has had this job");
     }
   }
 

@@ -2,8 +2,8 @@ package dev.flotilla.host.job;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
-import dev.flotilla.job.JobRules;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.Condition;
@@ -74,7 +74,7 @@ final class JobPipeline {
     if (!terms.getReadOnly()) {
       check(BROKEN_KEY, TargetState.FAILED, "SQLITE_CONSTRAINT_FOREIGNKEY");
     }
-    chain(JobRules.isMigration(terms) ? "COMMIT" : "ROLLBACK", false);
+    chain(terms.getReadOnly() ? "ROLLBACK" : "COMMIT", false);
     encoded =
         PipelineRequest.newBuilder()
             .addRequests(StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(steps)))
@@ -124,7 +124,9 @@ final class JobPipeline {
       return ended(target, verdict.state, verdict.code, problem);
     }
     SqlError error = batch.getStepErrorsOrThrow(failedStep);
-    return failed(target, error.getCode(), error.getMessage());
+    return error.getCode().equals(SqlFailure.Code.DRY_RUN.name())
+        ? target.toBuilder().setState(TargetState.DONE).build()
+        : failed(target, error.getCode(), error.getMessage());
   }
 
   static JobTarget failed(JobTarget target, String code, String message) {

@@ -60,6 +60,7 @@ final class JobQueries implements EdgeInquiries.Edge {
             .setReadOnly(job.getTerms().getReadOnly())
             .build();
     call.requests = requests;
+    call.dryRun = job.getTerms().getDryRun();
     call.edge = edge;
     call.edgeNode = context.name();
     call.attempt = ++sent;

@@ -115,6 +115,7 @@ public final class QueryGates implements QueryCall.Handler {
       object = leader.objectAt(call.route);
       checkAccess(call.grant, object.database());
       leader.deduplicator.checkNotFenced(call);
+      leader.deduplicator.checkNotMigrated(call);
       Optional<CompletableFuture<ByteString>> first =
           leader.deduplicator.firstUnderWay(call, object);
       if (first.isPresent()) {

@@ -1,29 +1,99 @@
 package dev.flotilla.host.state;
 
 import dev.flotilla.job.JobRules;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.job.JobMark;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * The migrations that a database has had. A mark is made by the migration's own commit, and is part
- * of the database's record, so it is lost or moved only together with that commit.
+ * The migrations that each version of a database has had. They are a property of the data: a
+ * migration's own commit makes its mark, and a restore, a branch or a move takes the marks along in
+ * the entry that brings the pages.
  */
 public final class JobMarks {
-  /** See {@link JobRules#LIVE_MIGRATIONS}. */
+  /** For one version. See {@link JobRules#LIVE_MIGRATIONS}. */
   private static final int KEPT = 2 * JobRules.LIVE_MIGRATIONS;
+
+  /** For all of a database's history, since its record must fit into one log entry. */
+  private static final int MAX_UNDONE = 4_096;
 
   private JobMarks() {}
 
+  /** Whether the database, as it is now, has had the job. */
   public static boolean has(ObjectRecord record, long job) {
-    return record.getJobsList().contains(job);
+    return record.getJobsList().stream().anyMatch(it -> it.getJob() == job && !isUndone(it));
   }
 
-  static ObjectRecord add(ObjectRecord record, long job) {
-    if (has(record, job)) {
-      return record;
+  /** The jobs that a version has had, oldest first. */
+  public static List<Long> at(ObjectRecord record, long version) {
+    return record.getJobsList().stream()
+        .filter(it -> it.getFrom() <= version && (!isUndone(it) || version < it.getUntil()))
+        .map(JobMark::getJob)
+        .toList();
+  }
+
+  /** Throws if the record has no room to note what one more restore undoes. */
+  public static void checkRoomForRestore(ObjectRecord record) {
+    if (inHistory(record).filter(JobMarks::isUndone).count() >= MAX_UNDONE) {
+      throw Code.OVERLOADED.because(
+          "restores have undone %s migrations within the database's history; make a branch instead"
+              .formatted(MAX_UNDONE));
     }
-    List<Long> marks = record.getJobsList();
-    List<Long> latest = marks.subList(Math.max(0, marks.size() - KEPT + 1), marks.size());
-    return record.toBuilder().clearJobs().addAllJobs(latest).addJobs(job).build();
+  }
+
+  /** The marks of a database that is born with these jobs. */
+  static List<JobMark> inherited(List<Long> jobs) {
+    return jobs.stream().map(job -> mark(job, 0)).toList();
+  }
+
+  /** The record once its head is the commit of this job. */
+  static ObjectRecord add(ObjectRecord record, long job) {
+    List<Long> jobs = new ArrayList<>(at(record, Long.MAX_VALUE));
+    jobs.add(job);
+    Set<Long> tooOld = Set.copyOf(jobs.subList(0, Math.max(0, jobs.size() - KEPT)));
+    return record.toBuilder()
+        .clearJobs()
+        .addAllJobs(inHistory(record).filter(it -> !tooOld.contains(it.getJob())).toList())
+        .addJobs(mark(job, record.getVolume().getHead().getVersion()))
+        .build();
+  }
+
+  /** The record once its head is a restore of data that has had these jobs. */
+  static ObjectRecord replace(ObjectRecord record, List<Long> jobs) {
+    long head = record.getVolume().getHead().getVersion();
+    Deque<Long> lacking = new ArrayDeque<>(jobs);
+    ObjectRecord.Builder after = record.toBuilder().clearJobs();
+    for (JobMark mark : inHistory(record).toList()) {
+      if (isUndone(mark)) {
+        after.addJobs(mark);
+      } else if (!lacking.isEmpty() && lacking.getFirst() == mark.getJob()) {
+        // A mark goes on only in its turn, because the order says which is the oldest.
+        lacking.removeFirst();
+        after.addJobs(mark);
+      } else {
+        after.addJobs(mark.toBuilder().setUntil(head));
+      }
+    }
+    lacking.forEach(job -> after.addJobs(mark(job, head)));
+    return after.build();
+  }
+
+  private static Stream<JobMark> inHistory(ObjectRecord record) {
+    long floor = record.getVolume().getFloor().getVersion();
+    return record.getJobsList().stream().filter(it -> !isUndone(it) || it.getUntil() > floor);
+  }
+
+  private static boolean isUndone(JobMark mark) {
+    return mark.getUntil() != 0;
+  }
+
+  private static JobMark mark(long job, long from) {
+    return JobMark.newBuilder().setJob(job).setFrom(from).build();
   }
 }

@@ -1,5 +1,7 @@
 package dev.flotilla.host.state;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.job.JobKeys;
 import dev.flotilla.pages.CommitEntry;
@@ -29,7 +31,6 @@ import dev.flotilla.wire.usage.Total;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -176,7 +177,7 @@ public final class ShardState {
   public void create(long index, Database database, Batch batch) {
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setDatabase(database);
     if (database.hasSeed()) {
-      branch(database, batch).ifPresent(record::setVolume);
+      branch(record, batch);
     } else {
       record.setVolume(Volumes.empty(database.getCreatedAtMillis()));
     }
@@ -262,6 +263,8 @@ public final class ShardState {
       if (JobKeys.isOfCommit(key)) {
         records.update(JobMarks.add(object.toRecord(), JobKeys.idInCommit(key)), batch);
       }
+    } else if (commit.isRestore()) {
+      records.update(JobMarks.replace(object.toRecord(), commit.restoredJobs()), batch);
     }
     listener.onCommit(object.account, commit);
   }
@@ -290,7 +293,7 @@ public final class ShardState {
       }
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
-      case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), batch);
+      case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), command.getJobsList(), batch);
       case DROP_TEMPLATE ->
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
       case DEPART -> moves.depart(index, command.getDepart(), batch);
@@ -352,18 +355,19 @@ public final class ShardState {
     charge(index, record.getDatabase(), 1, storageBytes(record.getVolume()), 0);
   }
 
-  /** Empty if the source has been deleted, or has given up that revision. */
-  private Optional<Volume> branch(Database database, Batch batch) {
+  /** Gives it no volume if the source has been deleted, or has given up that revision. */
+  private void branch(ObjectRecord.Builder record, Batch batch) {
+    Database database = record.getDatabase();
     Seed seed = database.getSeed();
     Revision start = seed.getRevision();
     long layer = database.getRoute().getSequence();
     long now = Math.max(database.getCreatedAtMillis(), seed.getHistoryFromMillis());
-    return records
-        .get(seed.getLayer())
-        .filter(ObjectRecord::hasVolume)
-        .map(ObjectRecord::getVolume)
-        .filter(source -> Volumes.keeps(source, start))
-        .map(source -> volumes.branch(layer, seed.getLayer(), source, start, now, batch));
+    ObjectRecord source = records.get(seed.getLayer()).orElse(ObjectRecord.getDefaultInstance());
+    if (source.hasVolume() && Volumes.keeps(source.getVolume(), start)) {
+      record
+          .setVolume(volumes.branch(layer, seed.getLayer(), source.getVolume(), start, now, batch))
+          .addAllJobs(JobMarks.inherited(JobMarks.at(source, start.getVersion())));
+    }
   }
 
   private void unstage(Unstage unstage, Batch batch) {
@@ -384,10 +388,10 @@ public final class ShardState {
         .ifPresent(record -> records.update(record.build(), batch));
   }
 
-  private void addTemplate(long layer, Batch batch) {
+  private void addTemplate(long layer, List<Long> jobs, Batch batch) {
     ObjectRecord.Builder copy = ObjectRecord.newBuilder().setVolume(Volumes.empty(0));
     copy.getDatabaseBuilder().getRouteBuilder().setSequence(layer);
-    records.update(copy.build(), batch);
+    records.update(copy.addAllJobs(JobMarks.inherited(jobs)).build(), batch);
   }
 
   private void drop(long index, ObjectRecord record, Batch batch) {

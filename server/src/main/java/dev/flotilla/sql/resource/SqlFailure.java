@@ -19,6 +19,7 @@ public final class SqlFailure extends RuntimeException {
   public enum Code {
     ARGS_INVALID,
     BLOCKED,
+    DRY_RUN,
     PROTOCOL_ERROR,
     RESPONSE_TOO_LARGE,
     SQL_MANY_STATEMENTS,

@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -9,6 +10,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
@@ -26,6 +28,7 @@ import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobRecord;
@@ -39,6 +42,7 @@ import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.job.TargetState;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -199,6 +203,79 @@ class JobsTest {
   }
 
   @Test
+  void aDryRunFailsWhereItsCommitWould() {
+    boot(1);
+    ChangeDatabase.Builder limit = ChangeDatabase.newBuilder().setSizeLimitBytes(16_384);
+    world.await(edge().management().databases().change(account, name(2), limit, now()));
+    String grows = INCREMENT + "; CREATE TABLE big AS SELECT zeroblob(50000)";
+    JobRecord dry = run(grows, JobTerms.newBuilder().setDryRun(true).build());
+    assertCounts(dry, JobStatus.FINISHED, DATABASES - 1, 1, 0);
+    assertThat(counters()).containsOnly(0L);
+
+    JobRecord real = run(grows, PLAIN);
+    assertThat(results(dry, TargetState.FAILED)).isEqualTo(results(real, TargetState.FAILED));
+  }
+
+  @Test
+  void aRetryGoesByWhatTheRestoredDataHasHad() {
+    boot(1);
+    Instant before = pause();
+    JobRecord job = failOn(1, 2, 3, 4, 5, 6);
+    Instant after = pause();
+
+    world.await(restore(1, name(0), Optional.empty()));
+    world.await(restore(2, name(0), Optional.of(before)));
+    // The mark comes, and goes again.
+    world.await(restore(3, name(0), Optional.empty()));
+    world.await(restore(3, name(3), Optional.of(before)));
+    // The source has since undone the job, and has moved.
+    world.await(restore(7, name(7), Optional.of(before)));
+    world.await(move(databases.get(7)));
+    pause();
+    world.await(restore(4, name(7), Optional.of(after)));
+    world.await(restore(5, name(7), Optional.empty()));
+    world.await(
+        NewDatabases.create(edge(), account, NewDatabases.restore("old", "", name(0), before)));
+    world.await(restore(6, "old", Optional.empty()));
+    world.await(restore(7, name(7), Optional.of(after)));
+
+    assertCounts(await(call(JobCalls.RETRY, job.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void aBranchHasHadItsSourcesJobsOnWhicheverShardItIsBorn() {
+    boot(1);
+    JobRecord job = failOn(1, 2);
+    List<Database> branches = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      NewDatabase branch = NewDatabases.branch("branch-" + i, "", name(0));
+      branches.add(world.await(NewDatabases.create(edge(), account, branch)));
+      world.runFor(ofMillis(100));
+    }
+    Database ofCopy =
+        branches.stream().filter(it -> it.getSeed().getLayer() < 0).findAny().orElseThrow();
+    world.await(restore(1, branches.getFirst().getName(), Optional.empty()));
+    world.await(restore(2, ofCopy.getName(), Optional.empty()));
+
+    assertCounts(await(call(JobCalls.RETRY, job.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void aRetryThatWaitsForARestoreSeesWhatThatBrought() {
+    boot(1);
+    for (int round = 1; round <= 15; round++) {
+      JobRecord job = failOn(1);
+      CompletableFuture<?> restored = restore(1, name(0), Optional.empty());
+      world.runFor(Duration.ofNanos((round - 1) * 300_000L));
+      await(call(JobCalls.RETRY, job.getRef()));
+      world.await(restored);
+      assertThat(number(sql(1, "SELECT n FROM t"))).isEqualTo(round);
+    }
+  }
+
+  @Test
   void foreignKeysAreOffWhileItRunsAndCheckedAtItsEnd() {
     boot(1);
     run(
@@ -255,6 +332,30 @@ class JobsTest {
       JobRecord job, JobStatus status, long done, long failed, long skipped) {
     assertThat(List.of(job.getStatus(), job.getDone(), job.getFailed(), job.getSkipped()))
         .isEqualTo(List.of(status, done, failed, skipped));
+  }
+
+  /** Increments every counter but those of some databases, which lose their table first. */
+  private JobRecord failOn(int... indexes) {
+    IntStream.of(indexes).forEach(index -> sql(index, "DROP TABLE t"));
+    JobRecord job = run(INCREMENT, PLAIN);
+    assertCounts(job, JobStatus.FINISHED, DATABASES - indexes.length, indexes.length, 0);
+    return job;
+  }
+
+  private CompletableFuture<?> restore(int index, String source, Optional<Instant> at) {
+    NewDatabase.Source from = new NewDatabase.Source(source, at);
+    return edge()
+        .management()
+        .restores()
+        .restore(account, name(index), from, now(), () -> completedFuture(true));
+  }
+
+  /** Lets time pass, and gives a moment that is far from any commit. */
+  private Instant pause() {
+    world.runFor(ofSeconds(3));
+    Instant middle = Instant.ofEpochMilli(client.context().loop().wallMillis());
+    world.runFor(ofSeconds(3));
+    return middle;
   }
 
   private JobRecord run(String sql, JobTerms terms) {
