@@ -13,6 +13,10 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
@@ -22,9 +26,12 @@ import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** A ledger shard of one member on the node "ledger", a node "host", and two relays in its site. */
 final class LedgerRig implements Replica, ShardClient.Directory {
@@ -47,6 +54,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   Duration replication = Duration.ZERO;
   List<String> members = List.of("ledger");
 
+  /** The state at the last checkpoint, and the commands since then, by index. */
+  private Batch checkpointed = new Batch();
+
+  private final Map<Long, ByteString> log = new LinkedHashMap<>();
+
   LedgerRig() {
     for (String relay : List.of("relay-1", "relay-2")) {
       world.machine(relay).boot(it -> new Relay(it, new ShardClient(it, this)).start());
@@ -54,7 +66,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     world
         .machine("ledger")
         .boot(context -> {
-          ledger = new LedgerShard(context, this, () -> CommitTime.at(context.loop().wallMillis()));
+          recover(context);
           ledger.onLeading();
           Ledger.serve(context, _ -> ledger);
         });
@@ -89,13 +101,51 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     world.await(ledger.follow(List.of(entry.build())));
   }
 
-  /** The rig has no log to apply again, so the ledger first stores what it keeps in memory. */
-  void restart() {
+  void checkpoint() {
+    Store store = world.context("ledger").store();
     Batch batch = new Batch();
     ledger.checkpoint(batch);
-    world.context("ledger").store().write(batch);
-    world.await(world.context("ledger").store().sync());
+    store.write(batch);
+    checkpointed = new Batch();
+    forEachRecord(store, (key, value) -> checkpointed.put(Space.STATE, key, value));
+    log.clear();
+  }
+
+  /**
+   * As on a real node, the state goes back to the last checkpoint, and the log is applied again.
+   */
+  void crashAndRestart() {
     world.machine("ledger").restart();
+  }
+
+  /** A clean stop, which leaves no log to apply again. */
+  void restart() {
+    checkpoint();
+    crashAndRestart();
+  }
+
+  private void recover(NodeContext context) {
+    Store store = context.store();
+    Batch loss = new Batch();
+    forEachRecord(store, (key, _) -> loss.delete(Space.STATE, key));
+    store.write(loss);
+    store.write(checkpointed);
+    ledger = new LedgerShard(context, this, () -> CommitTime.at(context.loop().wallMillis()));
+    log.forEach((at, command) -> apply(store, at, command));
+  }
+
+  private static void forEachRecord(Store store, BiConsumer<byte[], byte[]> action) {
+    try (View.Scan scan = store.scanPrefix(Space.STATE, new Key().int32(SHARD).bytes())) {
+      while (scan.next()) {
+        action.accept(scan.key(), scan.value());
+      }
+    }
+  }
+
+  private void apply(Store store, long at, ByteString command) {
+    Batch batch = new Batch();
+    ledger.apply(at, command, batch);
+    store.write(batch);
   }
 
   Usage usage(long account) {
@@ -114,9 +164,8 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     CompletableFuture<Void> logged =
         CompletableFuture.allOf(world.context("ledger").store().sync(), replicated);
     return logged.thenCompose(_ -> {
-      Batch batch = new Batch();
-      ledger.apply(++index, command, batch);
-      world.context("ledger").store().write(batch);
+      log.put(++index, command);
+      apply(world.context("ledger").store(), index, command);
       return world.context("ledger").store().sync();
     });
   }

@@ -9,6 +9,8 @@ import dev.flotilla.wire.usage.QuotaUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerShardTest {
   private final LedgerRig rig = new LedgerRig();
@@ -87,13 +89,19 @@ class LedgerShardTest {
     assertThat(since(version).getOverCount()).isEqualTo(QuotaSet.RECENT_CHANGES + 2);
   }
 
-  @Test
-  void everythingSurvivesARestart() {
-    block(7);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void everythingSurvivesARestart(int entriesInCheckpoint) {
+    List<Runnable> steps =
+        new ArrayList<>(
+            List.of(() -> rig.setLimit(7, 0L), () -> rig.report(total(1000, 7, 1, 1, 1))));
+    steps.add(entriesInCheckpoint, rig::checkpoint);
+    steps.forEach(Runnable::run);
     QuotaUpdate before = since(0);
-    rig.restart();
+    rig.crashAndRestart();
 
     assertThat(since(0)).isEqualTo(before);
+    assertThat(rig.usage(7).getWrites()).isEqualTo(1);
     rig.report(total(1000, 7, 1, 1, 1));
     assertThat(rig.usage(7).getWrites()).isEqualTo(1);
   }

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Watches the catalog's entries on their way to shards, and what the sequencer acknowledges. */
+/** Watches the catalog's entries on their way to shards, and what edges and clients are told. */
 final class FeedInvariants {
   private final Map<Long, Entry> feed = new HashMap<>();
   private final Set<Route> created = new HashSet<>();
@@ -36,8 +36,25 @@ final class FeedInvariants {
 
   private FeedInvariants() {}
 
-  static void watch(World world) {
-    world.network().observe(new FeedInvariants()::onMessage);
+  static FeedInvariants watch(World world) {
+    FeedInvariants invariants = new FeedInvariants();
+    world.network().observe(invariants::onMessage);
+    return invariants;
+  }
+
+  /** Call it at the instant when someone is told that the create is done. */
+  Database requireCreated(Database database) {
+    ONE_FEED.require(
+        created.contains(database.getRoute()), "no shard was given the create of %s", database);
+    return database;
+  }
+
+  /** The same, for a delete. */
+  Database requireDeleted(DeletedDatabase answer) {
+    Database database = answer.getDatabase();
+    ONE_FEED.require(
+        deleted.contains(database.getRoute()), "no shard was given the delete of %s", answer);
+    return database;
   }
 
   private void onMessage(Message message) {
@@ -58,7 +75,7 @@ final class FeedInvariants {
       Database database = Records.parse(Database.parser(), receipt.getAnswer());
       Route route = database.getRoute();
       if (database.hasSeed()) {
-        ONE_FEED.require(created.contains(route), "no shard was given the create of %s", database);
+        requireCreated(database);
       } else {
         onAwaited(awaitedCreates, route.getSequence(), route);
       }
@@ -66,7 +83,7 @@ final class FeedInvariants {
       DeletedDatabase answer = Records.parse(DeletedDatabase.parser(), receipt.getAnswer());
       Route route = answer.getDatabase().getRoute();
       if (answer.getAwaitedSequence() == 0) {
-        ONE_FEED.require(deleted.contains(route), "no shard was given the delete of %s", answer);
+        requireDeleted(answer);
       } else {
         onAwaited(awaitedDeletes, answer.getAwaitedSequence(), route);
       }

@@ -13,7 +13,6 @@ import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
-import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
@@ -30,10 +29,12 @@ import java.util.concurrent.CompletableFuture;
 final class Management {
   private final Fleet fleet;
   private final Client client;
+  private final FeedInvariants feed;
 
-  Management(Fleet fleet, Client client) {
+  Management(Fleet fleet, Client client, FeedInvariants feed) {
     this.fleet = fleet;
     this.client = client;
+    this.feed = feed;
   }
 
   CompletableFuture<Reply<Account>> createAccount(Machine edge, String slug) {
@@ -63,7 +64,10 @@ final class Management {
             edge,
             change.key + " of " + name.tenant.slug(),
             (it, deadline) ->
-                it.management().databases().create(name.tenant.claims, wanted, deadline))
+                it.management()
+                    .databases()
+                    .create(name.tenant.claims, wanted, deadline)
+                    .thenApply(feed::requireCreated))
         .thenApply(reply -> {
           EXPECTED_ERRORS.require(
               (name.source != null || !reply.is(Code.NOT_FOUND))
@@ -94,7 +98,7 @@ final class Management {
                 it.management()
                     .databases()
                     .delete(name.tenant.claims, name.text, change.key, deadline)
-                    .thenApply(DeletedDatabase::getDatabase))
+                    .thenApply(feed::requireDeleted))
         .thenApply(reply -> {
           name.onDelete(change, reply);
           return reply;

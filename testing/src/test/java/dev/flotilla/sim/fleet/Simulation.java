@@ -37,7 +37,7 @@ final class Simulation implements AutoCloseable {
     this.random = world.random();
     this.fleet = new Fleet(world, scenario, reshaping.policy());
     this.client = new Client(fleet);
-    Management management = new Management(fleet, client);
+    Management management = new Management(fleet, client, FeedInvariants.watch(world));
     Transactions transactions = new Transactions(fleet, client);
     this.workload = new Workload(fleet, client, management, transactions, scenario);
     this.operator = new Operator(fleet, workload::holdCreates);
@@ -48,7 +48,6 @@ final class Simulation implements AutoCloseable {
     RaftInvariants.watch(fleet);
     ConfirmedAnswers.watch(fleet, client);
     RoutingPromises.watch(fleet.world());
-    FeedInvariants.watch(world);
   }
 
   /** Throws an {@link AssertionError} if a check fails or a node has a bug. */
