@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { Cluster } from "../support/cluster.js";
-import { eventually, sleep } from "../support/wait.js";
+import { sleep } from "../support/wait.js";
 
 export const REQUEST_MS = 5_000;
 
@@ -28,7 +28,7 @@ await node.start([
 await cluster.healthy();
 
 /** For abuse that leaves no trace. */
-export const database = await eventually(() => cluster.newDatabase()); // The sequencer may be last to hear.
+export const database = await cluster.newDatabase();
 
 const neighbour = await cluster.newDatabase("CREATE TABLE t (x)");
 let written = 0;

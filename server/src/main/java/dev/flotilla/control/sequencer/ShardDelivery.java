@@ -22,6 +22,7 @@ final class ShardDelivery {
 
   private final Epoch epoch;
   private final ShardClient shards;
+  private final ShardProbes probes;
   private final int shard;
   private final Consumer<Database> onUnborn;
 
@@ -37,10 +38,12 @@ final class ShardDelivery {
 
   private boolean failing;
 
-  ShardDelivery(Epoch epoch, ShardClient shards, int shard, Consumer<Database> onUnborn) {
+  ShardDelivery(
+      Epoch epoch, ShardClient shards, ShardProbes probes, int shard, Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
     this.epoch = epoch;
     this.shards = shards;
+    this.probes = probes;
     this.shard = shard;
     this.sent = epoch.log.map().delivered();
     this.committed = new Watermark(sent);
@@ -90,21 +93,20 @@ final class ShardDelivery {
   }
 
   /** Finds out whether an idle shard still has a leader. */
-  void probe() {
-    if (inFlight == 0 && !isBehind()) {
-      send(List.of(), 0);
-    }
+  CompletableFuture<?> probe() {
+    return inFlight == 0 && !isBehind()
+        ? send(List.of(), 0)
+        : CompletableFuture.completedFuture(null);
   }
 
-  private void send(List<Entry> entries, long through) {
+  private CompletableFuture<Cursor> send(List<Entry> entries, long through) {
     if (inFlight++ == 0 && !failing) {
       waitingSinceNanos = epoch.nanoTime();
     }
     Follow follow = Follow.newBuilder().setShard(shard).addAllEntries(entries).build();
-    epoch.after(
-        shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT),
-        reply -> onReply(reply, through),
-        _ -> retryAfter(committed.level()));
+    CompletableFuture<Cursor> call = shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT);
+    epoch.after(call, reply -> onReply(reply, through), _ -> retryAfter(committed.level()));
+    return call;
   }
 
   private void onReply(Cursor reply, long through) {
@@ -139,6 +141,7 @@ final class ShardDelivery {
             paused = false;
             sent = cursor;
             pump();
+            probes.onFailed(shard);
           });
     }
   }

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
-import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.routing.MapDirectory;
 import dev.flotilla.shard.ShardClient;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers published entries to their shards, and knows which shards answer. */
 public final class ShardFeeder {
-  private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
-  private static final int PROBES_PER_PERIOD = 40;
-
   /** After this long a shard gets no new databases, unless no better one is left. */
   private static final Duration SLOW = Duration.ofMillis(400);
 
@@ -35,11 +31,10 @@ public final class ShardFeeder {
   private static final Duration STUCK = Duration.ofSeconds(3);
 
   private final Epoch epoch;
-  private final CatalogMap map;
   private final ShardClient client;
+  private final ShardProbes probes;
   private final TreeMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
   private @Nullable Consumer<Database> onUnborn;
-  private int lastProbed;
 
   /** The last entry that an earlier sequencer can have delivered. */
   private long inherited;
@@ -49,9 +44,10 @@ public final class ShardFeeder {
 
   ShardFeeder(Epoch epoch) {
     this.epoch = epoch;
-    this.map = epoch.log.map();
     this.client =
-        new ShardClient(epoch.context, Gateways.fromCentre(epoch.context), new MapDirectory(map));
+        new ShardClient(
+            epoch.context, Gateways.fromCentre(epoch.context), new MapDirectory(epoch.log.map()));
+    this.probes = new ShardProbes(epoch, this::delivery);
   }
 
   /**
@@ -64,7 +60,7 @@ public final class ShardFeeder {
     this.onUnborn = onUnborn;
     this.inherited = epoch.log.last().getSequence();
     epoch.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
-    epoch.every(PROBE_PERIOD, this::probe);
+    probes.start();
   }
 
   public ShardClient client() {
@@ -132,17 +128,18 @@ public final class ShardFeeder {
             status.addStuck(
                 "shard %s has not committed its catalog entries after %s, so they stay unacknowledged"
                     .formatted(shard, committed)));
+    long silent =
+        epoch.log.map().placementEntries().keySet().stream()
+            .map(deliveries::get)
+            .filter(it -> it != null && !it.isBehind() && it.isSilentFor(STUCK))
+            .count();
+    if (silent > 0) {
+      status.addStuck("changes are refused in shards that do not answer the sequencer: " + silent);
+    }
   }
 
   private ShardDelivery delivery(int shard) {
     return deliveries.computeIfAbsent(
-        shard, _ -> new ShardDelivery(epoch, client, shard, requireNonNull(onUnborn)));
-  }
-
-  private void probe() {
-    Map<Integer, Entry> next = map.placementEntries().tailMap(lastProbed + 1);
-    List<Integer> shards = next.keySet().stream().limit(PROBES_PER_PERIOD).toList();
-    shards.forEach(shard -> delivery(shard).probe());
-    lastProbed = shards.size() < PROBES_PER_PERIOD ? 0 : shards.getLast();
+        shard, _ -> new ShardDelivery(epoch, client, probes, shard, requireNonNull(onUnborn)));
   }
 }
