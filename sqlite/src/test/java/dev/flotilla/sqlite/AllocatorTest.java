@@ -56,7 +56,7 @@ class AllocatorTest {
     openFilled().close();
     counter.allocations = 0;
     try (Connection connection = Sqlite.load().connect(counter)) {
-      assertThat(counter.take()).as("to open").isLessThan(250);
+      assertThat(counter.take()).as("to open").isLessThan(180);
       connection.loadSchema();
       connection.forgetSchema();
       var _ = counter.take();
