@@ -1,5 +1,6 @@
 package dev.flotilla.bench.hosts;
 
+import java.util.List;
 import dev.flotilla.bench.load.Doors;
 import dev.flotilla.bench.load.Load;
 import dev.flotilla.bench.load.Popularity;
@@ -81,6 +82,10 @@ final class Driver {
     double offered = secondsSince(beganNanos);
     load.stop();
     return new Span(rate, offered, tally.summary(), late.sum(), HostsCpu.read(fleet).since(before));
+  }
+
+  List<HostMemory> memory() throws IOException {
+    return HostMemory.ofHosts(fleet);
   }
 
   Doors doors() {

@@ -9,7 +9,7 @@ import picocli.CommandLine.ITypeConverter;
 
 /** One thing to measure, as the command line names it. The number is a rate or a percentage. */
 record Step(Kind kind, int number, int seconds) {
-  private static final int MINUTE = 60;
+  static final int MINUTE = 60;
 
   static final Step CUSTOMER = new Step(Kind.RATE, Driver.CUSTOMER_RATE, MINUTE);
 
@@ -18,6 +18,7 @@ record Step(Kind kind, int number, int seconds) {
     SHARE_OF_PEAK,
     PEAK,
     LIFECYCLES,
+    MEMORY,
     CRASH,
     KILL
   }
@@ -25,7 +26,7 @@ record Step(Kind kind, int number, int seconds) {
   static final class Parser implements ITypeConverter<Step> {
     private static final Pattern STEP =
         Pattern.compile(
-            "(?:(?<word>peak|lifecycles|crash|kill)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
+            "(?:(?<word>peak|lifecycles|memory|crash|kill)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
 
     @Override
     public Step convert(String text) {

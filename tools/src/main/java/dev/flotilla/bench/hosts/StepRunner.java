@@ -41,8 +41,17 @@ final class StepRunner {
       }
       case LIFECYCLES ->
           print("lifecycles", driver.lifecyclesAlone(LIFECYCLES_ALONE, step.seconds()));
+      case MEMORY -> watchMemory(step.seconds());
       case CRASH -> out.println(outages.killAll(lastRate, step.seconds()));
       case KILL -> out.println(outages.killOneHost(lastRate, step.seconds()));
+    }
+  }
+
+  private void watchMemory(int seconds) throws IOException, InterruptedException {
+    for (int done = 0; done < seconds; done += Step.MINUTE) {
+      Span span = driver.offer(lastRate, Math.min(Step.MINUTE, seconds - done));
+      out.println("minute " + (done / Step.MINUTE + 1) + ": " + span.figures());
+      driver.memory().forEach(host -> out.println(host.figures()));
     }
   }
 

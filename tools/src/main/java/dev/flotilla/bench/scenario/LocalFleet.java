@@ -102,7 +102,12 @@ public final class LocalFleet implements AutoCloseable {
 
   /** The metrics of the running nodes that have a role. */
   Stream<Metrics> metricsOf(String role) {
-    return withRole(role).stream().flatMap(node -> Metrics.scrape(http, node).join().stream());
+    return withRole(role).stream().flatMap(node -> metricsOf(node).stream());
+  }
+
+  /** Empty if the node does not answer. */
+  public Optional<Metrics> metricsOf(Node node) {
+    return Metrics.scrape(http, node).join();
   }
 
   /** The sum of a metric over those nodes. */

@@ -1,5 +1,6 @@
 package dev.flotilla.bench.hosts;
 
+import dev.flotilla.bench.measure.Metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,23 @@ class SmallHostsTest {
   void peakIsHeldForTheWholeTime() throws Exception {
     double peak = Peak.find(5_000, 60, (rate, seconds) -> rate <= (seconds < 60 ? 30_000 : 20_000));
     assertThat(peak).isBetween(20_000 / 1.09, 20_000.0);
+  }
+
+  @Test
+  void theHeapAfterACollectionLeavesEdenOut() {
+    Metrics metrics =
+        new Metrics(
+            List.of(
+                "jvm_memory_committed_bytes{area=\"heap\",id=\"G1 Eden Space\"} 8388608.0",
+                "jvm_memory_committed_bytes{area=\"heap\",id=\"G1 Old Gen\"} 4194304.0",
+                "jvm_memory_committed_bytes{area=\"nonheap\",id=\"Metaspace\"} 4194304.0",
+                "jvm_memory_used_bytes{area=\"heap\",id=\"G1 Eden Space\"} 8388608.0",
+                "jvm_memory_used_bytes{area=\"heap\",id=\"G1 Old Gen\"} 2097152.0",
+                "jvm_memory_used_bytes{area=\"heap\",id=\"G1 Survivor Space\"} 1048576.0",
+                "jvm_gc_live_data_size_bytes 1048576.0"));
+
+    assertThat(HostMemory.of("a", 99, metrics).figures())
+        .isEqualTo("  a MiB: rss 99, heap 12, after collection 3, live 1");
   }
 
   @Test
