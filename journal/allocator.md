@@ -49,4 +49,27 @@ Four clusters then took 300 full databases and were overloaded, side by side, fo
 | **Blocks from 128 KiB are always mapped apart** | 808 | 764 |
 | A trim every 10 s | 999 | 742 |
 
-`LargeBlocks` makes that setting. Its cost in page faults has not been timed, and the whole full load has not been run with it.
+That setting was shipped first, and treated a symptom.
+
+## One arena
+
+The whole full load was then offered 20,000 queries a second for 40 s, on a busy machine, and each part was counted: by the JVM's tracking of native memory, by `smaps`, and by `mallinfo2`. One run each, and the MiB of the host that had most.
+
+| Part | With large blocks mapped apart | With one arena |
+|---|---|---|
+| The Java heap, of which under 300 were live | 1,536 | 1,536 |
+| In use from the C library: cached pages, network buffers, RocksDB's cache and memtables, the JVM's tables | 870 | 631 |
+| **Freed, and kept by the C library** | **611** | **103** |
+| The rest: SQLite, the collector's tables, classes, code, mapped files and stacks | 369 | 362 |
+| Resident | 3,386 | 2,632 |
+
+The second cluster had been restarted after its fill, so it lacked about 160 MiB of network buffers, and its block cache was 64 MiB smaller. It also had huge pages.
+
+The cause was RocksDB's cache. Its blocks are allocated by whichever SQL worker misses a page, and the C library gives each thread an arena. One worker does most of the work for a while, so the whole cache moves into its arena.
+Then another takes over, and the first arena stays as large as it was. The kept memory grew from 372 MiB to 611 in those 40 s, and its only bound was the cache's size times the number of workers.
+
+With one arena, freed memory serves every thread, so the C library holds no more than its users have needed at once. Blocks under 2 MiB come from that arena again, which spares each new memtable its page faults.
+The setting has to be in the environment: the library fixes its limit on arenas when the ninth thread allocates, and the JVM has that many before `main`. The price is one lock for blocks over 1 KiB, which was not timed on a host of many cores.
+
+The budget's shares added up to all of it. RocksDB's cache and memtables each gave up a sixty-fourth as slack. The memtables' share had only started flushes, and one space could hold 320 MiB; now its writes stop at 192.
+Network buffers are bounded by the edge's and the links' own limits, and by no ceiling of the JVM's.

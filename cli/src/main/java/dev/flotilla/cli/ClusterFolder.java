@@ -73,7 +73,8 @@ record ClusterFolder(Path path) {
   /** The command that starts one node of a fleet that is all on this machine. */
   List<String> command(String node, FleetFile fleet) throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(List.of("env"));
+    command.addAll(words(System.getProperty("flotilla.node.environment", "")));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))
@@ -89,12 +90,15 @@ record ClusterFolder(Path path) {
     command.add("-XX:ActiveProcessorCount=" + share);
     command.addAll(MemoryBudget.jvmOptions());
     command.addAll(cache().jvmOptions());
-    String extra = System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "");
-    Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(extra).forEach(command::add);
+    command.addAll(words(System.getenv().getOrDefault("FLOTILLA_JAVA_OPTS", "")));
     Collections.addAll(command, "-cp", program() + "/flotilla.jar", Main.class.getName(), "node");
     Collections.addAll(command, "--fleet", fleetFile().toString(), "--name", node);
     Collections.addAll(command, "--dir", dataDir(node).toString(), "--log", log(node).toString());
     return command;
+  }
+
+  private static List<String> words(String text) {
+    return Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(text);
   }
 
   RunningNodes runningNodes() {

@@ -5,7 +5,6 @@ import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.core.joran.spi.JoranException;
 import dev.flotilla.node.BulkThreads;
 import dev.flotilla.node.Crashes;
-import dev.flotilla.node.LargeBlocks;
 import dev.flotilla.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,7 +49,6 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
     Crashes.watch();
-    LargeBlocks.alwaysGiveBack();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
     BulkThreads.giveWay();

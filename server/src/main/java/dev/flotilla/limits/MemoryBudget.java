@@ -15,10 +15,12 @@ public enum MemoryBudget {
   CONNECTIONS(5),
   /** What large statements, imports and exports take beyond a modest amount each. */
   STATEMENTS(12),
-  STORE_CACHE(3),
-  STORE_MEMTABLES(4),
+  STORE_CACHE(2),
+  STORE_MEMTABLES(3),
   /** Left for the JVM's code, classes and collector, and for stacks. */
-  RUNTIME(5);
+  RUNTIME(5),
+  /** Given to no part. The allocators keep some memory that has been freed. */
+  SLACK(2);
 
   private static final String PROPERTY = "flotilla.memory.mib";
 

@@ -44,7 +44,7 @@ final class MemoryCeilings {
       case CONNECTIONS ->
           ObjectMemory.IDLE_CONNECTIONS.of(objectBytes) + ObjectMemory.IDLE_STREAMS.of(objectBytes);
       case STATEMENTS -> Math.max(part.bytes(), FairPool.sizeFor(limits.queryMemoryBytes()));
-      case STORE_CACHE, STORE_MEMTABLES, RUNTIME -> part.bytes();
+      case STORE_CACHE, STORE_MEMTABLES, RUNTIME, SLACK -> part.bytes();
     };
   }
 

@@ -28,6 +28,11 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long MIB = 1 << 20;
 
+  /** A space that fills all of these stops its writes at the least budget's share for memtables. */
+  private static final int MEMTABLES = 4;
+
+  private static final long MEMTABLE_BYTES = 48 * MIB;
+
   private final List<RocksObject> owned = new ArrayList<>();
 
   /** Half is kept for indexes, filters and blocks read twice, which pages that miss would evict. */
@@ -98,7 +103,7 @@ final class RocksOptions implements AutoCloseable {
     withoutSetters.setProperty("block_protection_bytes_per_key", "4");
     return common(
         ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters),
-        Math.min(4 * tableBytes, 64 * MIB));
+        Math.min(4 * tableBytes, MEMTABLE_BYTES));
   }
 
   /**
@@ -140,7 +145,7 @@ final class RocksOptions implements AutoCloseable {
         .setMaxBytesForLevelBase(4 * tableBytes)
         .setMaxCompactionBytes(12 * tableBytes)
         // A stall soon holds back the log, so bursts are given room.
-        .setMaxWriteBufferNumber(5)
+        .setMaxWriteBufferNumber(MEMTABLES)
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(64)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -1,6 +1,5 @@
 package dev.flotilla.bench.hosts;
 
-import java.util.List;
 import dev.flotilla.bench.load.Doors;
 import dev.flotilla.bench.load.Load;
 import dev.flotilla.bench.load.Popularity;
@@ -13,6 +12,7 @@ import dev.flotilla.bench.measure.Tally;
 import dev.flotilla.bench.scenario.LocalFleet;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 

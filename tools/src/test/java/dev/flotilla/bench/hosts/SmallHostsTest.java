@@ -1,11 +1,11 @@
 package dev.flotilla.bench.hosts;
 
-import dev.flotilla.bench.measure.Metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.bench.app.App;
 import dev.flotilla.bench.app.Verdict;
+import dev.flotilla.bench.measure.Metrics;
 import dev.flotilla.bench.measure.Sample;
 import java.util.ArrayList;
 import java.util.List;
