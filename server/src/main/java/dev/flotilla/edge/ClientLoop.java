@@ -9,6 +9,7 @@ import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
@@ -86,14 +87,14 @@ public final class ClientLoop {
    * Both loops that a query may need are asked. So reads and writes are refused alike, though most
    * reads never reach the node's loop, and no query crosses to it only to be refused.
    */
-  boolean admits(long account) {
-    return queries.deliveries.port.scheduler().admits(account)
-        && (reading == null || reading.scheduler().admits(account));
+  boolean admits(Tenant tenant) {
+    return queries.deliveries.port.scheduler().admits(tenant)
+        && (reading == null || reading.scheduler().admits(tenant));
   }
 
   /** For one request, before it is read. */
-  public Intake intake(long account) {
-    return new Intake(limiter, account);
+  public Intake intake(Tenant tenant) {
+    return new Intake(limiter, tenant);
   }
 
   /** A {@link ClientQuery}, as a future. */

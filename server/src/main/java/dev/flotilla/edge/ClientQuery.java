@@ -7,6 +7,7 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.QueryListener;
 import dev.flotilla.edge.query.RoutedQuery;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
@@ -49,7 +50,7 @@ public final class ClientQuery {
   public void start(Access access, String baton, Buffer requests, String idempotencyKey) {
     startNanos = clientLoop.context().loop().nanoTime();
     long account = access.grant().getAccount();
-    if (baton.isEmpty() && !clientLoop.admits(account)) {
+    if (baton.isEmpty() && !clientLoop.admits(access.tenant())) {
       fail(QueryScheduler.OVERLOADED);
       return;
     }
@@ -112,8 +113,8 @@ public final class ClientQuery {
     }
 
     @Override
-    public long account() {
-      return grant.getAccount();
+    public Tenant tenant() {
+      return requireNonNull(access).tenant();
     }
 
     @Override

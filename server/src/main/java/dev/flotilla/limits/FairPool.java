@@ -1,14 +1,10 @@
 package dev.flotilla.limits;
 
-import java.util.HashMap;
-import java.util.Map;
-
-/** Something limited, of which each account may hold its {@link FairShare}. Thread-safe. */
+/** Something limited, of which each tenant may hold its {@link FairShare}. Thread-safe. */
 public final class FairPool {
   private final long capacity;
   private final FairShare share;
-  private final Map<Long, Long> drawn = new HashMap<>();
-  private long free;
+  private final Holdings drawn = new Holdings();
 
   /** A pool of bytes. */
   public FairPool(long bytes) {
@@ -18,47 +14,60 @@ public final class FairPool {
   public FairPool(long capacity, FairShare share) {
     this.capacity = capacity;
     this.share = share;
-    this.free = capacity;
   }
 
-  /** The least pool of bytes in which one account can hold this much. */
+  /** The least pool of bytes in which one tenant can hold this much. */
   public static long sizeFor(long heldBytes) {
     return heldBytes + heldBytes / 2;
   }
 
-  /** False, and nothing drawn, if the account would pass its share. */
-  public synchronized boolean draw(long account, long amount) {
-    boolean fits = share.allows(drawn.getOrDefault(account, 0L) + amount, free - amount);
+  /** False, and nothing drawn, if the tenant would pass its share. */
+  public synchronized boolean draw(Tenant tenant, long amount) {
+    boolean fits = share.allows(drawn.countedFor(tenant) + amount, free() - amount);
     if (fits) {
-      overdraw(account, amount);
+      overdraw(tenant, amount);
     }
     return fits;
   }
 
+  public boolean draw(long account, long amount) {
+    return draw(Tenant.of(account), amount);
+  }
+
   /** Whether the account is below its share. It may then {@link #overdraw}. */
   public boolean hasRoomFor(long account) {
-    return hasRoomFor(account, share);
+    return hasRoomFor(Tenant.of(account), share);
   }
 
   /** The same, for a use that has a share of its own. */
-  public synchronized boolean hasRoomFor(long account, FairShare share) {
-    // While most is free every account has room, which spares a query the look-up.
-    return share.allows(totalDrawn() + 1, free)
-        || share.allows(drawn.getOrDefault(account, 0L) + 1, free);
+  public boolean hasRoomFor(Tenant tenant, FairShare share) {
+    // While most is free every tenant has room, which spares a query the look-up.
+    return share.allows(totalDrawn() + 1, free())
+        || share.allows(drawn.countedFor(tenant) + 1, free());
   }
 
   /** Draws for work that has begun, and so cannot be refused. */
-  public synchronized void overdraw(long account, long amount) {
-    drawn.merge(account, amount, Long::sum);
-    free -= amount;
+  public void overdraw(Tenant tenant, long amount) {
+    drawn.add(tenant, amount);
   }
 
-  public synchronized void giveBack(long account, long amount) {
-    drawn.computeIfPresent(account, (_, held) -> held == amount ? null : held - amount);
-    free += amount;
+  public void overdraw(long account, long amount) {
+    overdraw(Tenant.of(account), amount);
   }
 
-  public synchronized long totalDrawn() {
-    return capacity - free;
+  public void giveBack(Tenant tenant, long amount) {
+    drawn.add(tenant, -amount);
+  }
+
+  public void giveBack(long account, long amount) {
+    giveBack(Tenant.of(account), amount);
+  }
+
+  public long totalDrawn() {
+    return drawn.total();
+  }
+
+  private long free() {
+    return capacity - drawn.total();
   }
 }

@@ -1,16 +1,16 @@
 package dev.flotilla.limits;
 
 /**
- * How much one account may hold of something limited: a multiple of what is left free. So several
- * greedy accounts end up with equal parts, and there is always room for one that asks for little,
- * with no need to know who else may come.
+ * How much one {@link Tenant} may hold of something limited: a multiple of what is left free. So
+ * several greedy tenants end up with equal parts, and there is always room for one that asks for
+ * little, with no need to know who else may come.
  */
 public enum FairShare {
   /** For what may wait long, so that the account has room left for what does not. */
   THIRD(1, 2),
   /** Between that and the ordinary share. */
   TWO_FIFTHS(2, 3),
-  /** As much as is free, for places and threads: half for one account, a third each for two. */
+  /** As much as is free, for places and threads: half for one tenant, a third each for two. */
   HALF(1, 1),
   /** Twice what is free, for bytes, since one request may need most of them. */
   TWO_THIRDS(2, 1),

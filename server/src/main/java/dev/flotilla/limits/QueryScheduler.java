@@ -1,5 +1,6 @@
 package dev.flotilla.limits;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,27 +9,24 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Shares a loop among the accounts whose queries start on it. Use it on the loop only, but for
+ * Shares a loop among the tenants whose queries start on it. Use it on the loop only, but for
  * {@link #admits}.
  *
  * <p>A query starts at once, unless this turn of the loop has had its slice of them. It then waits
- * in its account's line, and later turns serve the lines in rotation, each for the same time. So
- * turns stay short, and an account waits for its own backlog alone.
+ * in a {@link FairQueue}, which later turns serve. So turns stay short, and a database waits for
+ * its own backlog alone.
  *
  * <p><b>Admission.</b> The loop is overloaded while {@link #CROWD} queries wait, and more keep
- * joining them than its {@link #patience} allows. An account whose line is at least half as long as
+ * joining them than its {@link #patience} allows. A tenant whose line is at least half as long as
  * the longest is then refused where its queries enter the node, before work is spent on them.
  */
 public final class QueryScheduler {
   /** A query that has been admitted. It is either run or refused, once. */
   public interface Entry extends Runnable {
-    long account();
+    /** It is asked only of a query that has to wait. */
+    Tenant tenant();
 
     /** A stream that is open may hold a lock, so it goes first and is never refused. */
     boolean continuesStream();
@@ -38,7 +36,7 @@ public final class QueryScheduler {
 
   @SuppressWarnings("StaticAssignmentOfThrowable") // A failure has no stack trace.
   public static final Failure OVERLOADED =
-      Code.OVERLOADED.because("the account has its share of an overloaded node");
+      Code.OVERLOADED.because("the database or its account has its share of an overloaded node");
 
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
@@ -71,26 +69,11 @@ public final class QueryScheduler {
 
   private record Waiting(Entry entry, long sinceNanos) {}
 
-  private static final class Line {
-    final Long account;
-    final Deque<Waiting> queries = new ArrayDeque<>();
-    long creditNanos = QUANTUM_NANOS;
-
-    /** The size of {@link #queries}, for other threads. */
-    volatile int length;
-
-    Line(Long account) {
-      this.account = account;
-    }
-  }
-
   private final Loop loop;
   private final Runnable endTurn = this::endTurn;
   private final Runnable serve = this::serve;
 
-  private final Map<Long, Line> lines = new ConcurrentHashMap<>();
-  private final Deque<Line> rotation = new ArrayDeque<>();
-  private int waiting;
+  private final FairQueue<Waiting> waiting = new FairQueue<>(QUANTUM_NANOS);
   private int longest;
   private boolean inTurn;
   private long turnStartNanos;
@@ -110,18 +93,17 @@ public final class QueryScheduler {
   }
 
   /** Whether a client's query that opens a stream may be submitted. Any thread may ask. */
-  public boolean admits(long account) {
+  public boolean admits(Tenant tenant) {
     int limit = share;
-    Line line = limit == 0 ? null : lines.get(account);
-    return line == null || line.length < limit;
+    return limit == 0 || waiting.lengthFor(tenant) < limit;
   }
 
   /**
    * The same for one from another edge. Work has been spent on it, so it is refused only if
    * refusing this node's own clients has not been enough.
    */
-  public boolean admitsForwarded(long account) {
-    return waiting < 2 * CROWD || admits(account);
+  public boolean admitsForwarded(Entry entry) {
+    return waiting.size() < 2 * CROWD || admits(entry.tenant());
   }
 
   /** Never call it from within an entry. */
@@ -131,7 +113,7 @@ public final class QueryScheduler {
       turnStartNanos = nowNanos;
       loop.execute(endTurn);
     }
-    if (waiting == 0 && nowNanos - turnStartNanos < SLICE_NANOS) {
+    if (waiting.size() == 0 && nowNanos - turnStartNanos < SLICE_NANOS) {
       loop.runOrHalt(entry);
     } else {
       enqueue(entry, nowNanos);
@@ -139,20 +121,13 @@ public final class QueryScheduler {
   }
 
   private void enqueue(Entry entry, long nowNanos) {
-    Line line = lines.get(entry.account());
-    if (line == null) {
-      line = new Line(entry.account());
-      lines.put(line.account, line);
-      rotation.add(line);
-    }
-    if (entry.continuesStream()) {
-      line.queries.addFirst(new Waiting(entry, nowNanos));
-    } else {
-      line.queries.addLast(new Waiting(entry, nowNanos));
-    }
-    line.length = line.queries.size();
-    longest = Math.max(longest, line.queries.size());
-    if (++waiting >= CROWD) {
+    Tenant tenant = entry.tenant();
+    waiting.add(tenant, new Waiting(entry, nowNanos), /* isUrgent= */ entry.continuesStream());
+    if (waiting.size() >= CROWD) {
+      longest =
+          waiting.size() == CROWD
+              ? waiting.longest()
+              : Math.max(longest, waiting.lengthFor(tenant));
       joinCrowd(nowNanos);
     }
   }
@@ -167,7 +142,7 @@ public final class QueryScheduler {
   }
 
   private void updateShare(long nowNanos) {
-    if (waiting >= CROWD && patience.debtNanos(nowNanos) > 0) {
+    if (waiting.size() >= CROWD && patience.debtNanos(nowNanos) > 0) {
       share = Math.ceilDiv(longest, 2);
     } else if (share != 0) {
       share = 0;
@@ -175,7 +150,7 @@ public final class QueryScheduler {
   }
 
   private void endTurn() {
-    if (waiting == 0) {
+    if (waiting.size() == 0) {
       inTurn = false;
     } else {
       yieldedNanos = loop.nanoTime();
@@ -188,33 +163,21 @@ public final class QueryScheduler {
     long startNanos = loop.nanoTime();
     long nowNanos = startNanos;
     long sliceNanos = Math.clamp((startNanos - yieldedNanos) / 2, SLICE_NANOS, MAX_SLICE_NANOS);
-    while (waiting > 0 && nowNanos - startNanos < sliceNanos) {
-      Line line = rotation.element();
-      if (line.creditNanos > 0) {
-        startNext(line, nowNanos);
-        long tookNanos = loop.nanoTime() - nowNanos;
-        nowNanos += tookNanos;
-        line.creditNanos -= Math.min(tookNanos, SLICE_NANOS);
-      }
-      if (line.queries.isEmpty()) {
-        lines.remove(rotation.remove().account);
-      } else if (line.creditNanos <= 0) {
-        line.creditNanos += QUANTUM_NANOS;
-        rotation.add(rotation.remove());
-      }
+    while (waiting.size() > 0 && nowNanos - startNanos < sliceNanos) {
+      startNext(nowNanos);
+      long tookNanos = loop.nanoTime() - nowNanos;
+      nowNanos += tookNanos;
+      waiting.charge(Math.min(tookNanos, SLICE_NANOS));
     }
-    longest = 0;
-    for (Line line : rotation) {
-      longest = Math.max(longest, line.queries.size());
-    }
+    longest = waiting.longest();
     updateShare(nowNanos);
     endTurn();
   }
 
-  private void startNext(Line line, long nowNanos) {
-    Waiting next = line.queries.remove();
-    line.length = line.queries.size();
-    boolean isStale = waiting-- >= CROWD && nowNanos - next.sinceNanos >= MAX_WAIT_NANOS;
+  private void startNext(long nowNanos) {
+    boolean isCrowded = waiting.size() >= CROWD;
+    Waiting next = requireNonNull(waiting.poll(_ -> true));
+    boolean isStale = isCrowded && nowNanos - next.sinceNanos >= MAX_WAIT_NANOS;
     if (isStale && !next.entry.continuesStream()) {
       next.entry.refuse(OVERLOADED);
     } else {

@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.flotilla.limits.Tenant;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -14,8 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The queue in which long requests wait for a core. The kernel would share a core equally between
- * them and the loop, so only one for each core is let run. Accounts alternate, however many
- * requests each has. Thread-safe.
+ * them and the loop, so only one for each core is let run. Accounts alternate, and so do an
+ * account's databases, however many requests each has. Thread-safe.
  */
 final class CpuQueue {
   /** Permission to run, until it is closed. */
@@ -81,6 +82,13 @@ final class CpuQueue {
   private final Duration patience;
   private final LoadingCache<Long, Share> accounts;
 
+  /** Each is held by the one request of a database that stands in its account's line. */
+  private final LoadingCache<Tenant, Lock> databases =
+      Caffeine.newBuilder()
+          .weakValues()
+          .executor(Runnable::run)
+          .build(_ -> new ReentrantLock(/* fair= */ true));
+
   /** Held by the request that is next. */
   private final Lock front = new ReentrantLock(/* fair= */ true);
 
@@ -111,7 +119,17 @@ final class CpuQueue {
   }
 
   /** Waits until the caller may run. */
-  Turn await(long account) {
+  Turn await(Tenant tenant) {
+    Lock place = databases.get(tenant);
+    place.lock();
+    try {
+      return awaitAsAccount(tenant.account());
+    } finally {
+      place.unlock();
+    }
+  }
+
+  private Turn awaitAsAccount(long account) {
     Share share = accounts.get(account);
     Turn turn = new Turn(share);
     share.place.lock();

@@ -64,8 +64,11 @@ import org.slf4j.LoggerFactory;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int BACKGROUND_THREADS = 8;
+
+  /** One database may hold a third of them. They are started as they are needed. */
   private static final int SQL_THREADS =
-      Math.max(64, 4 * Runtime.getRuntime().availableProcessors());
+      Math.max(96, 6 * Runtime.getRuntime().availableProcessors());
+
   private static final Duration LAG_PROBE = Duration.ofMillis(100);
   private static final Duration LAG_WORTH_LOGGING = Duration.ofMillis(500);
 

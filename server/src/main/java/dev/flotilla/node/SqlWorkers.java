@@ -2,10 +2,11 @@ package dev.flotilla.node;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
+import dev.flotilla.limits.FairQueue;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.NettyLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * long one. But a query usually takes less time than waking a thread, so one worker takes a whole
  * turn's queries, and another joins only when the queue has stalled or stays long.
  *
- * <p>An account's tasks may hold only as many threads as are still free. Long requests take turns,
- * as their {@link TimeSlicer}s have them. Those that cannot be made to are demoted, to weigh as
- * much as one thread together. So any number of either leaves the loop its part of the core.
+ * <p>Tasks wait in a {@link FairQueue}, and a tenant's may hold only its share of the threads. Long
+ * requests take turns, as their {@link TimeSlicer}s have them. Those that cannot be made to are
+ * demoted, to weigh as much as one thread together. So any number of either leaves the loop its
+ * part of the core.
  *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */
@@ -41,7 +44,7 @@ final class SqlWorkers implements TurnRunners {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final ThreadLocal<Worker> SELF = new ThreadLocal<>();
 
-  private record Queued(Runnable task, long account, long nanos) {}
+  private record Queued(Runnable task, Tenant tenant, long nanos) {}
 
   private final NettyLoop loop;
   private final ThreadFactory threads;
@@ -57,11 +60,14 @@ final class SqlWorkers implements TurnRunners {
 
   // Guarded by the lock.
   private final ReentrantLock lock = new ReentrantLock();
-  private final Deque<Queued> tasks = new ArrayDeque<>();
+  private final FairQueue<Queued> tasks = new FairQueue<>(/* quantum= */ 1);
   private final Deque<Condition> sleepers = new ArrayDeque<>();
   private final List<Worker> workers = new ArrayList<>();
-  private final ListMultimap<Long, Queued> deferred = LinkedListMultimap.create();
-  private int busy;
+  private final Holdings busy = new Holdings();
+  private final Predicate<Tenant> hasRoom = this::hasRoomFor;
+
+  /** The loop has stopped watching the tasks, since all of them wait for their tenants' shares. */
+  private boolean awaitsRoom;
 
   /** Those that will come for a task, and so not those with a long one. */
   private int awake;
@@ -76,7 +82,7 @@ final class SqlWorkers implements TurnRunners {
   }
 
   SqlWorkers measuredBy(MeterRegistry metrics) {
-    metrics.gauge("flotilla.sql.workers.busy", this, it -> it.busy);
+    metrics.gauge("flotilla.sql.workers.busy", busy, Holdings::total);
     metrics.gauge("flotilla.sql.workers.waiting", this, SqlWorkers::inLine);
     return this;
   }
@@ -91,8 +97,8 @@ final class SqlWorkers implements TurnRunners {
   }
 
   @Override
-  public Executor of(long account) {
-    return task -> add(new Queued(task, account, loop.nanoTime()));
+  public Executor of(Tenant tenant) {
+    return task -> add(new Queued(task, tenant, loop.nanoTime()));
   }
 
   @Override
@@ -104,8 +110,8 @@ final class SqlWorkers implements TurnRunners {
   public Pace pace() {
     Worker worker = requireNonNull(SELF.get());
     Queued task = requireNonNull(worker.current);
-    largeMessages.onQuery(task.account(), task.nanos());
-    return worker.slicer.start(task.account());
+    largeMessages.onQuery(task.tenant().account(), task.nanos());
+    return worker.slicer.start(task.tenant());
   }
 
   @Override
@@ -128,7 +134,7 @@ final class SqlWorkers implements TurnRunners {
   private void add(Queued queued) {
     lock.lock();
     try {
-      tasks.add(queued);
+      tasks.add(queued.tenant(), queued, /* isUrgent= */ false);
     } finally {
       lock.unlock();
     }
@@ -158,11 +164,13 @@ final class SqlWorkers implements TurnRunners {
     long now = loop.nanoTime();
     lock.lock();
     try {
-      if (tasks.isEmpty()) {
+      Queued first = tasks.peek(hasRoom);
+      if (first == null) {
+        awaitsRoom = tasks.size() > 0;
         return false;
       }
       boolean stalled = awake == 0 || now - progressNanos > STALL_NANOS;
-      boolean behind = awake < CORES - 1 && now - tasks.getFirst().nanos() > 2 * WATCH.toNanos();
+      boolean behind = awake < CORES - 1 && now - first.nanos() > 2 * WATCH.toNanos();
       if ((stalled || behind) && (!sleepers.isEmpty() || workers.size() < maxThreads)) {
         wakeOne(now);
         return tasks.size() > 1;
@@ -186,21 +194,17 @@ final class SqlWorkers implements TurnRunners {
     }
   }
 
-  /** The account's threads are counted only when its share could bind. */
-  private boolean hasRoomFor(long account) {
-    int free = maxThreads - busy;
-    return FairShare.HALF.allows(busy + 1, free)
-        || FairShare.HALF.allows(
-            workers.stream().filter(it -> it.runsFor(account)).count() + 1, free);
-  }
-
-  /** Gives each account that waits for its share another try. */
-  private void resumeDeferred() {
-    for (long account : List.copyOf(deferred.keySet())) {
-      if (hasRoomFor(account)) {
-        tasks.addFirst(deferred.get(account).removeFirst());
-      }
+  /**
+   * A database's first task has a larger share, so it starts even beside many that have taken
+   * theirs.
+   */
+  private boolean hasRoomFor(Tenant tenant) {
+    long free = maxThreads - busy.total();
+    if (FairShare.THIRD.allows(busy.total() + 1, free)) {
+      return true;
     }
+    FairShare share = busy.heldBy(tenant) == 0 ? FairShare.HALF : FairShare.THIRD;
+    return share.allows(busy.countedFor(tenant) + 1, free);
   }
 
   private final class Worker {
@@ -213,10 +217,6 @@ final class SqlWorkers implements TurnRunners {
     @Nullable Queued current;
     boolean demoted;
     private boolean aside;
-
-    boolean runsFor(long account) {
-      return current != null && current.account() == account;
-    }
 
     boolean isSilent() {
       return current != null && slicer.hasBeenSilent();
@@ -247,11 +247,11 @@ final class SqlWorkers implements TurnRunners {
       try {
         niceness = own;
         if (current != null) {
+          busy.add(current.tenant(), -1);
           current = null;
-          busy--;
         }
-        if (demoted || !deferred.isEmpty()) {
-          resumeDeferred();
+        if (demoted || awaitsRoom) {
+          awaitsRoom = false;
           loop.execute(SqlWorkers.this::dispatch);
         }
         if (demoted) {
@@ -261,7 +261,7 @@ final class SqlWorkers implements TurnRunners {
         awake += aside ? 1 : 0;
         aside = false;
         current = awaitTask();
-        busy++;
+        busy.add(current.tenant(), 1);
         progressNanos = loop.nanoTime();
         return current;
       } finally {
@@ -271,14 +271,12 @@ final class SqlWorkers implements TurnRunners {
 
     private Queued awaitTask() {
       while (true) {
-        Queued next = tasks.poll();
-        if (next == null) {
-          sleep();
-        } else if (hasRoomFor(next.account())) {
+        Queued next = tasks.poll(hasRoom);
+        if (next != null) {
+          tasks.charge(1);
           return next;
-        } else {
-          deferred.put(next.account(), next);
         }
+        sleep();
       }
     }
 

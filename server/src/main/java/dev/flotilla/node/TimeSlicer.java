@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -38,7 +39,7 @@ final class TimeSlicer implements TurnRunners.Pace {
   private final CpuQueue cpuQueue;
   private final LargeMessageLimiter largeMessages;
   private final Runnable onLong;
-  private long account;
+  private Tenant tenant = Tenant.of(0);
   private long sliceStartCpuNanos;
   private long yieldsUntilNanos;
   private CpuQueue.@Nullable Turn turn;
@@ -58,8 +59,8 @@ final class TimeSlicer implements TurnRunners.Pace {
     this.onLong = onLong;
   }
 
-  TimeSlicer start(long account) {
-    this.account = account;
+  TimeSlicer start(Tenant tenant) {
+    this.tenant = tenant;
     hasRation = false;
     sliceStartCpuNanos = NOT_READ;
     nextLookNanos = System.nanoTime() + LOOK_NANOS;
@@ -92,10 +93,10 @@ final class TimeSlicer implements TurnRunners.Pace {
    */
   @Override
   public boolean takeRation(long answerBytes) {
-    Duration delay = largeMessages.delay(account);
+    Duration delay = largeMessages.delay(tenant.account());
     hasRation = delay.isZero() || (hasRation && delay.compareTo(MOST_DELAY) < 0);
     if (hasRation) {
-      largeMessages.charge(account, answerBytes);
+      largeMessages.charge(tenant.account(), answerBytes);
     } else {
       standAside();
       Uninterruptibles.sleepUninterruptibly(Comparators.min(delay, LONGEST_SLEEP));
@@ -122,7 +123,7 @@ final class TimeSlicer implements TurnRunners.Pace {
 
   private void awaitTurn() {
     standAside();
-    turn = cpuQueue.await(account);
+    turn = cpuQueue.await(tenant);
     yieldsUntilNanos = System.nanoTime() + YIELDING.toNanos();
   }
 

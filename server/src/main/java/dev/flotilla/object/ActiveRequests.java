@@ -46,12 +46,12 @@ final class ActiveRequests {
   @Nullable Failure refusal(@Nullable Stream open, int waitingWriters) {
     if (open != null && open.inTransaction) {
       return shares.refusal(
-          database.account, open.holdsLock ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS);
+          database.tenant, open.holdsLock ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS);
     }
     if (count - waitingWriters >= MAX_REQUESTS) {
       return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
     }
-    return shares.refusal(database.account, FairShare.HALF);
+    return shares.refusal(database.tenant, FairShare.HALF);
   }
 
   Request newRequest(QueryCall call, @Nullable Stream stream) {
@@ -80,7 +80,7 @@ final class ActiveRequests {
 
   /** Its stream is no longer among the idle ones, which were charged for its stored SQL. */
   void add(Request request, long storedSqlBytes) {
-    request.weight = shares.draw(database.account, request.requests.size() + storedSqlBytes);
+    request.weight = shares.draw(database.tenant, request.requests.size() + storedSqlBytes);
     requests.add(request);
     count++;
   }
@@ -89,7 +89,7 @@ final class ActiveRequests {
     if (request.weight > 0) {
       requests.remove(request);
       count--;
-      shares.giveBack(database.account, request.weight);
+      shares.giveBack(database.tenant, request.weight);
     }
   }
 

@@ -217,7 +217,7 @@ final class Engine {
     long version = beginTurn(request).number;
     long oldest = Longs.min(request.connection.heldVersion(), version, pages.stored().number);
     request.moveTo(new OnWorker(version, oldest));
-    node.workers.of(database.account).execute(() -> work(request));
+    node.workers.of(database.tenant).execute(() -> work(request));
   }
 
   /** This and {@link #offerLock} are the methods here that run on a worker. */
@@ -394,7 +394,7 @@ final class Engine {
   /** A stream keeps the connection only if its state cannot be packed. */
   private Stream streamLeftOn(SessionView connection) {
     StreamState state = connection.session.inTransaction() ? null : connection.session.pack();
-    return state == null ? new Stream(connection) : new Stream(database.account, state);
+    return state == null ? new Stream(connection) : new Stream(database.tenant, state);
   }
 
   /** The answer to a lone BEGIN travels while the commits before it are stored, not after. */
@@ -432,7 +432,7 @@ final class Engine {
       return null;
     }
     FairShare share = request.closesStream() ? FairShare.TWO_FIFTHS : FairShare.THIRD;
-    return shares.hasRoom(database.account, share)
+    return shares.hasRoom(database.tenant, share)
         ? null
         : Code.OVERLOADED.because("the database has " + parked.size() + " writes waiting");
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.Ascii;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One object's streams between their requests, by baton. */
 final class IdleStreams {
   private final NodeContext context;
-  private final long account;
+  private final Tenant tenant;
   private final StreamShares shares;
   private final String databaseId;
   private final Consumer<SessionView> close;
@@ -42,7 +43,7 @@ final class IdleStreams {
       StreamShares shares,
       Consumer<SessionView> close) {
     this.context = context;
-    this.account = database.account;
+    this.tenant = database.tenant;
     this.shares = shares;
     this.databaseId = database.id();
     this.close = close;
@@ -71,7 +72,7 @@ final class IdleStreams {
       return stream;
     }
     StreamState state = batons().revive(baton);
-    return state == null ? null : new Stream(account, state);
+    return state == null ? null : new Stream(tenant, state);
   }
 
   /** Makes a baton that carries its stream's state good for one more request. */
@@ -113,7 +114,7 @@ final class IdleStreams {
     if (before != null) {
       state.setTotalChanges(before.getTotalChanges());
     }
-    Stream stream = new Stream(account, state.build());
+    Stream stream = new Stream(tenant, state.build());
     stream.context = context;
     stream.markFor(own.startsWith(BatonMarks.TRACKED) || left.startsWith(BatonMarks.TRACKED));
     stream.scope = TableScope.of(repeat.grant);
@@ -174,7 +175,7 @@ final class IdleStreams {
   }
 
   void adopt(IdleStream packed) {
-    Stream stream = new Stream(account, packed.getState());
+    Stream stream = new Stream(tenant, packed.getState());
     stream.baton = packed.getBaton();
     stream.adopted = true;
     stream.issuedNanos = context.loop().nanoTime();

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.SqlThread;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of an object that its connections use, on whichever thread they run. */
 final class OpenDatabase implements SqlThread.Subject {
   final long account;
+  final Tenant tenant;
   final ShardPort shard;
   final WorkingCopy pages;
   final WriteLock lock;
@@ -29,6 +31,7 @@ final class OpenDatabase implements SqlThread.Subject {
 
   OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, WriteLock lock) {
     this.account = record.getAccount();
+    this.tenant = new Tenant(account, record.getRoute().getId());
     this.record = record;
     this.shard = shard;
     this.pages = pages;

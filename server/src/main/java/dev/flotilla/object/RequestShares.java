@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that a host keeps, by account, wherever they wait. A large one counts as several, so
+ * The requests that a host keeps, by tenant, wherever they wait. A large one counts as several, so
  * this bounds their bytes too. It belongs to the loop.
  */
 public final class RequestShares {
@@ -29,7 +30,7 @@ public final class RequestShares {
 
   /**
    * Charges a call for a wait that comes before its object, and takes that wait off its time.
-   * Throws {@code OVERLOADED} instead if its account has no room.
+   * Throws {@code OVERLOADED} instead if its tenant has no room.
    */
   public <T> CompletableFuture<T> during(QueryCall call, Supplier<CompletableFuture<T>> wait) {
     return during(call, FairShare.HALF, wait);
@@ -38,7 +39,7 @@ public final class RequestShares {
   /** The same, within that share of the host's requests. */
   public <T> CompletableFuture<T> during(
       QueryCall call, FairShare share, Supplier<CompletableFuture<T>> wait) {
-    Failure refusal = refusal(call.grant.getAccount(), share);
+    Failure refusal = refusal(call.tenant(), share);
     if (refusal != null) {
       throw refusal;
     }
@@ -47,36 +48,37 @@ public final class RequestShares {
 
   /** The same for the end of such a wait, which is not refused. */
   public <T> CompletableFuture<T> duringMore(QueryCall call, CompletableFuture<T> waited) {
-    long account = call.grant.getAccount();
+    Tenant tenant = call.tenant();
     long sinceNanos = clock.nanoTime();
-    int weight = draw(account, call.requests.size());
+    int weight = draw(tenant, call.requests.size());
     return waited.whenComplete((_, _) -> {
-      giveBack(account, weight);
+      giveBack(tenant, weight);
       long leftMillis = call.patienceMillis - NANOSECONDS.toMillis(clock.nanoTime() - sinceNanos);
       call.patienceMillis = (int) Math.max(0, leftMillis);
     });
   }
 
-  boolean hasRoom(long account, FairShare share) {
-    return pool.hasRoomFor(account, share);
+  boolean hasRoom(Tenant tenant, FairShare share) {
+    return pool.hasRoomFor(tenant, share);
   }
 
-  /** Null if the account is within that share. */
-  @Nullable Failure refusal(long account, FairShare share) {
-    return hasRoom(account, share)
+  /** Null if the tenant is within that share. */
+  @Nullable Failure refusal(Tenant tenant, FairShare share) {
+    return hasRoom(tenant, share)
         ? null
-        : Code.OVERLOADED.because("the account has its share of requests on the database's host");
+        : Code.OVERLOADED.because(
+            "the database or its account has its share of requests on the database's host");
   }
 
   /** Gives the weight of a request that keeps this many bytes. */
-  int draw(long account, long bytes) {
+  int draw(Tenant tenant, long bytes) {
     int weight = (int) (1 + bytes / BYTES_PER_WEIGHT);
-    pool.overdraw(account, weight);
+    pool.overdraw(tenant, weight);
     return weight;
   }
 
-  void giveBack(long account, int weight) {
-    pool.giveBack(account, weight);
+  void giveBack(Tenant tenant, int weight) {
+    pool.giveBack(tenant, weight);
   }
 
   long totalWeight() {

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -343,6 +344,11 @@ final class SessionView implements Backing {
   public long sizeLimitBytes() {
     long limit = database.record.getConfiguration().getSizeLimitBytes();
     return limit > 0 ? limit : Long.MAX_VALUE;
+  }
+
+  @Override
+  public Tenant tenant() {
+    return database.tenant;
   }
 
   @Override

@@ -46,6 +46,6 @@ final class SessionViews {
   /** On a worker, since it may have much to roll back. No turn may be running. */
   void close(SessionView connection) {
     connection.runUnder(TurnRunners.Pace.FREE, /* mayWait= */ true);
-    workers.of(connection.account()).execute(connection.session::close);
+    workers.of(connection.tenant()).execute(connection.session::close);
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.StreamState;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Stream {
   private static final long OWN_BYTES = 512;
 
-  final long account;
+  final Tenant tenant;
   final StreamState state;
 
   /** For a transaction, temporary tables or settings. The state then means nothing. */
@@ -60,8 +61,8 @@ final class Stream {
   Runnable expire = () -> {};
   Loop.Timer expiry = () -> {};
 
-  Stream(long account, StreamState state) {
-    this.account = account;
+  Stream(Tenant tenant, StreamState state) {
+    this.tenant = tenant;
     this.state = state;
     this.connection = null;
     this.inTransaction = false;
@@ -71,7 +72,7 @@ final class Stream {
   }
 
   Stream(SessionView connection) {
-    this.account = connection.account();
+    this.tenant = connection.tenant();
     this.state = StreamState.getDefaultInstance();
     this.connection = connection;
     this.inTransaction = connection.session.inTransaction();

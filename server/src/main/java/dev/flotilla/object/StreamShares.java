@@ -1,30 +1,53 @@
 package dev.flotilla.object;
 
-import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Loop;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 
 /**
- * A node's idle streams by account. Past their budget, the account whose streams hold the most
- * memory loses the one that has been idle for longest, so one that hoards them loses only its own.
+ * A node's idle streams by tenant. Past their budget, the account whose streams hold the most
+ * memory loses one: the longest idle of its database that holds the most. So a database that hoards
+ * them loses only its own.
  */
 final class StreamShares {
-  private static final class Share {
-    /** Longest idle first. */
-    final SequencedSet<Stream> streams = new LinkedHashSet<>();
+  private static final class AccountShare {
+    /** Among equals, the database that has had streams for longest comes first. */
+    final NavigableSet<Share> largestFirst =
+        new TreeSet<>(
+            Comparator.<Share>comparingLong(share -> -share.bytes)
+                .thenComparingLong(share -> share.serial));
 
     long bytes;
   }
 
+  private static final class Share {
+    final long serial;
+
+    /** Longest idle first. */
+    final SequencedSet<Stream> streams = new LinkedHashSet<>(2);
+
+    long bytes;
+
+    Share(long serial) {
+      this.serial = serial;
+    }
+  }
+
   private final Loop loop;
   private final long budgetBytes;
-  private final Map<Long, Share> shares = new LinkedHashMap<>();
+  private final Map<Long, AccountShare> accounts = new LinkedHashMap<>();
+  private final Map<Tenant, Share> shares = new HashMap<>();
+  private long serials;
   private int size;
   private long bytes;
   private boolean evictionDue;
@@ -35,10 +58,9 @@ final class StreamShares {
   }
 
   void add(Stream stream) {
-    Share share = shares.computeIfAbsent(stream.account, _ -> new Share());
+    Share share = shares.computeIfAbsent(stream.tenant, _ -> new Share(serials++));
     share.streams.addLast(stream);
-    share.bytes += stream.memoryBytes;
-    bytes += stream.memoryBytes;
+    resize(stream.tenant, share, stream.memoryBytes);
     size++;
     if (isOverBudget() && !evictionDue) {
       evictionDue = true;
@@ -47,14 +69,10 @@ final class StreamShares {
   }
 
   void remove(Stream stream) {
-    Share share = requireNonNull(shares.get(stream.account));
+    Share share = requireNonNull(shares.get(stream.tenant));
     share.streams.remove(stream);
-    share.bytes -= stream.memoryBytes;
-    bytes -= stream.memoryBytes;
+    resize(stream.tenant, share, -stream.memoryBytes);
     size--;
-    if (share.streams.isEmpty()) {
-      shares.remove(stream.account);
-    }
   }
 
   int size() {
@@ -65,14 +83,31 @@ final class StreamShares {
     return bytes;
   }
 
+  private void resize(Tenant tenant, Share share, long moreBytes) {
+    AccountShare account = accounts.computeIfAbsent(tenant.account(), _ -> new AccountShare());
+    account.largestFirst.remove(share);
+    share.bytes += moreBytes;
+    account.bytes += moreBytes;
+    bytes += moreBytes;
+    if (share.streams.isEmpty()) {
+      shares.remove(tenant);
+    } else {
+      account.largestFirst.add(share);
+    }
+    if (account.largestFirst.isEmpty()) {
+      accounts.remove(tenant.account());
+    }
+  }
+
   private boolean isOverBudget() {
     return bytes > budgetBytes && size > 1;
   }
 
   private void evict() {
     while (isOverBudget()) {
-      Share largest = Collections.max(shares.values(), comparingLong(share -> share.bytes));
-      largest.streams.getFirst().expire.run();
+      AccountShare largest =
+          Collections.max(accounts.values(), Comparator.comparingLong(it -> it.bytes));
+      largest.largestFirst.getFirst().streams.getFirst().expire.run();
     }
     evictionDue = false;
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.Tenant;
 import java.util.concurrent.Executor;
 
 /** The threads that run SQL. Use it, and its executors, on the loop only, but for {@link #pace}. */
@@ -25,8 +26,8 @@ public interface TurnRunners {
     default void close() {}
   }
 
-  /** Runs an account's tasks, which may wait while it has its share of the threads. */
-  Executor of(long account);
+  /** Runs a tenant's tasks, which may wait while it has its share of the threads. */
+  Executor of(Tenant tenant);
 
   /** The reports of progress that a turn on the loop may make, however little time they take. */
   default int stepsOnLoop() {

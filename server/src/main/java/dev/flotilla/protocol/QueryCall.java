@@ -1,5 +1,6 @@
 package dev.flotilla.protocol;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Route;
@@ -74,6 +75,10 @@ public abstract class QueryCall {
 
   public long account() {
     return grant.getAccount();
+  }
+
+  public Tenant tenant() {
+    return new Tenant(account(), route.getId());
   }
 
   public final Attempt toAttempt() {

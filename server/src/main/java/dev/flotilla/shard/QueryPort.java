@@ -116,7 +116,7 @@ public final class QueryPort {
     call.handler = handler;
     call.replies = replies;
     call.tag = tag;
-    if (call.continuesStream() || scheduler.admitsForwarded(call.account())) {
+    if (call.continuesStream() || scheduler.admitsForwarded(call)) {
       scheduler.submit(call, context.loop().nanoTime());
     } else {
       call.fail(QueryScheduler.OVERLOADED);

@@ -17,6 +17,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.QueryPort;
@@ -127,9 +128,11 @@ public final class EdgeRig {
   public void flood(long account, int queries) {
     QueryScheduler.Entry nothing =
         new QueryScheduler.Entry() {
+          private int databases;
+
           @Override
-          public long account() {
-            return account;
+          public Tenant tenant() {
+            return new Tenant(account, "db" + databases++);
           }
 
           @Override

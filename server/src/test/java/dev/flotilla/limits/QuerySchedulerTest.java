@@ -22,7 +22,7 @@ class QuerySchedulerTest implements Loop {
 
   /** A client whose requests wait in its own queue once its connections are all busy. */
   private final class Account {
-    final long id;
+    Tenant tenant;
     long serveNanos = 95_000;
     int connections = 2_500;
     boolean hasStream;
@@ -33,14 +33,14 @@ class QuerySchedulerTest implements Loop {
     long longestWait;
 
     Account(long id) {
-      this.id = id;
+      this.tenant = Tenant.of(id);
     }
 
     void send() {
       for (int free = connections - open; unsent > 0 && free > 0; free--, unsent--, open++) {
         now += readNanos;
         Query query = new Query(this, turnStart);
-        if (hasStream || scheduler.admits(id)) {
+        if (hasStream || scheduler.admits(tenant)) {
           scheduler.submit(query, now);
         } else {
           query.refuse(QueryScheduler.OVERLOADED);
@@ -59,8 +59,8 @@ class QuerySchedulerTest implements Loop {
     }
 
     @Override
-    public long account() {
-      return account.id;
+    public Tenant tenant() {
+      return account.tenant;
     }
 
     @Override
@@ -116,6 +116,17 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
+  void aFloodOfOneDatabaseLeavesAnotherOfItsAccountUnharmed() {
+    modest.tenant = new Tenant(greedy.tenant.account(), "modest");
+    offer(19, Duration.ofSeconds(5));
+    offer(19, Duration.ofSeconds(10));
+
+    assertThat(greedy.refused).isPositive();
+    assertThat(modest.refused).isZero();
+    assertThat(modest.longestWait).isLessThan(5 * MILLI);
+  }
+
+  @Test
   void aFloodThatCostsMoreToRefuseThanTheLoopHasLeavesItAThirdForAnswers() {
     refuseNanos = 30_000;
     greedy.connections = 1_000;
@@ -133,7 +144,7 @@ class QuerySchedulerTest implements Loop {
     assertThat(greedy.refused).isPositive();
 
     for (Account bystander : bystanders) {
-      bystander.unsent = bystander.id == 12 ? 200 : 10;
+      bystander.unsent = bystander.tenant.account() == 12 ? 200 : 10;
       bystander.send();
     }
     assertThat(bystanders).allMatch(it -> it.refused == 0);

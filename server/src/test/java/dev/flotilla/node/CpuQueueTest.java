@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,14 +20,14 @@ class CpuQueueTest {
   @Test
   void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas() throws InterruptedException {
     CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
-    CpuQueue.Turn first = cpuQueue.await(1);
+    CpuQueue.Turn first = cpuQueue.await(Tenant.of(1));
     List<Long> served = new CopyOnWriteArrayList<>();
     List<Thread> requests = new ArrayList<>();
     for (long account : new long[] {1, 1, 1, 1, 2}) {
       Thread request =
           Thread.ofPlatform()
               .start(() -> {
-                try (var _ = cpuQueue.await(account)) {
+                try (var _ = cpuQueue.await(Tenant.of(account))) {
                   served.add(account);
                 }
               });
@@ -43,16 +44,41 @@ class CpuQueueTest {
   }
 
   @Test
+  void aDatabaseWaitsForOneRequestOfAnotherInItsAccount() throws InterruptedException {
+    CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
+    CpuQueue.Turn first = cpuQueue.await(new Tenant(1, "slow"));
+    List<String> served = new CopyOnWriteArrayList<>();
+    List<Thread> requests = new ArrayList<>();
+    for (String database : List.of("slow", "slow", "slow", "quiet")) {
+      Thread request =
+          Thread.ofPlatform()
+              .start(() -> {
+                try (var _ = cpuQueue.await(new Tenant(1, database))) {
+                  served.add(database);
+                }
+              });
+      awaitInLine(request);
+      requests.add(request);
+    }
+
+    first.close();
+    for (Thread request : requests) {
+      request.join();
+    }
+    assertThat(served).containsExactly("slow", "quiet", "slow", "slow");
+  }
+
+  @Test
   void aLongRequestWaitsForACoreAndIsNotTakenForSilent() throws InterruptedException {
     CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
-    CpuQueue.Turn first = cpuQueue.await(1);
+    CpuQueue.Turn first = cpuQueue.await(Tenant.of(1));
     AtomicBoolean isLong = new AtomicBoolean();
     TimeSlicer slicer =
         new TimeSlicer(cpuQueue, new LargeMessageLimiter(() -> 0, 1), () -> isLong.set(true));
     Thread request =
         Thread.ofPlatform()
             .start(() -> {
-              try (TurnRunners.Pace pace = slicer.start(2)) {
+              try (TurnRunners.Pace pace = slicer.start(Tenant.of(2))) {
                 while (!isLong.get()) {
                   pace.onProgress();
                 }
@@ -63,14 +89,14 @@ class CpuQueueTest {
 
     first.close();
     request.join();
-    assertThat(cpuQueue.await(1).hasCore()).isTrue();
+    assertThat(cpuQueue.await(Tenant.of(1)).hasCore()).isTrue();
   }
 
   @Test
   void onlyCoresThatNobodyWantsAreSpare() {
     Semaphore finish = new Semaphore(0);
     CpuQueue cpuQueue = new CpuQueue(3, Duration.ofDays(1));
-    CpuQueue.Turn scan = cpuQueue.await(1);
+    CpuQueue.Turn scan = cpuQueue.await(Tenant.of(1));
 
     assertThat(cpuQueue.tryOnSpareCore(finish::acquireUninterruptibly)).isTrue();
     assertThat(cpuQueue.tryOnSpareCore(() -> {})).isFalse();
@@ -82,9 +108,9 @@ class CpuQueueTest {
   @Test
   void aCoreThatIsNeverGivenBackStopsNobody() {
     CpuQueue cpuQueue = new CpuQueue(1, Duration.ofMillis(1));
-    assertThat(cpuQueue.await(1).hasCore()).isTrue();
-    assertThat(cpuQueue.await(2).hasCore()).isFalse();
-    assertThat(cpuQueue.await(1).hasCore()).isFalse();
+    assertThat(cpuQueue.await(Tenant.of(1)).hasCore()).isTrue();
+    assertThat(cpuQueue.await(Tenant.of(2)).hasCore()).isFalse();
+    assertThat(cpuQueue.await(Tenant.of(1)).hasCore()).isFalse();
   }
 
   @Test
@@ -94,15 +120,15 @@ class CpuQueueTest {
     largeMessages.onQuery(2, 0);
     TimeSlicer slicer =
         new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {});
-    slicer.start(1);
+    slicer.start(Tenant.of(1));
     for (int second = 0; second < 3; second++) {
       assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
 
-    assertThat(slicer.start(1).takeRation(1)).isFalse();
-    assertThat(slicer.start(2).takeRation(1)).isTrue();
+    assertThat(slicer.start(Tenant.of(1)).takeRation(1)).isFalse();
+    assertThat(slicer.start(Tenant.of(2)).takeRation(1)).isTrue();
     nowNanos.set(Duration.ofSeconds(2).toNanos());
-    assertThat(slicer.start(1).takeRation(1)).isTrue();
+    assertThat(slicer.start(Tenant.of(1)).takeRation(1)).isTrue();
   }
 
   @Test
@@ -110,7 +136,8 @@ class CpuQueueTest {
     LargeMessageLimiter largeMessages = new LargeMessageLimiter(() -> 0, 1);
     largeMessages.onQuery(2, 0);
     TimeSlicer slicer =
-        new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {}).start(1);
+        new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {})
+            .start(Tenant.of(1));
     for (int second = 0; second < 4; second++) {
       assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }

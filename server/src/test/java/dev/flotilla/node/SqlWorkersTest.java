@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.NettyLoop;
 import java.io.IOException;
@@ -61,7 +62,7 @@ class SqlWorkersTest {
   }
 
   @Test
-  void oneAccountTakesHalfOfTheThreadsAndItsOtherTasksWait() {
+  void oneDatabaseTakesAThirdOfTheThreadsAndItsOtherTasksWait() {
     CompletableFuture<Void> release = new CompletableFuture<>();
     Semaphore started = new Semaphore(0);
     for (int i = 0; i < 100; i++) {
@@ -71,12 +72,13 @@ class SqlWorkersTest {
             release.join();
           });
     }
-    started.acquireUninterruptibly(THREADS / 2);
+    started.acquireUninterruptibly(Math.ceilDiv(THREADS, 3));
 
     CompletableFuture.runAsync(() -> {}, workers).join();
+    CompletableFuture.runAsync(() -> {}, of(new Tenant(2, "sibling"))).join();
     assertThat(started.availablePermits()).isZero();
     release.complete(null);
-    started.acquireUninterruptibly(100 - THREADS / 2);
+    started.acquireUninterruptibly(100 - Math.ceilDiv(THREADS, 3));
   }
 
   @Test
@@ -124,7 +126,11 @@ class SqlWorkersTest {
   }
 
   private Executor of(long account) {
-    return task -> loop.execute(() -> pool.of(account).execute(task));
+    return of(Tenant.of(account));
+  }
+
+  private Executor of(Tenant tenant) {
+    return task -> loop.execute(() -> pool.of(tenant).execute(task));
   }
 
   private static int niceness() {

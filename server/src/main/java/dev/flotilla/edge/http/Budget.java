@@ -6,13 +6,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Holdings;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -20,17 +20,17 @@ import java.util.function.Supplier;
 /**
  * What a server spends on requests and answers: the bytes that it holds, and the loop's time. Large
  * requests may fill only a part of the bytes, so that they cannot crowd out small ones, and so may
- * one account's requests, and its answers. Large messages are coded off the loop. Use it on the
- * loop only.
+ * one tenant's requests, and its answers. Large messages are coded off the loop. Use it on the loop
+ * only.
  */
 public final class Budget {
   /** Most requests and answers are no larger. */
   public static final int SMALL_BYTES = 64 << 10;
 
-  /** The account of what comes before a token, or with one that is not for queries. */
-  public static final long NOBODY = 0;
+  /** The tenant of what comes before a token, or with one that is not for queries. */
+  public static final Tenant NOBODY = Tenant.of(0);
 
-  /** An account's small requests have room for this much, whatever others' requests hold. */
+  /** A tenant's small requests have room for this much, whatever others' requests hold. */
   private static final int MODEST_BYTES = 1 << 20;
 
   /** Larger messages are coded one at a time, because they grow by an unknown amount. */
@@ -48,8 +48,8 @@ public final class Budget {
     private final long capacityBytes;
     private final AtomicLong heldBytes = new AtomicLong();
 
-    private final ByAccount requests = new ByAccount();
-    private final ByAccount answers = new ByAccount();
+    private final Holdings requests = new Holdings();
+    private final Holdings answers = new Holdings();
     private volatile long contendedUntilNanos;
 
     /** Completes once the last huge message in line has been coded. */
@@ -67,26 +67,6 @@ public final class Budget {
     }
   }
 
-  private static final class ByAccount {
-    private final AtomicLong total = new AtomicLong();
-    private final Map<Long, Long> each = new ConcurrentHashMap<>();
-
-    void add(long account, long bytes) {
-      if (bytes != 0) {
-        total.addAndGet(bytes);
-        each.merge(account, bytes, (a, b) -> a + b == 0 ? null : a + b);
-      }
-    }
-
-    long of(long account) {
-      return each.getOrDefault(account, 0L);
-    }
-
-    long total() {
-      return total.get();
-    }
-  }
-
   private final NodeContext context;
   private final Pool pool;
 
@@ -96,19 +76,19 @@ public final class Budget {
   }
 
   /**
-   * Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. An
-   * account's only request may take all that is left.
+   * Throws {@code OVERLOADED} if a request of {@code sizeBytes} has no room for {@code more}. A
+   * tenant's only request may take all that is left.
    */
-  public void checkRoom(long account, long sizeBytes, long more) {
+  public void checkRoom(Tenant tenant, long sizeBytes, long more) {
     // Answers can pass the capacity, since they grow as they are encoded.
     long total = heldBytes() + more;
-    long own = pool.requests.of(account) + more;
+    long own = pool.requests.countedFor(tenant) + more;
     long free = pool.capacityBytes / 2 - pool.requests.total() - more;
     boolean fits =
         sizeBytes <= SMALL_BYTES
             ? total <= 2 * pool.capacityBytes
                 && (own <= MODEST_BYTES
-                    || account == NOBODY
+                    || tenant.equals(NOBODY)
                     || FairShare.THREE_QUARTERS.allows(own, free))
             : total <= pool.capacityBytes
                 && (own <= sizeBytes ? free >= 0 : FairShare.TWO_THIRDS.allows(own, free));
@@ -127,27 +107,27 @@ public final class Budget {
     hold(-bytes);
   }
 
-  public void holdRequest(long account, long bytes) {
+  public void holdRequest(Tenant tenant, long bytes) {
     hold(bytes);
-    pool.requests.add(account, bytes);
+    pool.requests.add(tenant, bytes);
   }
 
-  public void releaseRequest(long account, long bytes) {
-    holdRequest(account, -bytes);
+  public void releaseRequest(Tenant tenant, long bytes) {
+    holdRequest(tenant, -bytes);
   }
 
-  public void holdAnswer(long account, long bytes) {
+  public void holdAnswer(Tenant tenant, long bytes) {
     hold(bytes);
-    pool.answers.add(account, bytes);
+    pool.answers.add(tenant, bytes);
   }
 
-  public void releaseAnswer(long account, long bytes) {
-    holdAnswer(account, -bytes);
+  public void releaseAnswer(Tenant tenant, long bytes) {
+    holdAnswer(tenant, -bytes);
   }
 
-  /** Whether the account holds enough to be a cause of contention. */
-  public boolean holdsMuch(long account) {
-    return pool.requests.of(account) + pool.answers.of(account) > MODEST_BYTES;
+  /** Whether the tenant holds enough to be a cause of contention. */
+  public boolean holdsMuch(Tenant tenant) {
+    return pool.requests.countedFor(tenant) + pool.answers.countedFor(tenant) > MODEST_BYTES;
   }
 
   public long heldBytes() {
@@ -162,13 +142,13 @@ public final class Budget {
 
   /** Holds {@code bytes} for as long as {@code work} runs, or fails if they have no room. */
   public <T> CompletableFuture<T> holding(
-      long account, long bytes, Supplier<CompletableFuture<T>> work) {
+      Tenant tenant, long bytes, Supplier<CompletableFuture<T>> work) {
     return completedFuture(bytes)
         .thenCompose(_ -> {
-          checkRoom(account, bytes, bytes);
+          checkRoom(tenant, bytes, bytes);
           CompletableFuture<T> result = work.get();
-          holdRequest(account, bytes);
-          return result.whenComplete((_, _) -> releaseRequest(account, bytes));
+          holdRequest(tenant, bytes);
+          return result.whenComplete((_, _) -> releaseRequest(tenant, bytes));
         });
   }
 
@@ -187,46 +167,46 @@ public final class Budget {
   /**
    * An answer's size was not known when its request was let in, so a large one may find no room.
    */
-  public void checkRoomForAnswer(long account, int sizeBytes) {
-    checkRoomForAnswer(account, sizeBytes, /* besideBytes= */ 0);
+  public void checkRoomForAnswer(Tenant tenant, int sizeBytes) {
+    checkRoomForAnswer(tenant, sizeBytes, /* besideBytes= */ 0);
   }
 
   /** Nor may a small one, if its connection keeps {@code besideBytes} of others. */
-  public void checkRoomForAnswer(long account, int sizeBytes, long besideBytes) {
+  public void checkRoomForAnswer(Tenant tenant, int sizeBytes, long besideBytes) {
     if (sizeBytes + besideBytes > SMALL_BYTES
-        && !fitsShare(account, sizeBytes, /* heldBytes= */ 0)) {
+        && !fitsShare(tenant, sizeBytes, /* heldBytes= */ 0)) {
       throw noRoomForAnswer();
     }
   }
 
   /**
-   * An account may hold twice what it leaves free, and its only answer may take the rest. {@code
+   * A tenant may hold twice what it leaves free, and its only answer may take the rest. {@code
    * heldBytes} of this answer are already held.
    */
-  private boolean fitsShare(long account, int sizeBytes, int heldBytes) {
-    long earlier = pool.answers.of(account) - heldBytes;
+  private boolean fitsShare(Tenant tenant, int sizeBytes, int heldBytes) {
+    long earlier = pool.answers.countedFor(tenant) - heldBytes;
     long free = pool.capacityBytes - heldBytes() + heldBytes - sizeBytes;
     return free >= 0
         && (earlier <= SMALL_BYTES || FairShare.TWO_THIRDS.allows(earlier + sizeBytes, free));
   }
 
   /** Encodes an answer, or throws if it has no room. */
-  public <T> CompletableFuture<T> encode(long account, int sizeBytes, Supplier<T> work) {
+  public <T> CompletableFuture<T> encode(Tenant tenant, int sizeBytes, Supplier<T> work) {
     if (sizeBytes <= SMALL_BYTES) {
       return now(work);
     }
-    checkRoomForAnswer(account, sizeBytes);
-    holdAnswer(account, sizeBytes);
+    checkRoomForAnswer(tenant, sizeBytes);
+    holdAnswer(tenant, sizeBytes);
     CompletableFuture<T> encoded =
         sizeBytes <= HUGE_BYTES
             ? context.offload(work)
-            : inTurn(() -> encodeIfRoom(account, sizeBytes, work));
-    return encoded.whenComplete((_, _) -> releaseAnswer(account, sizeBytes));
+            : inTurn(() -> encodeIfRoom(tenant, sizeBytes, work));
+    return encoded.whenComplete((_, _) -> releaseAnswer(tenant, sizeBytes));
   }
 
   /** JSON can be six times the size of what it spells, so the room may have gone meanwhile. */
-  private <T> CompletableFuture<T> encodeIfRoom(long account, int sizeBytes, Supplier<T> work) {
-    return fitsShare(account, sizeBytes, sizeBytes)
+  private <T> CompletableFuture<T> encodeIfRoom(Tenant tenant, int sizeBytes, Supplier<T> work) {
+    return fitsShare(tenant, sizeBytes, sizeBytes)
         ? context.offload(work)
         : failedFuture(noRoomForAnswer());
   }

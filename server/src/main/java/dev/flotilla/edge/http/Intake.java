@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 
@@ -13,16 +14,16 @@ public final class Intake {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
   private final LargeMessageLimiter limiter;
-  private final long account;
+  private final Tenant tenant;
   private long chargedBytes;
 
-  public Intake(LargeMessageLimiter limiter, long account) {
+  public Intake(LargeMessageLimiter limiter, Tenant tenant) {
     this.limiter = limiter;
-    this.account = account;
+    this.tenant = tenant;
   }
 
-  long account() {
-    return account;
+  Tenant tenant() {
+    return tenant;
   }
 
   /**
@@ -35,14 +36,14 @@ public final class Intake {
     if (arrivedBytes - chargedBytes <= LargeMessageLimiter.FREE_BYTES) {
       return Duration.ZERO;
     }
-    Duration pause = chargedBytes == 0 ? limiter.delay(account) : Duration.ZERO;
+    Duration pause = chargedBytes == 0 ? limiter.delay(tenant.account()) : Duration.ZERO;
     if (pause.compareTo(LONGEST_WAIT) > 0) {
       throw Code.OVERLOADED.because(
           "the account has over %s s of large requests waiting at this edge"
               .formatted(LONGEST_WAIT.toSeconds()));
     }
     long knownBytes = Math.max(arrivedBytes, declaredBytes);
-    limiter.charge(account, knownBytes - chargedBytes);
+    limiter.charge(tenant.account(), knownBytes - chargedBytes);
     chargedBytes = knownBytes;
     return pause;
   }

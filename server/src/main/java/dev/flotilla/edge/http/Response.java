@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Pieces;
@@ -35,7 +36,7 @@ public final class Response {
   private @Nullable Blocks blocks;
 
   /** Whose the large body is. */
-  private long account;
+  private Tenant tenant = Budget.NOBODY;
 
   private @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
@@ -56,7 +57,8 @@ public final class Response {
   }
 
   /** Its body is kept off the heap, and is freed only by sending it. */
-  public static Response large(long account, String contentType, Consumer<OutputStream> writeBody) {
+  public static Response large(
+      Tenant tenant, String contentType, Consumer<OutputStream> writeBody) {
     Blocks blocks = new Blocks();
     try {
       writeBody.accept(blocks);
@@ -65,7 +67,7 @@ public final class Response {
       throw e;
     }
     Response response = ok(contentType, new byte[0]);
-    response.account = account;
+    response.tenant = tenant;
     response.blocks = blocks.isEmpty() ? null : blocks;
     return response;
   }
@@ -140,8 +142,8 @@ public final class Response {
     return blocks;
   }
 
-  long account() {
-    return account;
+  Tenant tenant() {
+    return tenant;
   }
 
   void discardBody() {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pieces;
 import io.netty.buffer.ByteBuf;
@@ -44,7 +45,7 @@ final class ResponseWriter {
     } else if (blocks == null) {
       reply.write(response.body());
     } else {
-      reply.write(blocks, response.account());
+      reply.write(blocks, response.tenant());
     }
     return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
   }
@@ -61,15 +62,15 @@ final class ResponseWriter {
     return text.toString();
   }
 
-  private void write(Blocks blocks, long account) {
+  private void write(Blocks blocks, Tenant tenant) {
     int length = blocks.size();
-    budget.holdAnswer(account, length);
+    budget.holdAnswer(tenant, length);
     connection.patience().awaitTaking();
     writeBlock(
         blocks,
         () -> {
           blocks.release();
-          budget.releaseAnswer(account, length);
+          budget.releaseAnswer(tenant, length);
         });
   }
 

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.limits.Tenant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers a body in memory. Bytes are charged as they arrive, so a mere claim reserves nothing. */
 final class WholeBody implements Service.Sink {
   private final Budget budget;
-  private final long account;
+  private final Tenant tenant;
   private final BiFunction<ByteString, Runnable, CompletableFuture<Response>> respond;
   private final @Nullable Intake intake;
   private long declaredBytes;
@@ -25,7 +26,7 @@ final class WholeBody implements Service.Sink {
       Budget budget,
       @Nullable Intake intake,
       BiFunction<ByteString, Runnable, CompletableFuture<Response>> respond) {
-    this.account = intake == null ? Budget.NOBODY : intake.account();
+    this.tenant = intake == null ? Budget.NOBODY : intake.tenant();
     this.budget = budget;
     this.intake = intake;
     this.respond = respond;
@@ -33,14 +34,14 @@ final class WholeBody implements Service.Sink {
 
   @Override
   public void expect(long lengthBytes) {
-    budget.checkRoom(account, lengthBytes, lengthBytes);
+    budget.checkRoom(tenant, lengthBytes, lengthBytes);
     declaredBytes = lengthBytes;
   }
 
   @Override
   public CompletableFuture<?> write(ByteString piece) {
-    budget.checkRoom(account, heldBytes + piece.size(), piece.size());
-    budget.holdRequest(account, piece.size());
+    budget.checkRoom(tenant, heldBytes + piece.size(), piece.size());
+    budget.holdRequest(tenant, piece.size());
     heldBytes += piece.size();
     keep(piece);
     Duration pause = intake == null ? Duration.ZERO : intake.pauseAt(heldBytes, declaredBytes);
@@ -72,7 +73,7 @@ final class WholeBody implements Service.Sink {
   }
 
   private void release() {
-    budget.releaseRequest(account, heldBytes);
+    budget.releaseRequest(tenant, heldBytes);
     heldBytes = 0;
     start = ByteString.EMPTY;
     if (rest != null) {

@@ -2,6 +2,7 @@ package dev.flotilla.edge.query;
 
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Access {
   private final DatabaseName name;
+  private final Tenant tenant;
   private final Grant grant;
   private final @Nullable Route route;
   private final int groupGeneration;
@@ -36,6 +38,7 @@ public final class Access {
       int groupGeneration,
       Tokens.@Nullable Verified token) {
     this.name = name;
+    this.tenant = new Tenant(name.account(), name.name());
     this.grant = grant;
     this.route = route;
     this.groupGeneration = groupGeneration;
@@ -60,6 +63,10 @@ public final class Access {
 
   public DatabaseName name() {
     return name;
+  }
+
+  public Tenant tenant() {
+    return tenant;
   }
 
   public Grant grant() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -73,8 +74,8 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   }
 
   @Override
-  public long account() {
-    return delivery.grant.getAccount();
+  public Tenant tenant() {
+    return access().tenant();
   }
 
   @Override

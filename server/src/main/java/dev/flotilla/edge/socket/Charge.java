@@ -1,11 +1,12 @@
 package dev.flotilla.edge.socket;
 
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.limits.Tenant;
 
-/** Bytes of requests that a socket holds. They follow it if a hello changes its account. */
+/** Bytes of requests that a socket holds. They follow it if a hello changes its tenant. */
 final class Charge {
   private final Budget budget;
-  private long account = Budget.NOBODY;
+  private Tenant tenant = Budget.NOBODY;
   private long bytes;
 
   Charge(Budget budget) {
@@ -19,12 +20,12 @@ final class Charge {
   /** Negative to release them. */
   void add(long more) {
     bytes += more;
-    budget.holdRequest(account, more);
+    budget.holdRequest(tenant, more);
   }
 
-  void moveTo(long other) {
-    budget.releaseRequest(account, bytes);
-    account = other;
-    budget.holdRequest(account, bytes);
+  void moveTo(Tenant other) {
+    budget.releaseRequest(tenant, bytes);
+    tenant = other;
+    budget.holdRequest(tenant, bytes);
   }
 }

@@ -16,6 +16,7 @@ import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.HeapEstimate;
 import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.hrana.SocketOperation;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
@@ -127,11 +128,11 @@ final class Conversation implements SocketStream.Gate {
 
   /** For one message after the hello. */
   Intake intake() {
-    return clientLoop.intake(account());
+    return clientLoop.intake(tenant());
   }
 
-  long account() {
-    return access == null ? Budget.NOBODY : access.grant().getAccount();
+  Tenant tenant() {
+    return access == null ? Budget.NOBODY : access.tenant();
   }
 
   /** What stays held until the client closes it. */
@@ -245,7 +246,7 @@ final class Conversation implements SocketStream.Gate {
   private ServerMessage greet(String offered) {
     try {
       access = clientLoop.authorize(offered, address);
-      charge.moveTo(account());
+      charge.moveTo(tenant());
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
@@ -320,7 +321,7 @@ final class Conversation implements SocketStream.Gate {
         cursors.put(
             cursor,
             new Cursor(
-                budget, account(), stream, result, this::keptBytes, checkerFor(stream, result)));
+                budget, tenant(), stream, result, this::keptBytes, checkerFor(stream, result)));
         done = result;
       }
       case SocketOperation.CloseCursor(int cursor) -> {
@@ -353,15 +354,15 @@ final class Conversation implements SocketStream.Gate {
       return failedFuture(tooLarge);
     }
     long bytes = footprint + storedSql.addedBytes();
-    long account = account();
+    Tenant tenant = tenant();
     try {
-      budget.checkRoom(account, bytes, bytes);
+      budget.checkRoom(tenant, bytes, bytes);
       checkRoomBehindLock(stream);
     } catch (Failure overloaded) {
       return stream.refuse(overloaded);
     }
-    budget.holdRequest(account, bytes);
-    return stream.submit(expanded).whenComplete((_, _) -> budget.releaseRequest(account, bytes));
+    budget.holdRequest(tenant, bytes);
+    return stream.submit(expanded).whenComplete((_, _) -> budget.releaseRequest(tenant, bytes));
   }
 
   private void checkRoomBehindLock(SocketStream stream) {

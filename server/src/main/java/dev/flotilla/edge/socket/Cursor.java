@@ -4,6 +4,7 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.hrana.CursorEntries;
 import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ final class Cursor {
   private static final int PAGE_BYTES = Budget.SMALL_BYTES / 2;
 
   private final Budget budget;
-  private final long account;
+  private final Tenant tenant;
   private final int stream;
 
   /** Completes once the batch has run and every earlier call has been answered. */
@@ -32,22 +33,22 @@ final class Cursor {
   /** {@code besideBytes} gives what its socket keeps apart from this. */
   Cursor(
       Budget budget,
-      long account,
+      Tenant tenant,
       int stream,
       CompletableFuture<EncodedResult> result,
       LongSupplier besideBytes,
       Supplier<CompletableFuture<?>> checkAccess) {
     this.checkAccess = checkAccess;
     this.budget = budget;
-    this.account = account;
+    this.tenant = tenant;
     this.stream = stream;
 
     this.entries =
         result.thenApply(ran -> {
           hasRun = true;
-          budget.checkRoomForAnswer(account, ran.sizeBytes(), besideBytes.getAsLong());
+          budget.checkRoomForAnswer(tenant, ran.sizeBytes(), besideBytes.getAsLong());
           heldBytes = ran.sizeBytes();
-          budget.holdAnswer(account, heldBytes);
+          budget.holdAnswer(tenant, heldBytes);
           return new CursorEntries(ran.compact());
         });
   }
@@ -91,7 +92,7 @@ final class Cursor {
   }
 
   void close() {
-    entries.whenComplete((_, _) -> budget.releaseAnswer(account, heldBytes));
+    entries.whenComplete((_, _) -> budget.releaseAnswer(tenant, heldBytes));
   }
 
   /** A client would take 429 or 503 to mean that its batch had not run. */

@@ -98,7 +98,7 @@ final class Inflow extends ChannelDuplexHandler {
         throw Code.TOO_LARGE.because("the first message must be a hello, and this is too large");
       }
       budget.checkRoom(
-          conversation.account(), partialBytes + bytes.readableBytes(), bytes.readableBytes());
+          conversation.tenant(), partialBytes + bytes.readableBytes(), bytes.readableBytes());
       if (partialBytes > LargeMessageLimiter.FREE_BYTES) {
         limiter();
       }

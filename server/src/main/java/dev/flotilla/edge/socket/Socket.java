@@ -11,6 +11,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -190,8 +191,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private boolean keepsMuch() {
-    return conversation.keptBytes() > Budget.SMALL_BYTES
-        && budget.holdsMuch(conversation.account());
+    return conversation.keptBytes() > Budget.SMALL_BYTES && budget.holdsMuch(conversation.tenant());
   }
 
   @Override
@@ -267,7 +267,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private CompletableFuture<Void> reply(Outgoing reply) {
     ServerMessage message = reply.message();
     if (!closing && unwrittenBytes > Budget.SMALL_BYTES) {
-      budget.checkRoomForAnswer(conversation.account(), message.sizeBytes(), unwrittenBytes);
+      budget.checkRoomForAnswer(conversation.tenant(), message.sizeBytes(), unwrittenBytes);
     }
     if (reply.isLast() && message instanceof ServerMessage.Ran) {
       farewell.beforeLastResult();
@@ -292,7 +292,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     CompletableFuture<Supplier<ChannelFuture>> encoded =
         budget
             .encode(
-                conversation.account(), message.sizeBytes(), () -> encoding.writeMessage(message))
+                conversation.tenant(), message.sizeBytes(), () -> encoding.writeMessage(message))
             .thenApply(bytes -> hold(frame(bytes)));
     outbound =
         outbound
@@ -344,15 +344,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       activeNanos = context.loop().nanoTime();
     }
     unwrittenBytes += size;
-    long account = conversation.account();
-    budget.holdAnswer(account, size);
+    Tenant tenant = conversation.tenant();
+    budget.holdAnswer(tenant, size);
     conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
     return () -> {
       conversation.unread.onWritten(size);
       return (farewell.gathersFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
           .addListener(_ -> {
             unwrittenBytes -= size;
-            budget.releaseAnswer(account, size);
+            budget.releaseAnswer(tenant, size);
             progressed = true;
             conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
           });

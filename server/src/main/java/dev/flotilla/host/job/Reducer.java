@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.job.StoredJobs;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -59,7 +60,7 @@ public final class Reducer {
                 return table.query(sql);
               }
             },
-            workers.of(account))
+            workers.of(Tenant.of(account)))
         .whenCompleteAsync(
             (_, _) -> {
               watch.cancel();

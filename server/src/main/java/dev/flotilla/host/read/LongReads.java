@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.protocol.QueryCall;
@@ -55,7 +56,7 @@ final class LongReads {
 
   /** Gives the session that has the answer, which the caller must release; or else null. */
   CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
-    return places.draw(call.account(), 1) ? new Read(call, view).start() : completedFuture(null);
+    return places.draw(call.tenant(), 1) ? new Read(call, view).start() : completedFuture(null);
   }
 
   private final class Read {
@@ -64,12 +65,14 @@ final class LongReads {
     private final DatabaseView view;
 
     // The call is used again once it has been given up, perhaps while its worker still runs.
+    private final Tenant tenant;
     private final Route route;
     private final Grant grant;
     private final Buffer requests;
 
     Read(QueryCall call, DatabaseView view) {
       this.view = view;
+      this.tenant = call.tenant();
       this.route = call.route;
       this.grant = call.grant;
       this.requests = call.requests.share();
@@ -81,7 +84,7 @@ final class LongReads {
       long deadlineNanos = loop.nanoTime() + limit.toNanos();
       Loop.Timer timer = loop.schedule(limit.multipliedBy(2), this::abandon);
       workers
-          .of(grant.getAccount())
+          .of(tenant)
           .execute(() -> {
             boolean answers = work(deadlineNanos);
             loop.execute(() -> {
@@ -106,7 +109,7 @@ final class LongReads {
     }
 
     private void onWorkerDone(boolean answers) {
-      places.giveBack(grant.getAccount(), 1);
+      places.giveBack(tenant, 1);
       if (answers && !result.isDone()) {
         sources.confirm(route, List.of(), this::end);
       } else {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.read.ViewSession.Outcome;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.BriefPace;
 import dev.flotilla.object.DatabaseView;
@@ -217,8 +218,8 @@ final class ReadEngine implements QueryCall.Reader {
     }
 
     @Override
-    public long account() {
-      return call.account();
+    public Tenant tenant() {
+      return call.tenant();
     }
 
     @Override

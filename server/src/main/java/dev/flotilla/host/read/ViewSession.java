@@ -3,6 +3,7 @@ package dev.flotilla.host.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.pages.Header;
@@ -213,6 +214,11 @@ final class ViewSession implements Backing {
   @Override
   public long sizeLimitBytes() {
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  public Tenant tenant() {
+    return new Tenant(account(), view().id());
   }
 
   @Override

@@ -103,7 +103,7 @@ public final class AnswerWriter {
       throw tooLarge();
     }
     if (allowance == null) {
-      allowance = new Allowance(pool, terms.account());
+      allowance = new Allowance(pool, terms::tenant);
     }
     allowance.require(wantedBytes);
     grantedBytes = allowance.grantedBytes();

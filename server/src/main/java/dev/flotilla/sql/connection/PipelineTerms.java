@@ -3,6 +3,7 @@ package dev.flotilla.sql.connection;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_BUSY;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_INTERRUPT;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.NeedsWorker;
@@ -88,6 +89,10 @@ public final class PipelineTerms {
 
   @Nullable WriteKey writeKey() {
     return backing.writeKey();
+  }
+
+  Tenant tenant() {
+    return backing.tenant();
   }
 
   public long account() {

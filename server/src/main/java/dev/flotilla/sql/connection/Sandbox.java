@@ -6,6 +6,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_READONLY;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_SCHEMA;
 
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.Journal;
 import dev.flotilla.sql.resource.Restriction;
@@ -44,7 +45,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private final Allowance stagedPages;
   private final Allowance temporaryFiles;
   private final DatabaseFile file;
-  private final long account;
+
+  /** Who is charged for the temporary files. They may be closed after their stream has ended. */
+  private Tenant fileOwner = Tenant.of(0);
 
   // Those of the stream that has the connection, or that had it last.
   private Backing backing;
@@ -61,10 +64,10 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     this.shared = shared;
     this.backing = backing;
     this.terms = terms;
-    this.account = backing.account();
-    this.memory = new Allowance(shared.memory(), backing.account());
-    this.stagedPages = new Allowance(shared.stagedPages(), backing.account());
-    this.temporaryFiles = new Allowance(shared.temporaryFiles(), backing.account());
+
+    this.memory = new Allowance(shared.memory(), this::tenant);
+    this.stagedPages = new Allowance(shared.stagedPages(), this::tenant);
+    this.temporaryFiles = new Allowance(shared.temporaryFiles(), this::tenant);
     this.file =
         new DatabaseFile(
             shared, backing, memo, this, new StagedPages(stagedPages, this::newScratchFile));
@@ -75,6 +78,10 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     backing = streamBacking;
     terms = streamTerms;
     file.attach(streamBacking, memo);
+  }
+
+  private Tenant tenant() {
+    return backing.tenant();
   }
 
   PipelineTerms terms() {
@@ -151,8 +158,11 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       // A stream with temporary tables keeps its files for as long as it likes.
       shared.scratch().checkTemporary(backing, bytes, /* lasting= */ guard.tiesStream());
     }
+    if (bytes > 0 && temporaryFiles.usedBytes() == 0) {
+      fileOwner = tenant();
+    }
     temporaryFiles.add(bytes);
-    shared.scratch().addTemporary(account, bytes);
+    shared.scratch().addTemporary(fileOwner, bytes);
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.flotilla.sql.resource;
 
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Tenant;
+import java.util.function.Supplier;
 
 /**
  * One session's use of something that the node has little of. A modest amount is always granted,
  * and only the excess is drawn from what all sessions share, so ordinary statements never touch the
- * shared counter. No account may draw more than twice what it leaves to the others, so the
- * statement that fails is one of the account that has taken the pool.
+ * shared counter. No tenant may draw more than twice what it leaves to the others, so the statement
+ * that fails is one of the tenant that has taken the pool.
  */
 public final class Allowance {
   private static final long DRAW_BYTES = 1 << 20;
@@ -38,23 +40,23 @@ public final class Allowance {
       return modestBytes;
     }
 
-    private void draw(long account, long bytes) {
-      if (!shared.draw(account, bytes)) {
+    private void draw(Tenant tenant, long bytes) {
+      if (!shared.draw(tenant, bytes)) {
         throw code.because(
             "the account's large statements have reached their part of this node's shared limit on "
                 + use);
       }
     }
 
-    private void giveBack(long account, long bytes) {
-      shared.giveBack(account, bytes);
+    private void giveBack(Tenant tenant, long bytes) {
+      shared.giveBack(tenant, bytes);
     }
   }
 
   /** What stays drawn from a pool for memory that has left its session. Thread-safe. */
   public static final class Debt {
     private final Pool pool;
-    private long account;
+    private Tenant tenant = Tenant.of(0);
     private long bytes;
     private boolean closed;
 
@@ -64,7 +66,7 @@ public final class Allowance {
 
     public synchronized void repay() {
       if (bytes > 0) {
-        pool.giveBack(account, bytes);
+        pool.giveBack(tenant, bytes);
         bytes = 0;
       }
     }
@@ -80,8 +82,8 @@ public final class Allowance {
       repay();
     }
 
-    private synchronized void add(long debtor, long more) {
-      account = debtor;
+    private synchronized void add(Tenant debtor, long more) {
+      tenant = debtor;
       bytes += more;
       if (closed) {
         repay();
@@ -90,12 +92,17 @@ public final class Allowance {
   }
 
   private final Pool pool;
-  private final long account;
+  private final Supplier<Tenant> user;
+
+  /** Who is charged for what has been drawn. */
+  private Tenant tenant = Tenant.of(0);
+
   private long usedBytes;
   private long grantedBytes;
 
-  public Allowance(Pool pool, long account) {
-    this.account = account;
+  /** {@code user} may change, since a connection serves one database after another. */
+  public Allowance(Pool pool, Supplier<Tenant> user) {
+    this.user = user;
     this.pool = pool;
     this.grantedBytes = pool.modestBytes;
   }
@@ -111,8 +118,17 @@ public final class Allowance {
           "over the limit of %s on %s".formatted(SqlFailure.size(pool.sessionBytes), pool.use));
     }
     long granted = Math.min(needed + Math.min(needed, DRAW_BYTES), pool.sessionBytes);
-    pool.draw(account, granted - grantedBytes);
+    chargeTo(user.get());
+    pool.draw(tenant, granted - grantedBytes);
     grantedBytes = granted;
+  }
+
+  private void chargeTo(Tenant next) {
+    if (!next.equals(tenant)) {
+      pool.shared.overdraw(next, grantedBytes - pool.modestBytes);
+      pool.giveBack(tenant, grantedBytes - pool.modestBytes);
+      tenant = next;
+    }
   }
 
   /** As {@link #take}, but false where that would throw. */
@@ -141,7 +157,7 @@ public final class Allowance {
     if (drawn > 0) {
       usedBytes -= drawn;
       grantedBytes -= drawn;
-      debt.add(account, drawn);
+      debt.add(tenant, drawn);
     }
   }
 
@@ -149,7 +165,7 @@ public final class Allowance {
   public void trim() {
     long kept = Math.max(usedBytes, pool.modestBytes);
     if (kept < grantedBytes) {
-      pool.giveBack(account, grantedBytes - kept);
+      pool.giveBack(tenant, grantedBytes - kept);
       grantedBytes = kept;
     }
   }

@@ -3,20 +3,19 @@ package dev.flotilla.sql.resource;
 import static dev.flotilla.sql.resource.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 
+import dev.flotilla.limits.Holdings;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Where a node's transactions keep what is too large for memory, and what its streams' temporary
- * files take of the same disk. An account may hold twice what it leaves free above the disk's
- * reserve, so the statement that fails is one of the account that has taken the room. Thread-safe.
+ * files take of the same disk. A tenant may hold twice what it leaves free above the disk's
+ * reserve, so the statement that fails is one of the tenant that has taken the room. Thread-safe.
  */
 public final class Scratch {
   /** A stream gets this much of temporary files whatever others hold, if the disk has room. */
@@ -34,8 +33,8 @@ public final class Scratch {
 
   private final Disk disk;
   private final long memoryShareBytes;
-  private final Map<Long, Long> heldBytes = new HashMap<>();
-  private final Map<Long, Long> temporaryBytes = new HashMap<>();
+  private final Holdings heldBytes = new Holdings();
+  private final Holdings temporaryBytes = new Holdings();
 
   /** A transaction keeps up to {@code memoryShareBytes} of changed pages in memory. */
   public Scratch(Disk disk, long memoryShareBytes) {
@@ -48,10 +47,8 @@ public final class Scratch {
   }
 
   /** What all accounts hold. */
-  public synchronized long heldBytes() {
-    return Stream.concat(heldBytes.values().stream(), temporaryBytes.values().stream())
-        .mapToLong(bytes -> bytes)
-        .sum();
+  public long heldBytes() {
+    return heldBytes.total() + temporaryBytes.total();
   }
 
   public long memoryShareBytes() {
@@ -71,8 +68,8 @@ public final class Scratch {
         : new UncheckedIOException(cause);
   }
 
-  synchronized void draw(long account, long bytes, DiskUser user, boolean onlyDeletes) {
-    long held = heldBytes.getOrDefault(account, 0L) + bytes;
+  synchronized void draw(Tenant tenant, long bytes, DiskUser user, boolean onlyDeletes) {
+    long held = heldBytes.countedFor(tenant) + bytes;
     if (held > MODEST_BYTES
         && held / 2 > user.spareDiskBytes()
         && !(onlyDeletes && leavesAsMuch(held, user))) {
@@ -80,7 +77,7 @@ public final class Scratch {
           "the account's large transactions have taken their part of the free room on the host's"
               + " disk; change fewer rows at a time");
     }
-    heldBytes.put(account, held);
+    heldBytes.add(tenant, bytes);
   }
 
   /**
@@ -89,7 +86,7 @@ public final class Scratch {
    * and an account's first few megabytes another quarter.
    */
   public void checkTemporary(DiskUser user, long bytes, boolean lasting) {
-    long held = heldTemporaryBytes(user.account()) + bytes;
+    long held = temporaryBytes.countedFor(user.tenant()) + bytes;
     if (!lasting && leavesAsMuch(held, user)) {
       return;
     }
@@ -111,16 +108,12 @@ public final class Scratch {
     return heldBytes - user.diskReserveBytes() <= user.spareDiskBytes();
   }
 
-  private synchronized long heldTemporaryBytes(long account) {
-    return temporaryBytes.getOrDefault(account, 0L);
-  }
-
   /** Records use, or its end if negative. */
-  public synchronized void addTemporary(long account, long bytes) {
-    temporaryBytes.merge(account, bytes, (held, more) -> held + more == 0 ? null : held + more);
+  public void addTemporary(Tenant tenant, long bytes) {
+    temporaryBytes.add(tenant, bytes);
   }
 
-  synchronized void giveBack(long account, long bytes) {
-    heldBytes.computeIfPresent(account, (_, held) -> held == bytes ? null : held - bytes);
+  void giveBack(Tenant tenant, long bytes) {
+    heldBytes.add(tenant, -bytes);
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.sql.resource;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,7 @@ public final class ScratchFile implements VfsFile {
   private final VfsFile file;
   private final DiskUser user;
   private final BooleanSupplier onlyDeletes;
-  private final long account;
+  private final Tenant tenant;
   private long usedBytes;
   private long drawnBytes;
   private boolean closed;
@@ -28,7 +29,7 @@ public final class ScratchFile implements VfsFile {
     this.file = file;
     this.user = user;
     this.onlyDeletes = onlyDeletes;
-    this.account = user.account();
+    this.tenant = user.tenant();
   }
 
   /** Null once it has been closed. */
@@ -62,7 +63,7 @@ public final class ScratchFile implements VfsFile {
   synchronized void write(MemorySegment from, long offset, long newBytes) {
     if (usedBytes + newBytes > drawnBytes) {
       long more = Math.max(newBytes, DRAW_BYTES);
-      scratch.draw(account, more, user, onlyDeletes.getAsBoolean());
+      scratch.draw(tenant, more, user, onlyDeletes.getAsBoolean());
       drawnBytes += more;
     }
     usedBytes += newBytes;
@@ -91,7 +92,7 @@ public final class ScratchFile implements VfsFile {
         return;
       }
       closed = true;
-      scratch.giveBack(account, drawnBytes);
+      scratch.giveBack(tenant, drawnBytes);
     }
     try {
       file.close();

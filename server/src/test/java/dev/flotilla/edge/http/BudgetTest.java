@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -26,24 +27,25 @@ class BudgetTest {
         LongStream.rangeClosed(1, 5)
             .mapToObj(account ->
                 budget
-                    .encode(account, 30 * MIB, () -> 180L * MIB)
-                    .thenAccept(bytes -> budget.holdAnswer(account, bytes)))
+                    .encode(Tenant.of(account), 30 * MIB, () -> 180L * MIB)
+                    .thenAccept(bytes -> budget.holdAnswer(Tenant.of(account), bytes)))
             .toList();
     world.await(answers.getFirst());
     assertThat(world.awaitFailure(answers.get(1)).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
     world.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
     assertThat(budget.heldBytes()).isEqualTo(2 * 180L * MIB);
-    assertThat(world.await(budget.holding(1, 1_000, () -> completedFuture("small"))))
+    assertThat(world.await(budget.holding(Tenant.of(1), 1_000, () -> completedFuture("small"))))
         .isEqualTo("small");
   }
 
   @Test
   @ExpectedToFail("an answer whose statements ran")
   void anAnswerWaitsForRoom() {
-    budget.holdAnswer(1, 250L * MIB);
+    budget.holdAnswer(Tenant.of(1), 250L * MIB);
     CompletableFuture<String> answer =
-        completedFuture(null).thenCompose(_ -> budget.encode(1, 10 * MIB, () -> "large"));
-    budget.releaseAnswer(1, 250L * MIB);
+        completedFuture(null)
+            .thenCompose(_ -> budget.encode(Tenant.of(1), 10 * MIB, () -> "large"));
+    budget.releaseAnswer(Tenant.of(1), 250L * MIB);
     world.runUntil(answer::isDone);
 
     assertThat(answer).as("an answer whose statements ran").isCompletedWithValue("large");
@@ -52,39 +54,42 @@ class BudgetTest {
   @Test
   void accountWhoseAnswersAreUnreadLeavesRoomForAnothersRequestsAndAnswers() {
     for (int i = 0; i < 17; i++) {
-      budget.checkRoomForAnswer(1, 10 * MIB);
-      budget.holdAnswer(1, 10 * MIB);
+      budget.checkRoomForAnswer(Tenant.of(1), 10 * MIB);
+      budget.holdAnswer(Tenant.of(1), 10 * MIB);
     }
-    assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 10 * MIB))
+    assertThatThrownBy(() -> budget.checkRoomForAnswer(Tenant.of(1), 10 * MIB))
         .hasMessageContaining("too many large answers");
 
-    budget.checkRoom(2, 16 * MIB, 16 * MIB);
-    assertThat(world.await(budget.encode(2, 32 * MIB, () -> "large"))).isEqualTo("large");
-    budget.releaseAnswer(1, 10 * MIB);
-    budget.checkRoomForAnswer(1, 10 * MIB);
+    budget.checkRoom(Tenant.of(2), 16 * MIB, 16 * MIB);
+    assertThat(world.await(budget.encode(Tenant.of(2), 32 * MIB, () -> "large")))
+        .isEqualTo("large");
+    budget.releaseAnswer(Tenant.of(1), 10 * MIB);
+    budget.checkRoomForAnswer(Tenant.of(1), 10 * MIB);
   }
 
   @Test
   void accountWhoseRequestsWaitLeavesRoomForItsOwnSmallOnesAndAnothersLarge() {
     for (int i = 0; i < 85; i++) {
-      budget.checkRoom(1, MIB, MIB);
-      budget.holdRequest(1, MIB);
+      budget.checkRoom(Tenant.of(1), MIB, MIB);
+      budget.holdRequest(Tenant.of(1), MIB);
     }
-    assertThatThrownBy(() -> budget.checkRoom(1, MIB, MIB)).hasMessageContaining("too many bytes");
+    assertThatThrownBy(() -> budget.checkRoom(Tenant.of(1), MIB, MIB))
+        .hasMessageContaining("too many bytes");
 
-    budget.checkRoom(1, 100, 100);
-    budget.checkRoom(2, 16 * MIB, 16 * MIB);
+    budget.checkRoom(Tenant.of(1), 100, 100);
+    budget.checkRoom(Tenant.of(2), 16 * MIB, 16 * MIB);
   }
 
   @Test
   void smallAnswersThatPileUpOnOneConnectionCountAgainstTheirAccount() {
     for (int i = 0; i < 3_000; i++) {
-      budget.holdAnswer(1, 60_000);
+      budget.holdAnswer(Tenant.of(1), 60_000);
     }
 
-    assertThatThrownBy(() -> budget.checkRoomForAnswer(1, 60_000, /* besideBytes= */ MIB))
+    assertThatThrownBy(
+            () -> budget.checkRoomForAnswer(Tenant.of(1), 60_000, /* besideBytes= */ MIB))
         .hasMessageContaining("too many large answers");
-    budget.checkRoomForAnswer(1, 60_000);
-    budget.checkRoomForAnswer(2, 32 * MIB);
+    budget.checkRoomForAnswer(Tenant.of(1), 60_000);
+    budget.checkRoomForAnswer(Tenant.of(2), 32 * MIB);
   }
 }

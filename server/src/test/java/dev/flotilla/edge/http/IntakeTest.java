@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,14 +24,16 @@ class IntakeTest {
 
   @Test
   void aRequestIsFreeUntilItHasGrownLargeWhateverItClaims() {
-    assertThat(new Intake(limiter, ACCOUNT).pauseAt(LargeMessageLimiter.FREE_BYTES, SECOND_BYTES))
+    assertThat(
+            new Intake(limiter, Tenant.of(ACCOUNT))
+                .pauseAt(LargeMessageLimiter.FREE_BYTES, SECOND_BYTES))
         .isZero();
     assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(1));
   }
 
   @Test
   void oneOfUnknownLengthWaitsOnceAndIsChargedAsItComes() {
-    Intake intake = new Intake(limiter, ACCOUNT);
+    Intake intake = new Intake(limiter, Tenant.of(ACCOUNT));
     assertThat(intake.pauseAt(SECOND_BYTES / 2, 0)).isEqualTo(Duration.ofSeconds(1));
     assertThat(intake.pauseAt(SECOND_BYTES, 0)).isZero();
     assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(2));
@@ -39,10 +42,11 @@ class IntakeTest {
   @Test
   void requestsQueueByTheirLengthsAndOneThatIsRefusedCostsNothing() {
     for (int place = 1; place <= 5; place++) {
-      assertThat(new Intake(limiter, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
+      assertThat(new Intake(limiter, Tenant.of(ACCOUNT)).pauseAt(LARGE_BYTES, SECOND_BYTES))
           .isEqualTo(Duration.ofSeconds(place));
     }
-    assertThatThrownBy(() -> new Intake(limiter, ACCOUNT).pauseAt(LARGE_BYTES, SECOND_BYTES))
+    assertThatThrownBy(
+            () -> new Intake(limiter, Tenant.of(ACCOUNT)).pauseAt(LARGE_BYTES, SECOND_BYTES))
         .hasMessageContaining("over 5 s of large requests");
     assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(6));
   }

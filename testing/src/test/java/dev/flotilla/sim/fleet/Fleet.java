@@ -11,6 +11,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.node.Roles;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.sim.Machine;
@@ -183,7 +184,7 @@ final class Fleet implements AutoCloseable {
   /** The simulated clock stands still within a turn, so chance ends some of the loop's turns. */
   private record FickleWorkers(NodeContext context) implements TurnRunners {
     @Override
-    public Executor of(long account) {
+    public Executor of(Tenant tenant) {
       return context.background();
     }
 

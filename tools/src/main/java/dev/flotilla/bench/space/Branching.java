@@ -89,10 +89,11 @@ public final class Branching implements Callable<Integer> {
         Stream.concat(sourceMb.stream(), Stream.of(branches, depth, creates, clients))
             .allMatch(count -> count > 0),
         "every size and count must be at least 1");
-    try (Tenant tenant = new Tenant(terminal.cluster(), Duration.ofDays(1), /* keyed= */ true)) {
+    try (TrialAccount tenant =
+        new TrialAccount(terminal.cluster(), Duration.ofDays(1), /* keyed= */ true)) {
       List<BySize> sizes = sourceMb.stream().map(size -> bySize(tenant, size)).toList();
       List<ByDepth> depths = byDepth(tenant);
-      Tenant.Handle template = Stamps.fill(tenant.create(0), TEMPLATE_ROWS).database();
+      TrialAccount.Handle template = Stamps.fill(tenant.create(0), TEMPLATE_ROWS).database();
       terminal.progress("Creating in bulk");
       bulk(template::branch);
       bulk(tenant::create);
@@ -105,9 +106,9 @@ public final class Branching implements Callable<Integer> {
   }
 
   /** A counter that the writer raises shows which of its writes each branch holds. */
-  private BySize bySize(Tenant tenant, int sizeMb) {
+  private BySize bySize(TrialAccount tenant, int sizeMb) {
     terminal.progress("Branching a source of " + sizeMb + " MB");
-    Tenant.Handle source = Stamps.fill(tenant.create(0), sizeMb * 1_000).database();
+    TrialAccount.Handle source = Stamps.fill(tenant.create(0), sizeMb * 1_000).database();
     AtomicLong acknowledged = new AtomicLong();
     AtomicBoolean done = new AtomicBoolean();
     CompletableFuture<Void> writer =
@@ -128,7 +129,7 @@ public final class Branching implements Callable<Integer> {
     for (int i = -WARM_UP_BRANCHES; i < branches; i++) {
       long before = acknowledged.get();
       long startNanos = System.nanoTime();
-      Tenant.Handle branch = source.branch(Math.abs(i));
+      TrialAccount.Handle branch = source.branch(Math.abs(i));
       long after = acknowledged.get() + 1;
       long held = branch.number("SELECT stamp FROM stamps WHERE id = 0");
       if (i >= 0) {
@@ -149,7 +150,7 @@ public final class Branching implements Callable<Integer> {
   }
 
   /** Every link of the chain rewrites some rows, and is deleted once it has been branched. */
-  private List<ByDepth> byDepth(Tenant tenant) {
+  private List<ByDepth> byDepth(TrialAccount tenant) {
     terminal.progress("Making a chain of " + depth + " branches");
     Stamps root = Stamps.fill(tenant.create(0), CHAIN_ROWS);
     Stamps tip = root.branch();
@@ -181,8 +182,8 @@ public final class Branching implements Callable<Integer> {
   }
 
   /** The clients take turns among the edges. */
-  private Bulk bulk(IntFunction<Tenant.Handle> create) {
-    Tenant.Handle[] made = new Tenant.Handle[creates];
+  private Bulk bulk(IntFunction<TrialAccount.Handle> create) {
+    TrialAccount.Handle[] made = new TrialAccount.Handle[creates];
     long startNanos = System.nanoTime();
     inParallel(i -> made[i] = create.apply(i));
     double seconds = (System.nanoTime() - startNanos) / 1e9;

@@ -74,7 +74,8 @@ public final class Churn implements Callable<Integer> {
     checkArgument(minutes > 0 && sources > 0, "--minutes and --sources must be at least 1");
     ClusterFile cluster = terminal.cluster();
     List<Reading> readings = new ArrayList<>();
-    try (Tenant tenant = new Tenant(cluster, Duration.ofSeconds(historySeconds), keyed)) {
+    try (TrialAccount tenant =
+        new TrialAccount(cluster, Duration.ofSeconds(historySeconds), keyed)) {
       CompletableFuture<Void> lanes = Lanes.start(sources, lane -> churn(tenant, lane));
       for (int minute = 1; minute <= minutes && !lanes.isDone(); minute++) {
         Thread.sleep(Duration.ofMinutes(1));
@@ -89,7 +90,7 @@ public final class Churn implements Callable<Integer> {
     return 0;
   }
 
-  private void churn(Tenant tenant, int lane) {
+  private void churn(TrialAccount tenant, int lane) {
     RandomGenerator random = new SplittableRandom(lane);
     RateLimiter pace = RateLimiter.create(1e3 / ROUND.toMillis());
     Queue<Stamps> live = new ArrayDeque<>();

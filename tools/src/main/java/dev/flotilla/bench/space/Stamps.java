@@ -11,18 +11,18 @@ import java.util.random.RandomGenerator;
 final class Stamps {
   private static final int ROWS_PER_LOAD = 20_000;
 
-  private final Tenant.Handle database;
+  private final TrialAccount.Handle database;
   private final int rows;
   private long sum;
 
-  private Stamps(Tenant.Handle database, int rows, long sum) {
+  private Stamps(TrialAccount.Handle database, int rows, long sum) {
     this.database = database;
     this.rows = rows;
     this.sum = sum;
   }
 
   /** Four rows fill a page, so {@code rows} is also the size in KiB. */
-  static Stamps fill(Tenant.Handle database, int rows) {
+  static Stamps fill(TrialAccount.Handle database, int rows) {
     database.write("CREATE TABLE stamps (id INTEGER PRIMARY KEY, stamp INTEGER, body BLOB)");
     for (int done = 0; done < rows; done += ROWS_PER_LOAD) {
       database.write(
@@ -34,7 +34,7 @@ final class Stamps {
     return new Stamps(database, rows, 0);
   }
 
-  Tenant.Handle database() {
+  TrialAccount.Handle database() {
     return database;
   }
 

@@ -178,7 +178,7 @@ public final class HranaEndpoints {
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,
-        clientLoop.intake(endpoint.account()),
+        clientLoop.intake(endpoint.tenant()),
         (body, release) -> bodies.run(endpoint, caller, body, release));
   }
 }

@@ -65,7 +65,7 @@ final class QueryBodies {
         QueryShortcut.takes(endpoint.format()) ? TrackedTransactions.original(baton) : baton;
     return budget
         .holding(
-            endpoint.account(),
+            endpoint.tenant(),
             requests.array().length,
             () -> clientLoop.run(endpoint.access().checkCurrent(), sent, requests, caller))
         .thenCompose(result -> respond(endpoint, requests, result))
@@ -89,7 +89,7 @@ final class QueryBodies {
       clientLoop.close(endpoint.access(), TrackedTransactions.original(baton));
     }
     return budget.encode(
-        endpoint.account(), answer.size(), () -> encode(endpoint, requests, answer));
+        endpoint.tenant(), answer.size(), () -> encode(endpoint, requests, answer));
   }
 
   /** See {@link dev.flotilla.edge.http.Service.Refuser}. */
@@ -105,7 +105,7 @@ final class QueryBodies {
     Buffer answer = result.answer();
     return completedFuture(answer.size())
         .thenCompose(size ->
-            budget.encode(endpoint.account(), size, () -> encode(endpoint, requests, answer)))
+            budget.encode(endpoint.tenant(), size, () -> encode(endpoint, requests, answer)))
         .thenApply(response ->
             response.with(DATABASE_ID, result.databaseId()).with(SERVED_BY, result.servedBy()));
   }
@@ -118,7 +118,7 @@ final class QueryBodies {
     if (isLarge(answer)) {
       Buffer body = new Buffer();
       return Response.large(
-          endpoint.account(),
+          endpoint.tenant(),
           endpoint.format().contentType(),
           out -> {
             endpoint.format().write(requests, answer, new Output(body, piece -> drain(piece, out)));

@@ -87,8 +87,8 @@ final class QueryShortcut implements Shortcut {
       String baton = to.format().read(body, requests.clear());
       heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
       if (heldBytes > 0) {
-        clientLoop.budget().checkRoom(to.account(), body.size(), heldBytes);
-        clientLoop.budget().holdRequest(to.account(), heldBytes);
+        clientLoop.budget().checkRoom(to.tenant(), body.size(), heldBytes);
+        clientLoop.budget().holdRequest(to.tenant(), heldBytes);
       }
       endpoint = to;
       responder = from;
@@ -143,7 +143,7 @@ final class QueryShortcut implements Shortcut {
 
     private void end() {
       if (heldBytes > 0) {
-        clientLoop.budget().releaseRequest(requireNonNull(endpoint).account(), heldBytes);
+        clientLoop.budget().releaseRequest(requireNonNull(endpoint).tenant(), heldBytes);
       }
       responder = null;
       if (query.isReusable() && requests.array().length <= Pool.KEPT_BYTES) {

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  * A new account, with calls that block. Any thread may use it. A call that is refused is repeated.
  * So is one that is lost, if changes have idempotency keys; any other error is thrown.
  */
-final class Tenant implements AutoCloseable {
+final class TrialAccount implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final int MAX_ATTEMPTS = 100;
@@ -78,7 +78,7 @@ final class Tenant implements AutoCloseable {
     }
   }
 
-  Tenant(ClusterFile cluster, Duration history, boolean keyed) {
+  TrialAccount(ClusterFile cluster, Duration history, boolean keyed) {
     this.keyed = keyed;
     edges =
         cluster.edges().stream().map(edge -> new EdgeClient(http, edge.url(), TIMEOUT)).toList();

@@ -1,0 +1,46 @@
+package dev.flotilla.limits;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds how much of something limited. Every {@link FairShare} is judged by {@link
+ * #countedFor}, which is the one rule for accounts and their databases. Thread-safe.
+ */
+public final class Holdings {
+  private final AtomicLong total = new AtomicLong();
+  private final Map<Long, Long> byAccount = new ConcurrentHashMap<>();
+  private final Map<Tenant, Long> byTenant = new ConcurrentHashMap<>();
+
+  /** A negative amount gives it back. */
+  public void add(Tenant tenant, long amount) {
+    if (amount != 0) {
+      total.addAndGet(amount);
+      byAccount.merge(tenant.account(), amount, Holdings::sumUnlessZero);
+      byTenant.merge(tenant, amount, Holdings::sumUnlessZero);
+    }
+  }
+
+  /**
+   * All that a database holds, and half of what its account's other databases hold. So a database
+   * that has taken its whole share leaves room for the next one, and yet an account cannot take
+   * everything by using many.
+   */
+  public long countedFor(Tenant tenant) {
+    return Math.ceilDiv(heldBy(tenant) + byAccount.getOrDefault(tenant.account(), 0L), 2);
+  }
+
+  public long heldBy(Tenant tenant) {
+    return byTenant.getOrDefault(tenant, 0L);
+  }
+
+  public long total() {
+    return total.get();
+  }
+
+  private static @Nullable Long sumUnlessZero(long held, long more) {
+    return held + more == 0 ? null : held + more;
+  }
+}
