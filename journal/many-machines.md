@@ -180,3 +180,7 @@ Next time, try the start alone first, with 80 replicas on machines of one core a
 
 **Since then,** the second and third options have been built, and tried in the simulator only (`ColdStartTest`). Until a replica has answered, a node's periodic calls try the four nearest and one
 other, which changes every 10 s. A recovery's answers add up over passes, each of which asks mostly those that are missing. Its safety never rested on the time-out: an answer that is kept is like one that was delayed.
+
+## The customer's run
+
+It has [an entry of its own](customers-run.md).

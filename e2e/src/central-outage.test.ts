@@ -78,6 +78,19 @@ describe("with PostgreSQL and control killed", () => {
     assert.deepEqual(await first.column("SELECT count(*) FROM files", 2), [3]);
   });
 
+  it("an edge whose caches are emptied looks a database up again", async () => {
+    const [node] = cluster.withRole("edge");
+    assert.ok(node);
+    const edge = cluster.edgeAt(node);
+    const before = await node.metric("flotilla_edge_route_misses_total");
+    ok(await newest.probe(edge));
+    assert.equal(await node.metric("flotilla_edge_route_misses_total"), before);
+
+    ok(await cluster.admin("/caches", { method: "DELETE" }, edge));
+    ok(await newest.probe(edge));
+    assert.equal(await node.metric("flotilla_edge_route_misses_total"), before + 1);
+  });
+
   it("tokens are minted, and databases listed", async () => {
     await times(3, async (edge) => {
       const { jwt } = await account.api(edge).databases.createToken("newest");

@@ -423,6 +423,21 @@ paths:
         "409": { $ref: "#/components/responses/Conflict" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/caches:
+    delete:
+      operationId: emptyCaches
+      summary: Have this edge forget every route and token that it has cached
+      tags: [Operator]
+      security: [{ admin: [] }]
+      responses:
+        "200":
+          description: The edge looks each database up again at its next query.
+          content:
+            application/json:
+              schema: { type: object }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/quarantine/{id}:
     delete:
       operationId: releaseDatabase

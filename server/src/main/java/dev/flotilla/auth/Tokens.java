@@ -163,6 +163,10 @@ public final class Tokens {
     return known.checkCurrent();
   }
 
+  public void forgetVerified() {
+    verified.invalidateAll();
+  }
+
   /** Shows an operator whether a key is still in use, before it is retired. */
   public void measure(MeterRegistry metrics) {
     keys.forEach((id, key) ->

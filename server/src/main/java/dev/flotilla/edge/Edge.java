@@ -19,6 +19,8 @@ public final class Edge {
   private final NodeContext context;
   private final EdgeSettings settings;
   private final ShardClient shards;
+  private final Tokens tokens;
+  private final Locator locator;
   private final Queries queries;
   private final Management management;
 
@@ -29,10 +31,10 @@ public final class Edge {
       ShardClient shards,
       QueryPort port,
       Quotas quotas) {
-    Tokens tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
+    this.tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
     tokens.measure(context.metrics());
     Reads reads = new Reads(routing, shards);
-    Locator locator = new Locator(context, reads);
+    this.locator = new Locator(context, reads);
     AccountCache accounts = new AccountCache(context.loop(), reads);
     this.context = context;
     this.settings = settings;
@@ -47,6 +49,12 @@ public final class Edge {
             locator,
             accounts,
             quotas);
+  }
+
+  /** What it knows of accounts stays, because a revocation must not be forgotten. */
+  public void forgetRoutesAndTokens() {
+    locator.forgetAll();
+    tokens.forgetVerified();
   }
 
   public NodeContext context() {

@@ -56,6 +56,12 @@ public final class BytesCache<V> {
     hashes[at] = hash;
   }
 
+  public void clear() {
+    for (int at = 0; at < entries.length(); at++) {
+      entries.set(at, null);
+    }
+  }
+
   private int firstPlace(int hash) {
     return hash & (hashes.length - WAYS);
   }

@@ -6,6 +6,7 @@ import dev.flotilla.edge.api.hrana.HranaEndpoints;
 import dev.flotilla.edge.api.hrana.QueryEndpoint;
 import dev.flotilla.edge.api.rest.AccountApi;
 import dev.flotilla.edge.api.rest.ApiTokenApi;
+import dev.flotilla.edge.api.rest.CacheApi;
 import dev.flotilla.edge.api.rest.DatabaseApi;
 import dev.flotilla.edge.api.rest.JobApi;
 import dev.flotilla.edge.api.rest.MintApi;
@@ -50,6 +51,7 @@ public final class Api {
     new OperatorApi(edge.management()).addTo(routes);
     new MoveApi(edge.management()).addTo(routes);
     new NodeApi(edge.management()).addTo(routes);
+    new CacheApi(edge, known).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new UsageApi(edge.management()).addTo(routes);
     new MintApi(edge.management()).addTo(routes);

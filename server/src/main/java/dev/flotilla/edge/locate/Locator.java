@@ -92,6 +92,10 @@ public final class Locator {
     routes.asMap().remove(name, route);
   }
 
+  public void forgetAll() {
+    routes.invalidateAll();
+  }
+
   /** Whether the name is known to have passed to a database that was made after {@code route}. */
   public boolean knowsLater(DatabaseName name, Route route) {
     Route cached = routes.getIfPresent(name);

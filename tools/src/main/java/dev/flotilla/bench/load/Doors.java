@@ -21,6 +21,11 @@ public interface Doors {
   /** The round trip that a query makes only because its database lives away. */
   long detourNanos(Database database);
 
+  /** The round trips that a new database needs, up to its first read at the edge {@code entry}. */
+  default long firstAnswerDetourNanos(int entry) {
+    return 0;
+  }
+
   /** For a cluster on one machine: every edge is some database's home, and none is far. */
   static Doors everywhere(List<ClusterFile.Edge> edges, double remoteShare) {
     int[][] others = new int[edges.size()][];

@@ -24,6 +24,7 @@ final class Lifecycle {
   private final Account account;
   private final String name;
   private final long dueNanos;
+  private final long detourNanos;
   private final RandomGenerator random;
   private final Consumer<Sample> samples;
 
@@ -31,12 +32,14 @@ final class Lifecycle {
       Population population,
       String name,
       long dueNanos,
+      long detourNanos,
       RandomGenerator random,
       Consumer<Sample> samples) {
     this.population = population;
     this.account = population.anyAccount(random);
     this.name = name;
     this.dueNanos = dueNanos;
+    this.detourNanos = detourNanos;
     this.random = random;
     this.samples = samples;
   }
@@ -60,7 +63,7 @@ final class Lifecycle {
     return write(database, home, database.app.migration())
         .thenCompose(last -> ifRight(last, () -> write(database, home, database.app.seed(name))))
         .thenCompose(last -> ifRight(last, () -> Query.anyRead(database, random).send(entry)))
-        .thenAccept(verdict -> report(Kind.CREATE_TO_FIRST_ANSWER, dueNanos, verdict))
+        .thenAccept(this::reportFirstAnswer)
         .thenCompose(_ -> delete(database, home, entry));
   }
 
@@ -101,6 +104,12 @@ final class Lifecycle {
         .at(entry)
         .execute(Sql.of("SELECT 1"))
         .thenAccept(reply -> report(Kind.AFTER_DELETE, sentNanos, Verdict.ofAbsent(reply)));
+  }
+
+  private void reportFirstAnswer(Verdict verdict) {
+    samples.accept(
+        new Sample(
+            Kind.CREATE_TO_FIRST_ANSWER, name, dueNanos, System.nanoTime(), detourNanos, verdict));
   }
 
   private void report(Kind kind, long sinceNanos, Verdict verdict) {

@@ -157,9 +157,15 @@ public final class Load {
 
   private CompletableFuture<?> runLifecycle(int thread, long dueNanos, RandomGenerator random) {
     int home = doors.home(random.nextInt(Integer.MAX_VALUE));
+    int entry = doors.homeOrElsewhere(home, random);
     return new Lifecycle(
-            population, freshName("preview", thread, dueNanos, random), dueNanos, random, samples)
-        .run(workers.edge(thread, home), workers.edge(thread, doors.homeOrElsewhere(home, random)));
+            population,
+            freshName("preview", thread, dueNanos, random),
+            dueNanos,
+            doors.firstAnswerDetourNanos(entry),
+            random,
+            samples)
+        .run(workers.edge(thread, home), workers.edge(thread, entry));
   }
 
   private CompletableFuture<?> queryMissing(int thread, long dueNanos, RandomGenerator random) {

@@ -36,6 +36,7 @@ final class Balancer implements Doors, AutoCloseable {
   private final String site;
   private final Consumer<Sample> samples;
   private final double remoteShare;
+  private final Duration createTrips;
   private final int[] own;
   private final int[] others;
   private final int[] failures;
@@ -43,7 +44,12 @@ final class Balancer implements Doors, AutoCloseable {
   private volatile View view;
 
   Balancer(
-      List<ClusterFile.Edge> edges, String site, double remoteShare, Consumer<Sample> samples) {
+      List<ClusterFile.Edge> edges,
+      String site,
+      double remoteShare,
+      Duration createTrips,
+      Consumer<Sample> samples) {
+    this.createTrips = createTrips;
     this.samples = samples;
     this.site = site;
     this.remoteShare = remoteShare;
@@ -84,6 +90,12 @@ final class Balancer implements Doors, AutoCloseable {
   @Override
   public long detourNanos(Database database) {
     return view.detourNanos().getOrDefault(database.awayAt, 0L);
+  }
+
+  /** A read that enters at another site goes there, and from there back to its database. */
+  @Override
+  public long firstAnswerDetourNanos(int entry) {
+    return createTrips.toNanos() + 2 * view.detourNanos().getOrDefault(edges.get(entry).site(), 0L);
   }
 
   /** Where the site's users enter now. */

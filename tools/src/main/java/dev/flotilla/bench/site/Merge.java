@@ -92,6 +92,10 @@ public final class Merge implements Callable<Integer> {
     for (String count : List.of(Slice.OFFERED, Slice.ANSWERED, "create", "delete", Slice.WOKEN)) {
       row.put(count, totals.count(count) / length);
     }
+    long offered = totals.count(Slice.OFFERED);
+    row.put(
+        "failed_per_million",
+        1e6 * (offered - totals.count(Slice.ANSWERED)) / Math.max(1, offered));
     row.put("p50", millis(totals.queryWaits(), 50));
     row.put("p99", millis(totals.queryWaits(), 99));
     for (String wait :
@@ -106,6 +110,7 @@ public final class Merge implements Callable<Integer> {
             "empty_away",
             "create",
             "create_to_first_answer",
+            "whole_create_to_first_answer",
             "usage_lag",
             Slice.SEND_DELAY)) {
       row.put(wait + "_p99", millis(totals.waits(wait), 99));

@@ -63,6 +63,14 @@ public final class SiteLoad extends SiteCommand {
               + " default, one in 400.")
   @Nullable Integer shared;
 
+  @Option(
+      names = "--create-trips",
+      paramLabel = "MS",
+      description =
+          "The round trips that a create at this site needs: to the centre, and from there to a"
+              + " write quorum. They are taken off a new database's wait.")
+  int createTripsMillis;
+
   @Option(names = "--record", required = true, description = "The file to write.")
   Path record = Path.of("");
 
@@ -82,7 +90,9 @@ public final class SiteLoad extends SiteCommand {
         new Ranking(
             edges, name, workload, shared == null ? workload.databases / SHARED_EVERY : shared);
     try (Timeline timeline = new Timeline(Files.newBufferedWriter(record), workload.timeout());
-        Balancer balancer = new Balancer(edges, name, workload.remote, timeline)) {
+        Balancer balancer =
+            new Balancer(
+                edges, name, workload.remote, Duration.ofMillis(createTripsMillis), timeline)) {
       Account common = site.mix().open("fleet-shared-" + startSecond).join();
       SharedDatabases popular = new SharedDatabases(home, workload, common, ranking, name);
       Population active =

@@ -41,16 +41,15 @@ record Slice(
   static final String STORE_ROWS = "store_rows";
   static final String SEND_DELAY = "send_delay";
 
-  private static final ObjectMapper JSON = new ObjectMapper();
+  /** The names of the waits that are also kept with their round trips between sites left in. */
+  static final Map<Sample.Kind, String> WHOLE =
+      Map.of(
+          Sample.Kind.WARM_READ, "whole_warm_read",
+          Sample.Kind.WRITE, "whole_write",
+          Sample.Kind.WAKE_UP, "whole_wake_up",
+          Sample.Kind.CREATE_TO_FIRST_ANSWER, "whole_create_to_first_answer");
 
-  /** The name of a kind of query's waits with their round trips between sites left in. */
-  static String whole(Sample.Kind kind) {
-    return switch (kind) {
-      case WRITE -> "whole_write";
-      case WAKE_UP -> "whole_wake_up";
-      default -> "whole_warm_read";
-    };
-  }
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   static List<Slice> readAll(Path record) throws IOException {
     try (MappingIterator<Slice> lines = JSON.readerFor(Slice.class).readValues(record.toFile())) {

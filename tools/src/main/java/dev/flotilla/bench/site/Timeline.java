@@ -33,8 +33,9 @@ final class Timeline implements Consumer<Sample>, AutoCloseable {
   public synchronized void accept(Sample sample) {
     Totals totals = at(sample.dueNanos());
     totals.waited(sample.kind().label(), sample.netNanos(timeout));
-    if (sample.kind().isQuery()) {
-      totals.waited(Slice.whole(sample.kind()), sample.chargedNanos(timeout));
+    String whole = Slice.WHOLE.get(sample.kind());
+    if (whole != null) {
+      totals.waited(whole, sample.chargedNanos(timeout));
     }
     int queries = sample.kind().isQuery() ? 1 : 0;
     totals.count(Slice.OFFERED, queries);
