@@ -374,6 +374,49 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/regions/{region}/restore:
+    post:
+      operationId: restoreRegion
+      summary: Give the shards of a lost region to the hosts of another
+      description: Then restore each shard that it names. It can be repeated.
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - name: region
+          in: path
+          required: true
+          schema: { type: string }
+          example: region-2
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to, accept_data_loss]
+              properties:
+                to: { type: string, description: The region that takes its place. }
+                accept_data_loss: { type: boolean, description: It must be true. }
+            example: { to: region-3, accept_data_loss: true }
+      responses:
+        "200":
+          description: The shards have their new members.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shards]
+                properties:
+                  shards:
+                    type: array
+                    items: { type: integer }
+                    description: The shards that wait to be restored from the backup.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/shards/{shard}/restore:
     post:
       operationId: restoreShard

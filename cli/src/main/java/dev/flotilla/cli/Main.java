@@ -56,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AuditCommand.class,
       BackupCommand.class,
       ShardCommand.class,
+      RegionCommand.class,
       ReleaseCommand.class,
       BenchCommand.class,
       CheckCommand.class,

@@ -53,6 +53,11 @@ final class ProgressBar implements AutoCloseable {
     activity = now;
   }
 
+  /** Prints a line that stays. */
+  void say(String line) {
+    System.err.println(onTerminal ? CLEAR_LINE + line : line);
+  }
+
   long bytes() {
     return bytes.get();
   }

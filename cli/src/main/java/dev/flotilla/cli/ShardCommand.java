@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "shard", description = "Repair a shard by hand.")
 final class ShardCommand {
   private static final String RISK = "Writes that only its absent members hold are lost.";
-  private static final String RESTORE_RISK =
+  static final String RESTORE_RISK =
       "Writes that the backup lacks are lost, and so are the databases that were created since.";
 
   @Command(

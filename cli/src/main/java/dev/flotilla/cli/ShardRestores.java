@@ -21,6 +21,8 @@ final class ShardRestores {
   private final ManagementClient admin;
   private final boolean acceptOlder;
   private final Map<Integer, JsonNode> restored = new TreeMap<>();
+  private final Map<Integer, JsonNode> answers = new TreeMap<>();
+  private final Set<String> obstacles = new HashSet<>();
   private final Set<Integer> refused = new HashSet<>();
   private long progressNanos = System.nanoTime();
 
@@ -31,11 +33,22 @@ final class ShardRestores {
 
   /** Gives the last answer for each shard. */
   Collection<JsonNode> restore(List<Integer> shards) throws InterruptedException {
-    while (!restored.keySet().containsAll(shards)) {
-      shards.stream().filter(shard -> !restored.containsKey(shard)).forEach(this::step);
-      Thread.sleep(POLL);
+    try (ProgressBar progress = new ProgressBar("Restoring")) {
+      while (!restored.keySet().containsAll(shards)) {
+        shards.stream().filter(shard -> !restored.containsKey(shard)).forEach(shard -> step(shard, progress));
+        progress.describe(
+            "Restored %s of %s shards, and loaded %s of %s"
+                .formatted(
+                    shards.stream().filter(restored::containsKey).count(),
+                    shards.size(), loaded("bytes"), loaded("total_bytes")));
+        Thread.sleep(POLL);
+      }
     }
     return restored.values();
+  }
+
+  private String loaded(String field) {
+    return Sizes.format(answers.values().stream().mapToLong(it -> it.path(field).asLong()).sum());
   }
 
   /** The same, for every shard of which no member that answers has a copy. */
@@ -48,7 +61,7 @@ final class ShardRestores {
     return restored.values();
   }
 
-  private void step(int shard) {
+  private void step(int shard, ProgressBar progress) {
     try {
       JsonNode answer =
           admin
@@ -58,11 +71,12 @@ final class ShardRestores {
                       .put("accept_data_loss", true)
                       .put("accept_older", acceptOlder));
       progressNanos = System.nanoTime();
+      answers.put(shard, answer);
       if (answer.path("done").asBoolean()) {
         restored.put(shard, answer);
-        System.err.printf(
-            "Restored shard %s, whose last change was backed up at %s.%n",
-            shard, answer.path("as_of").asText());
+        progress.say(
+            "Restored shard %s, whose last change was backed up at %s.".formatted(
+            shard, answer.path("as_of").asText()));
       }
     } catch (Reply.FailedException e) {
       // A host keeps a failure until it is asked, so the first may be that of an earlier run.
@@ -72,6 +86,9 @@ final class ShardRestores {
               || (e.reply().status() == 409 && refused.add(shard));
       if (!mayPass || isOutOfPatience()) {
         throw e;
+      }
+      if (e.reply().status() == 503 && obstacles.add(e.getMessage())) {
+        progress.say("Trying again for up to a minute: " + e.getMessage());
       }
     }
   }

@@ -51,15 +51,15 @@ public final class AccountMap {
     return Stream.concat(Stream.ofNullable(group(account, DEFAULT_GROUP)), others).toList();
   }
 
-  /** The location of every group of every account that has one. */
-  public List<String> locations() {
+  /** Every group that has a location, of every account. */
+  public List<Group> pinnedGroups() {
     return subjects
         .range(
             CatalogKeys.GROUPS,
             it -> !it.getGroupCreated().getLocation().isEmpty(),
             Integer.MAX_VALUE)
         .stream()
-        .map(entry -> entry.getGroupCreated().getLocation())
+        .map(Changes::group)
         .toList();
   }
 

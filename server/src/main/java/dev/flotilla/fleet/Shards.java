@@ -42,6 +42,15 @@ public final class Shards {
         .toList();
   }
 
+  /** Whether the members, or the wanted members, have no majority outside a region. */
+  public static boolean needsRegion(Placement shard, String region, Topology topology) {
+    return Stream.of(shard.getMembersList(), shard.getWantedMembersList())
+        .filter(nodes -> !nodes.isEmpty())
+        .anyMatch(nodes ->
+            2 * nodes.stream().filter(it -> topology.node(it).region().equals(region)).count()
+                >= nodes.size());
+  }
+
   /** What callers and the status are told of a shard that has halted. */
   public static String describeHalt(int shard) {
     return "shard "

@@ -120,6 +120,14 @@ public record FleetFile(
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);
     }
+    if (backup != null) {
+      for (String region : backup.regions().keySet()) {
+        checkArgument(
+            nodes.stream().anyMatch(node -> node.region().equals(region)),
+            "the backup names the region %s, which has no node",
+            region);
+      }
+    }
     ConfigJson.override(Limits.DEFAULT, limits);
     checkNodes(nodes, /* embeddedCatalog= */ catalogUrl == null && onlyFor == null);
     if (onlyFor == null || node(nodes, onlyFor).has(Role.EDGE)) {

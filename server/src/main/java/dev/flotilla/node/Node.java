@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.backup.restore.StoredEnds;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -193,6 +194,7 @@ public final class Node {
       roles.host().ifPresent(it -> uploaders.addShards(it.replicas(), it.commitClock()));
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();
+      new StoredEnds(backup).start(context);
       roles.describeWith(uploaders::describe);
       roles.describeWith(status -> status.setBackupPlace(fleet.requireBackup().place()));
     }

@@ -1,5 +1,7 @@
 package dev.flotilla.protocol;
 
+import dev.flotilla.wire.backup.EndsQuery;
+import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.backup.FeedQuery;
@@ -19,6 +21,13 @@ public final class BackupCalls {
   /** The active sequencer says what a loaded or overridden shard has missed. */
   public static final Method<FeedQuery, ShardFeed> FEED =
       new Method<>(751, "backup.feed", Lane.BULK, FeedQuery.parser(), ShardFeed.parser());
+
+  /** What stands for the catalog among the numbers of shards. */
+  public static final int CATALOG_LOG = 0;
+
+  /** A host or a control node reads from the store how far some logs are backed up. */
+  public static final Method<EndsQuery, LogEnds> ENDS =
+      new Method<>(752, "backup.ends", Lane.REQUEST, EndsQuery.parser(), LogEnds.parser());
 
   private BackupCalls() {}
 }

@@ -1,5 +1,7 @@
 package dev.flotilla.protocol;
 
+import dev.flotilla.wire.control.RehomeRegion;
+import dev.flotilla.wire.control.Rehomed;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
@@ -37,6 +39,10 @@ public final class FleetCalls {
    */
   public static final OrderMethod<OverrideShard, Overridden> OVERRIDE =
       new OrderMethod<>(142, "control.override", OverrideShard.parser(), Overridden.parser());
+
+  /** The sequencer gives the shards of a lost region new members. It can be repeated. */
+  public static final OrderMethod<RehomeRegion, Rehomed> REHOME =
+      new OrderMethod<>(753, "control.rehome", RehomeRegion.parser(), Rehomed.parser());
 
   /** The sequencer names the fleet's nodes, with no call to the central store. */
   public static final Method<Empty, FleetNodes> NODES =

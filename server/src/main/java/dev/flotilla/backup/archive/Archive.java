@@ -240,15 +240,7 @@ public record Archive(BlobStore store, String root, String title) {
     if (snapshots.isEmpty()) {
       return;
     }
-    long storeMillis =
-        Stream.of(
-                snapshots.stream(),
-                store.list(root + LOG, snapshots.getLast().name()),
-                store.list(root + MARKS, ""))
-            .flatMap(objects -> objects)
-            .mapToLong(BlobStore.Listed::writtenMillis)
-            .max()
-            .orElseThrow();
+    long storeMillis = lastWrittenMillis();
     snapshots.stream()
         .takeWhile(it -> storeMillis - it.writtenMillis() >= retention.toMillis())
         .map(it -> Point.parse(it.name()))
@@ -274,6 +266,32 @@ public record Archive(BlobStore store, String root, String title) {
       Stream<String> names = store.list(root + folder, "").map(BlobStore.Listed::name);
       store.delete(
           root + folder, names.takeWhile(name -> name.compareTo(kept.name()) < 0).toList());
+    }
+  }
+
+  /** When its newest object was written, by the store's clock. */
+  long lastWrittenMillis() {
+    String newest = snapshots().stream().reduce((_, later) -> later).orElse(Point.START).name();
+    return Stream.of(
+            store.list(root + SNAPSHOTS, ""),
+            store.list(root + LOG, newest),
+            store.list(root + MARKS, ""))
+        .flatMap(objects -> objects)
+        .mapToLong(BlobStore.Listed::writtenMillis)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Deletes all, if the archive ends before {@code successor}. Two places may be one store, and the
+   * archive is then the successor's own. Manifests go last, so that a second look finds what is left.
+   */
+  void eraseIfBefore(Point successor) {
+    if (!snapshots().isEmpty()
+        && listFromNewest().points().allMatch(it -> successor.isAfter(it.position()))) {
+      for (String folder : List.of(PARTS, LOG, MARKS, SNAPSHOTS)) {
+        store.delete(root + folder, store.list(root + folder, "").map(BlobStore.Listed::name).toList());
+      }
     }
   }
 

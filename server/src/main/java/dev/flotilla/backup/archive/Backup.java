@@ -1,11 +1,22 @@
 package dev.flotilla.backup.archive;
 
+import java.util.Map;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure;
 import java.time.Duration;
 
-/** One fleet's backup: an {@link Archive} of its catalog, and one of each shard. */
-public record Backup(BlobStore store, String fleet, Duration retention) {
+/**
+ * One fleet's backup: an {@link Archive} of its catalog, and one of each shard.
+ *
+ * @param store the main place, which has the catalog
+ * @param regions the places of the regions that have their own
+ */
+public record Backup(
+    BlobStore store, Map<String, BlobStore> regions, String fleet, Duration retention) {
+  public Backup(BlobStore store, String fleet, Duration retention) {
+    this(store, Map.of(), fleet, retention);
+  }
+
   public Archive catalog() {
     return new Archive(store, fleet + "/catalog", "the catalog");
   }
@@ -19,7 +30,26 @@ public record Backup(BlobStore store, String fleet, Duration retention) {
     }
   }
 
+  /** Whether the regions' places answer. Each is asked, so that each gets its fleet's folder. */
+  public boolean regionsAnswer() {
+    return regions.values().stream().filter(this::answers).count() == regions.size();
+  }
+
+  private boolean answers(BlobStore place) {
+    try {
+      var _ = place.has(fleet, "catalog");
+      return true;
+    } catch (Failure _) {
+      return false;
+    }
+  }
+
+  /** The archive that has the shard's latest state. It asks the store which that is. */
   public Archive shard(int shard) {
-    return new Archive(store, fleet + "/shard-" + shard, "shard " + shard);
+    return placesOf(shard).asOf(Long.MAX_VALUE).getFirst();
+  }
+
+  public ShardPlaces placesOf(int shard) {
+    return new ShardPlaces(this, shard);
   }
 }

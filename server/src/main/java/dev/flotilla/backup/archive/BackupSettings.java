@@ -1,5 +1,9 @@
 package dev.flotilla.backup.archive;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -19,18 +23,20 @@ import org.jspecify.annotations.Nullable;
  * The field {@code backup} of a fleet file. It names a folder or a bucket.
  *
  * @param retentionSeconds how far back a database can be restored
+ * @param regions the regions whose shards go to a place of their own
  */
 public record BackupSettings(
-    @Nullable String folder, @Nullable S3Bucket s3, Long retentionSeconds) {
+    @Nullable String folder, @Nullable S3Bucket s3, Long retentionSeconds,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BackupPlace> regions) {
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   private static final Duration MIN_RETENTION = Duration.ofMinutes(1);
   private static final Duration MAX_RETENTION = Duration.ofDays(3_650);
 
   public BackupSettings {
     retentionSeconds = requireNonNullElse(retentionSeconds, DEFAULT_RETENTION.toSeconds());
-    checkArgument((folder == null) != (s3 == null), "give either folder or s3");
-    checkArgument(
-        folder == null || Path.of(folder).isAbsolute(), "folder must be an absolute path");
+    regions = new TreeMap<>(requireNonNullElse(regions, Map.of()));
+    var _ = new BackupPlace(folder, s3);
+    checkArgument(!regions.containsValue(null), "give each of the regions a folder or s3");
     checkArgument(
         retentionSeconds >= MIN_RETENTION.toSeconds()
             && retentionSeconds <= MAX_RETENTION.toSeconds(),
@@ -39,38 +45,36 @@ public record BackupSettings(
         MAX_RETENTION.toSeconds());
   }
 
-  /** The same retention as {@code earlier}, if there is one, in a folder. */
+  /** The same retention and regions as {@code earlier}, if there is one, in a folder. */
   public static BackupSettings inFolder(Path folder, @Nullable BackupSettings earlier) {
     long retention = earlier == null ? DEFAULT_RETENTION.toSeconds() : earlier.retentionSeconds;
-    return new BackupSettings(folder.toAbsolutePath().toString(), null, retention);
+    return new BackupSettings(folder.toAbsolutePath().toString(), null, retention, earlier == null ? Map.of() : earlier.regions);
   }
 
-  /** Tells one place from another, and has no keys in it. */
+  /** Tells one set of places from another, and has no keys in it. */
   public String place() {
-    if (s3 == null) {
-      return requireNonNull(folder);
-    }
-    URI at = s3.endpoint();
-    return at == null
-        ? s3.toString()
-        : s3 + " at " + at.getHost() + (at.getPort() < 0 ? "" : ":" + at.getPort());
+    return new BackupPlace(folder, s3) + (regions.isEmpty() ? "" : " and " + regions);
   }
 
   /** The backup of the fleet with this id, to be read. Several fleets can share a place. */
   public Backup open(String fleet) {
-    return open(fleet, root -> new FolderStore(root, null));
+    return open(fleet, (root, _) -> new FolderStore(root, null));
   }
 
-  private Backup open(String fleet, Function<Path, BlobStore> inFolder) {
-    BlobStore store =
-        s3 != null ? new S3Store(s3) : inFolder.apply(Path.of(requireNonNull(folder)));
-    return new Backup(store, fleet, Duration.ofSeconds(retentionSeconds));
+  /** {@code inFolder} also gets a suffix that tells the places apart. */
+  private Backup open(String fleet, BiFunction<Path, String, BlobStore> inFolder) {
+    Map<String, BlobStore> ofRegions = new TreeMap<>();
+    regions.forEach((region, place) ->
+        ofRegions.put(region, place.open(root -> inFolder.apply(root, "-" + region))));
+    BlobStore main = new BackupPlace(folder, s3).open(root -> inFolder.apply(root, ""));
+    return new Backup(main, ofRegions, fleet, Duration.ofSeconds(retentionSeconds));
   }
 
   /**
    * The same, for its own nodes. A control node gives a file of its own: see {@link MountPoint}.
    */
   public Backup openForNode(String fleet, @Nullable Path note) {
-    return open(fleet, root -> new FolderStore(root, new MountPoint(root.resolve(fleet), note)));
+    return open(fleet, (root, suffix) -> new FolderStore(root,
+        new MountPoint(root.resolve(fleet), note == null ? null : Path.of(note + suffix))));
   }
 }

@@ -73,7 +73,12 @@ public final class DatabaseRestore {
     CatalogHistory.Found found = new CatalogHistory(backup.catalog()).find(slug, name, atMillis);
     // Around a move, only the shards know which of them had the database at that very time.
     for (CatalogHistory.Stay stay : found.stays()) {
-      Archive archive = backup.shard(stay.route().getShard());
+      List<Archive> places = backup.placesOf(stay.route().getShard()).asOf(atMillis);
+      Archive archive =
+          places.stream()
+              .filter(it -> baseOf(it, it.snapshots(), stay, atMillis).isPresent())
+              .findFirst()
+              .orElse(places.getFirst());
       DatabaseRestore restore =
           new DatabaseRestore(archive, stay, found.pinnedGroup(), atMillis, file);
       Optional<Restored> restored = restore.write(archive.requireSnapshots(), Long.MAX_VALUE);
@@ -88,17 +93,21 @@ public final class DatabaseRestore {
         "the backup does not hold the data of " + name + at.map(time -> " at " + time).orElse(""));
   }
 
+  /** The last snapshot from before both the time and the end of the stay. */
+  private static Optional<Point> baseOf(
+      Archive archive, List<Point> snapshots, CatalogHistory.Stay stay, long atMillis) {
+    return snapshots.reversed().stream()
+        .filter(it -> it.timeMillis() <= atMillis)
+        .filter(it -> archive.manifest(it).getFeedCursor() < stay.endedBy())
+        .findFirst();
+  }
+
   /**
    * Empty only if the backup shows that this stay had not begun, so that an earlier one counts. The
    * shard had lost the database by {@code lostInEra}.
    */
   private Optional<Restored> write(List<Point> snapshots, long lostInEra) throws IOException {
-    Point snapshot =
-        snapshots.reversed().stream()
-            .filter(it -> it.timeMillis() <= atMillis)
-            .filter(it -> archive.manifest(it).getFeedCursor() < stay.endedBy())
-            .findFirst()
-            .orElse(snapshots.getFirst());
+    Point snapshot = baseOf(archive, snapshots, stay, atMillis).orElse(snapshots.getFirst());
     long layer = stay.route().getSequence();
     try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
       ShardReplay shard = replay(snapshot, lostInEra, store);

@@ -1,5 +1,6 @@
 package dev.flotilla.backup.upload;
 
+import dev.flotilla.backup.archive.Point;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
@@ -35,6 +36,12 @@ interface BackedUpLog extends TermHistory {
   }
 
   Archive archiveIn(Backup backup);
+
+  /** Has restores look in that archive, if the log can have several. It blocks. */
+  default void notePlace(Backup backup, Point point) {}
+
+  /** Lets the retention delete the other archives. It blocks. */
+  default void expireOtherPlaces(Backup backup) {}
 
   /**
    * The earliest that the time can be, by the clocks that date what the log holds. An object with a

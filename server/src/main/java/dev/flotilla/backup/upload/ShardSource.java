@@ -1,5 +1,6 @@
 package dev.flotilla.backup.upload;
 
+import dev.flotilla.backup.archive.Point;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,7 +34,17 @@ record ShardSource(
 
   @Override
   public Archive archiveIn(Backup backup) {
-    return backup.shard(log.shard());
+    return backup.placesOf(log.shard()).forLeaderIn(context.self().region());
+  }
+
+  @Override
+  public void notePlace(Backup backup, Point point) {
+    backup.placesOf(log.shard()).note(context.self().region(), point);
+  }
+
+  @Override
+  public void expireOtherPlaces(Backup backup) {
+    backup.placesOf(log.shard()).expire(nowMillis());
   }
 
   @Override

@@ -79,6 +79,7 @@ final class Uploader {
   private record Base(Point point, long bytes) {}
 
   final Archive archive;
+  private final Backup backup;
   private final Archive catalog;
   private final FeedCheck feedCheck;
   private final BackedUpLog source;
@@ -115,6 +116,12 @@ final class Uploader {
   private long claimedNanos;
 
   private volatile long completeAsOfMillis;
+
+  /** Until it is, a restore may look in another place. */
+  private volatile boolean isPlaceNoted;
+
+  private @Nullable Position noteDueAt;
+
   private volatile String problem = "";
 
   /** Somebody waits for the entries up to this index. */
@@ -133,6 +140,7 @@ final class Uploader {
       Executor expiryThread) {
 
     this.source = source;
+    this.backup = backup;
     this.archive = source.archiveIn(backup);
     this.catalog = backup.catalog();
     this.feedCheck = new FeedCheck(catalog);
@@ -147,7 +155,7 @@ final class Uploader {
 
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
   long completeAsOfMillis() {
-    return completeAsOfMillis;
+    return isPlaceNoted ? completeAsOfMillis : 0;
   }
 
   /** What has last held it up, or empty. */
@@ -194,6 +202,7 @@ final class Uploader {
       while (!gatherAndUpload()) {
         tendSnapshot();
       }
+      notePlaceIfDue();
       expireIfDue();
       problem = base == null ? "its first snapshot is still being taken" : "";
       return true;
@@ -240,6 +249,7 @@ final class Uploader {
       mark = null;
       goOnFrom(last);
     }
+    noteDueAt = last;
     expiryMillis =
         snapshots.size() > 1
             ? snapshots.get(1).timeMillis() + retention.toMillis()
@@ -451,17 +461,28 @@ final class Uploader {
     }
   }
 
+  /** Restores are sent here only once this archive has all that an earlier leader's can have. */
+  private void notePlaceIfDue() {
+    Base from = base;
+    if (noteDueAt != null && from != null && hasStored(noteDueAt.getIndex())) {
+      source.notePlace(backup, new Point(noteDueAt, from.point().timeMillis()));
+      noteDueAt = null;
+      isPlaceNoted = true;
+      expiryThread.execute(() -> expire(() -> source.expireOtherPlaces(backup)));
+    }
+  }
+
   /** It goes on trying until the next review, since the store's clock may not agree yet. */
   private void expireIfDue() {
     if (source.nowMillis() >= expiryMillis) {
       expiryMillis = source.nowMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
-      expiryThread.execute(this::expire);
+      expiryThread.execute(() -> expire(() -> archive.expire(source.nowMillis(), retention)));
     }
   }
 
-  private void expire() {
+  private void expire(Runnable deletion) {
     try {
-      archive.expire(source.nowMillis(), retention);
+      deletion.run();
     } catch (Failure failure) {
       LOG.warn("Old backups of {} stay for now: {}", archive.title(), failure.getMessage());
     }

@@ -80,7 +80,7 @@ public final class Uploaders {
     // A standby must know the place too, or it would take an unmounted disk for a new one.
     threads
         .newThread(() -> {
-          while (!backup.isInReach()) {
+          while (!backup.isInReach() || !backup.regionsAnswer()) {
             Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_FAILURE);
           }
         })

@@ -50,6 +50,20 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return Shards.nextEra(last, wallMillis);
   }
 
+  /** The placement that opens an override. */
+  Placement.Builder inNextEra(PendingOverride accepted, long wallMillis) {
+    return placement.toBuilder()
+        .setEra(nextEra(wallMillis))
+        .setPending(accepted.toBuilder().setLedEra(Shards.ledEra(placement)));
+  }
+
+  /** If a founding is cut short, only a founder's copy will do to go on from. */
+  PendingOverride.Builder consentToFounding() {
+    return PendingOverride.newBuilder()
+        .setLeast(Positions.startOfEra(Shards.ledEra(placement) + 1L))
+        .setLostRegion(placement.getPending().getLostRegion());
+  }
+
   /** What an operator accepts who overrides the shard now: the loss of all that these lack. */
   public PendingOverride consent() {
     Position least = best().map(node -> of(node).getLast()).orElse(Position.getDefaultInstance());

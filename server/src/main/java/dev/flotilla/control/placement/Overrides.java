@@ -101,10 +101,10 @@ public final class Overrides {
   /** Takes an operator's order. */
   public CompletableFuture<Overridden> order(OverrideShard order, Validity validity) {
     validity.check();
-    return inOffice(steps.survey(placement(order.getShard())))
+    return epoch.inOffice(steps.survey(placement(order.getShard())))
         .thenCompose(copies -> {
-          if (!isUnchanged(copies.placement())) {
-            return inOffice(Futures.delay(epoch.context.loop(), PUBLISHING_PAUSE))
+          if (!relocations.isLatest(copies.placement())) {
+            return epoch.inOffice(Futures.delay(epoch.context.loop(), PUBLISHING_PAUSE))
                 .thenCompose(_ -> order(order, validity));
           }
           validity.check();
@@ -190,12 +190,10 @@ public final class Overrides {
         });
   }
 
-  /** If it is cut short, only a founder's copy will do to go on from. */
   private CompletableFuture<Placement> foundAnew(Copies copies, boolean fromBackup) {
     Found founding = refounding.plan(copies, fromBackup);
     PendingOverride accepted =
-        PendingOverride.newBuilder()
-            .setLeast(Positions.startOfEra(Shards.ledEra(copies.placement()) + 1L))
+        copies.consentToFounding()
             .setFoundsEmpty(!fromBackup)
             .build();
     return publish(copies, accepted)
@@ -210,11 +208,9 @@ public final class Overrides {
   private CompletableFuture<Entry> publish(Copies copies, PendingOverride accepted) {
     sequencer.checkAvailable();
     Placement.Builder decided =
-        copies.placement().toBuilder()
-            .setEra(copies.nextEra(epoch.context.loop().wallMillis()))
-            .setPending(accepted.toBuilder().setLedEra(Shards.ledEra(copies.placement())));
+        copies.inNextEra(accepted, epoch.context.loop().wallMillis());
     // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.
-    return inOffice(
+    return epoch.inOffice(
         relocations
             .publish(decided)
             .thenCompose(entry -> sequencer.publisher().announce().thenApply(_ -> entry)));
@@ -271,9 +267,9 @@ public final class Overrides {
     }
     track(
         attempts,
-        inOffice(survey.get())
+        epoch.inOffice(survey.get())
             .thenCompose(copies ->
-                isNeeded.test(copies) && isUnchanged(placement)
+                isNeeded.test(copies) && relocations.isLatest(placement)
                     ? goOnFromBest(copies, accepted)
                     : completedFuture(placement)));
   }
@@ -307,23 +303,11 @@ public final class Overrides {
         });
   }
 
-  private boolean isUnchanged(Placement surveyed) {
-    return relocations.mayBegin(surveyed.getShard())
-        && surveyed.equals(placement(surveyed.getShard()));
-  }
-
   private Placement placement(int shard) {
     Entry placed = epoch.log.map().placementEntries().get(shard);
     if (placed == null) {
       throw Code.NOT_FOUND.because("there is no shard " + shard);
     }
     return placed.getPlacement();
-  }
-
-  /** The outcome of {@code step}, which never comes if the epoch ends first. */
-  private <T> CompletableFuture<T> inOffice(CompletableFuture<T> step) {
-    CompletableFuture<T> outcome = new CompletableFuture<>();
-    epoch.after(step, outcome::complete, outcome::completeExceptionally);
-    return outcome;
   }
 }

@@ -1,5 +1,7 @@
 package dev.flotilla.control.placement;
 
+import com.google.common.collect.Lists;
+import dev.flotilla.wire.catalog.Group;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.control.sequencer.Epoch;
@@ -56,7 +58,7 @@ public final class Pins {
   /** Whether some group is pinned to a site of the region. */
   boolean confine(String region) {
     if (sites == null) {
-      sites = HashMultiset.create(epoch.log.map().accounts().locations());
+      sites = HashMultiset.create(Lists.transform(epoch.log.map().accounts().pinnedGroups(), Group::getLocation));
     }
     return sites.elementSet().stream().anyMatch(site -> regionOf(site).equals(region));
   }

@@ -17,6 +17,7 @@ public final class Placer {
 
   public final Nodes nodes;
   public final Overrides overrides;
+  public final LostRegions lostRegions;
 
   private final Epoch epoch;
   private final HostReports hostReports;
@@ -52,6 +53,7 @@ public final class Placer {
             replicaRebalancer.relocations(),
             sightings,
             onFoundedEmpty);
+    this.lostRegions = new LostRegions(epoch, sequencer, hostReports, replicaRebalancer.relocations(), pins);
     this.databaseRebalancer =
         new DatabaseRebalancer(epoch, hostReports, policy, mover, this::homeSite);
     this.proximity = new Proximity(epoch, hostReports, policy, chooser, mover);

@@ -53,6 +53,10 @@ final class Relocations {
     return !unpublished.contains(shard);
   }
 
+  boolean isLatest(Placement placement) {
+    return mayBegin(placement.getShard()) && placement.equals(entry(placement.getShard()).getPlacement());
+  }
+
   /** Begins a change, in place of any that is under way. It completes once that is published. */
   CompletableFuture<Void> begin(Placement placement, List<String> wanted, String home) {
     // The newcomers of a change that is cut short may already vote.

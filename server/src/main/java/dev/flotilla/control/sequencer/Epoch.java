@@ -90,4 +90,11 @@ public final class Epoch {
       task.run();
     }
   }
+
+  /** The outcome of {@code step}, which never comes if the epoch ends first. */
+  public <T> CompletableFuture<T> inOffice(CompletableFuture<T> step) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    after(step, outcome::complete, outcome::completeExceptionally);
+    return outcome;
+  }
 }

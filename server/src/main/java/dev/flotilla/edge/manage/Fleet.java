@@ -1,5 +1,7 @@
 package dev.flotilla.edge.manage;
 
+import dev.flotilla.wire.backup.EndsQuery;
+import dev.flotilla.wire.backup.LogEnds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -247,7 +249,8 @@ public final class Fleet {
     for (String member : members) {
       if (!answers.containsKey(member)) {
         throw Code.UNAVAILABLE.because(
-            member + " does not answer; start it, with an empty folder if its disk is lost");
+            member + " does not answer; start it, with an empty folder if its disk is lost,"
+ + " or use `flotilla region restore` if its whole region is");
       }
     }
   }
@@ -281,9 +284,19 @@ public final class Fleet {
     CompletableFuture<List<Placement>> placements = placements();
     return nodePoll
         .ask(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
-        .thenCompose(reports ->
-            placements.thenCompose(
-                shards -> context.offload(() -> new Reports(topology, reports).status(shards))));
+        .thenCompose(answers -> context.offload(() -> new Reports(topology, answers)))
+        .thenCompose(reports -> placements.thenCompose(shards -> statusOf(reports, shards)));
+  }
+
+  private CompletableFuture<FleetStatus> statusOf(Reports reports, List<Placement> shards) {
+    EndsQuery unled = EndsQuery.newBuilder().addAllLogs(reports.unledLogs(shards)).build();
+    return reports
+        .backupReader()
+        .filter(_ -> unled.getLogsCount() > 0)
+        .map(node -> context.network().call(node, BackupCalls.ENDS, unled, TIMEOUT))
+        .orElse(completedFuture(LogEnds.getDefaultInstance()))
+        .exceptionally(_ -> LogEnds.getDefaultInstance())
+        .thenCompose(stored -> context.offload(() -> reports.status(shards, stored)));
   }
 
   /** It looks twice, since an override and the election after it can outlast one search. */

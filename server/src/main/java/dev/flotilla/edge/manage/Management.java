@@ -23,6 +23,7 @@ public final class Management {
   private final Databases databases;
   private final RestoreCalls restores;
   private final Fleet fleet;
+  private final RegionRestores regionRestores;
   private final Finder finder;
   private final Bills bills;
 
@@ -38,6 +39,7 @@ public final class Management {
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.fleet = new Fleet(context, reads, sequencer);
+    this.regionRestores = new RegionRestores(context, reads, sequencer);
     this.bills = new Bills(reads);
     this.finder = new Finder(reads);
     this.accounts = new Accounts(sequencer, reads);
@@ -97,6 +99,10 @@ public final class Management {
 
   public Finder finder() {
     return finder;
+  }
+
+  public RegionRestores regionRestores() {
+    return regionRestores;
   }
 
   public Fleet fleet() {

@@ -1,5 +1,9 @@
 package dev.flotilla.edge.manage;
 
+import java.util.stream.LongStream;
+import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.wire.backup.LogEnd;
+import dev.flotilla.wire.backup.LogEnds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -52,7 +56,26 @@ final class Reports {
         });
   }
 
-  FleetStatus status(List<Placement> placements) {
+  /** The logs whose backup no leader has reported on. */
+  List<Integer> unledLogs(List<Placement> placements) {
+    return Stream.concat(
+            sequencer().isEmpty() ? Stream.of(BackupCalls.CATALOG_LOG) : Stream.empty(),
+            placements.stream()
+                .map(Placement::getShard)
+                .filter(shard -> leader(replicas.getOrDefault(shard, Map.of())).isEmpty()))
+        .toList();
+  }
+
+  /** A node that can read the backup. */
+  Optional<String> backupReader() {
+    return inOrder()
+        .filter(report -> !report.getValue().getBackupPlace().isEmpty())
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** {@code stored} has what the store says of the {@link #unledLogs}, as far as that is known. */
+  FleetStatus status(List<Placement> placements, LogEnds stored) {
     Optional<String> sequencer = sequencer();
     List<NodeState> nodes = nodes();
     List<ShardState> shards = shards(placements);
@@ -71,7 +94,7 @@ final class Reports {
         sequencer.map(reports::get).<List<String>>map(NodeStatus::getChangesList).orElse(List.of()),
         quarantined(),
         warnings(),
-        obstacles.isEmpty() && splitBackup().isEmpty() ? backedUpAsOf() : null,
+        shards.isEmpty() || splitBackup().isPresent() ? null : backedUpAsOf(placements, stored),
         LoadSummary.of(reports.values()),
         sites(),
         nodes,
@@ -172,14 +195,15 @@ final class Reports {
                     .collect(Collectors.joining("; ")));
   }
 
-  /** Only leaders know, so it holds only while every shard and the catalog have one. */
-  private @Nullable String backedUpAsOf() {
-    long millis =
+  private @Nullable String backedUpAsOf(List<Placement> placements, LogEnds stored) {
+    LongStream led =
         reports.values().stream()
             .filter(it -> it.hasSequencerEpoch() || it.getReplicasCount() > 0)
-            .mapToLong(NodeStatus::getBackedUpAsOfMillis)
-            .min()
-            .orElse(0);
+            .mapToLong(NodeStatus::getBackedUpAsOfMillis);
+    LongStream unled =
+        unledLogs(placements).stream()
+            .mapToLong(log -> stored.getLogsOrDefault(log, LogEnd.getDefaultInstance()).getCompleteMillis());
+    long millis = LongStream.concat(led, unled).min().orElse(0);
     return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
   }
 

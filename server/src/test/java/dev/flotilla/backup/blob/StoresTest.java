@@ -1,5 +1,6 @@
 package dev.flotilla.backup.blob;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -53,7 +54,7 @@ class StoresTest {
 
   private static String placeAt(String endpoint) {
     var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), "id", "secret");
-    return new BackupSettings(null, bucket, 60L).place();
+    return new BackupSettings(null, bucket, 60L, Map.of()).place();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+import dev.flotilla.wire.backup.LogEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Topology;
@@ -129,6 +130,6 @@ class FleetStatusTest {
   }
 
   private static FleetStatus status(List<Placement> shards, Map<String, NodeStatus> reports) {
-    return new Reports(TOPOLOGY, reports).status(shards);
+    return new Reports(TOPOLOGY, reports).status(shards, LogEnds.getDefaultInstance());
   }
 }

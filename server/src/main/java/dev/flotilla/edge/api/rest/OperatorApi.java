@@ -37,6 +37,9 @@ public final class OperatorApi {
 
   record RestoreConsent(@Nullable Boolean acceptDataLoss, @Nullable Boolean acceptOlder) {}
 
+  record RegionConsent(String to, @Nullable Boolean acceptDataLoss) {}
+
+  private static final String RESTORE_RISK = "a restore loses the writes that the backup lacks";
   private static final String ACCOUNT = ADMIN + "/organizations/{org}";
   private static final Duration DEFAULT_HISTORY = Duration.ofDays(1);
   private static final Duration MAX_HISTORY = Duration.ofDays(3_650);
@@ -63,6 +66,10 @@ public final class OperatorApi {
         Endpoint.post(ADMIN + "/shards/{shard}/restore").with(Trait.SLOW),
         RestoreConsent.class,
         this::restore);
+    routes.forOperator(
+        Endpoint.post(ADMIN + "/regions/{region}/restore").with(Trait.SLOW),
+        RegionConsent.class,
+        this::restoreRegion);
     routes.forOperator(Endpoint.delete(ADMIN + "/quarantine/{id}").with(Trait.SLOW), this::release);
   }
 
@@ -128,7 +135,7 @@ public final class OperatorApi {
   private CompletableFuture<?> restore(ApiCall call, RestoreConsent body) {
     int shard =
         shardAtRisk(
-            call, body.acceptDataLoss(), "a restore loses the writes that the backup lacks");
+call, body.acceptDataLoss(), RESTORE_RISK);
     return management
         .fleet()
         .restore(shard, Boolean.TRUE.equals(body.acceptOlder()), call.deadline())
@@ -143,15 +150,27 @@ public final class OperatorApi {
                     loading.getAsOfMillis() == 0 ? null : Views.time(loading.getAsOfMillis())));
   }
 
+  private CompletableFuture<?> restoreRegion(ApiCall call, RegionConsent body) {
+    checkAccepted(body.acceptDataLoss(), RESTORE_RISK);
+    return management
+        .regionRestores()
+        .begin(call.get("region"), body.to(), call.deadline())
+        .thenApply(shards -> ApiJson.object().putPOJO("shards", List.copyOf(shards)));
+  }
+
   private static int shardAtRisk(ApiCall call, @Nullable Boolean accepted, String risk) {
     Integer shard = Ints.tryParse(call.get("shard"));
     if (shard == null) {
       throw Code.BAD_REQUEST.because("a shard is named by its number");
     }
+    checkAccepted(accepted, risk);
+    return shard;
+  }
+
+  private static void checkAccepted(@Nullable Boolean accepted, String risk) {
     if (!Boolean.TRUE.equals(accepted)) {
       throw Code.BAD_REQUEST.because(risk + "; to accept that, send \"accept_data_loss\": true");
     }
-    return shard;
   }
 
   private CompletableFuture<?> release(ApiCall call) {

@@ -1,0 +1,105 @@
+package dev.flotilla.backup.archive;
+
+import dev.flotilla.backup.blob.BlobStore;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where one shard has been backed up. A leader uploads to the place of its own region, so a shard
+ * that is led from another region begins an archive there.
+ *
+ * <p>Once that archive can be restored, the leader leaves a note in the main place, named {@code
+ * places/POINT-REGION}. The last note says where the latest state is, so a restore never needs a
+ * place that the shard has left. With no note, that is the main place.
+ */
+public record ShardPlaces(Backup backup, int shard) {
+  /** The region in a note that points to the main place. */
+  private static final String MAIN = "";
+
+  /** The point has the leader's position, and the time of the snapshot that it went on from. */
+  private record Note(BlobStore.Listed object) {
+    Point point() {
+      return Point.parse(object.name());
+    }
+
+    String region() {
+      return object.name().substring(point().name().length() + 1);
+    }
+  }
+
+  /** The archive that a leader in this region writes. */
+  public Archive forLeaderIn(String region) {
+    return archiveIn(placeOf(region));
+  }
+
+  /** The archives that may have the shard as it was at a time, the latest first. */
+  public List<Archive> asOf(long timeMillis) {
+    List<String> places =
+        Stream.concat(
+                notes().reversed().stream()
+                    .filter(note -> note.point().timeMillis() <= timeMillis)
+                    .map(Note::region),
+                Stream.of(MAIN))
+            .distinct()
+            .toList();
+    if (!isNamed(places.getFirst())) {
+      throw Code.CONFLICT.because(
+          "the backup of shard %s is in the place of the region %s, which the fleet file lacks"
+              .formatted(shard, places.getFirst()));
+    }
+    return places.stream().filter(this::isNamed).map(this::archiveIn).toList();
+  }
+
+  /** Sends restores to the archive of a leader in this region, which is at {@code point}. */
+  public void note(String region, Point point) {
+    List<Note> notes = notes();
+    if (!placeOf(region).equals(notes.isEmpty() ? MAIN : notes.getLast().region())) {
+      backup.store().put(folder(), point.name() + "-" + placeOf(region), new byte[0]);
+    }
+  }
+
+  /** Empties the places that the shard left longer ago than the retention, by both clocks. */
+  public void expire(long nowMillis) {
+    List<Note> notes = notes();
+    long retention = backup.retention().toMillis();
+    List<Note> old =
+        notes.stream()
+            .takeWhile(note -> nowMillis - note.point().timeMillis() >= retention)
+            .takeWhile(note ->
+                backup.catalog().lastWrittenMillis() - note.object().writtenMillis() >= retention)
+            .toList();
+    if (old.isEmpty()) {
+      return;
+    }
+    List<Note> over = old.subList(0, old.size() - 1);
+    List<String> needed = notes.stream().skip(over.size()).map(Note::region).toList();
+    Stream.concat(Stream.of(MAIN), over.stream().map(Note::region))
+        .filter(place -> isNamed(place) && !needed.contains(place))
+        .forEach(place -> archiveIn(place).eraseIfBefore(old.getLast().point()));
+    backup.store().delete(folder(), over.stream().map(note -> note.object().name()).toList());
+  }
+
+  private List<Note> notes() {
+    return backup.store().list(folder(), "").map(Note::new).toList();
+  }
+
+  private String folder() {
+    return archiveIn(MAIN).root() + "/places";
+  }
+
+  private String placeOf(String region) {
+    return backup.regions().containsKey(region) ? region : MAIN;
+  }
+
+  private boolean isNamed(String place) {
+    return place.equals(placeOf(place));
+  }
+
+  private Archive archiveIn(String place) {
+    return new Archive(
+        backup.regions().getOrDefault(place, backup.store()),
+        backup.fleet() + "/shard-" + shard,
+        "shard " + shard);
+  }
+}
