@@ -190,11 +190,14 @@ describe("the OpenAPI file", () => {
       const errors = Object.keys(operation.responses).filter((status) => /^4(?!09)/.test(status));
       // A restore succeeds only once a shard has lost its disks, as in the drills of the backup.
       const success = operation.operationId === "restoreShard" ? [] : ["200"];
+      // A region's restore needs a second region even to be refused: see region-restore.test.ts.
+      const outcomes =
+        operation.operationId === "restoreRegion"
+          ? []
+          : [...success, ...("409" in operation.responses ? ["409"] : [])];
       for (const status of [
         ...errors,
-        ...success,
-        ...("409" in operation.responses ? ["409"] : []),
-      ]) {
+...outcomes      ]) {
         await check(operation, status, await provoke(operation, status));
       }
     });

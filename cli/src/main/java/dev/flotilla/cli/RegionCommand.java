@@ -24,7 +24,11 @@ final class RegionCommand {
   void restore(
       @Parameters(paramLabel = "REGION", description = "None of its hosts may be running.")
           String region,
-      @Option(names = "--to", required = true, paramLabel = "REGION", description = "The region that takes its place.")
+      @Option(
+              names = "--to",
+              required = true,
+              paramLabel = "REGION",
+              description = "The region that takes its place.")
           String to,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
       @Mixin Target target)
@@ -37,7 +41,8 @@ final class RegionCommand {
             .at("regions", region, "restore")
             .post(ManagementClient.object().put("to", to).put("accept_data_loss", true));
     List<Integer> shards = begun.path("shards").valueStream().map(JsonNode::asInt).toList();
-    Collection<JsonNode> answers = new ShardRestores(target.admin(), /* acceptOlder= */ false).restore(shards);
+    Collection<JsonNode> answers =
+        new ShardRestores(target.admin(), /* acceptOlder= */ false).restore(shards);
     target.print(
         ManagementClient.object().putPOJO("shards", answers),
         "Restored %s shards in %s. `flotilla status` names what they have lost."

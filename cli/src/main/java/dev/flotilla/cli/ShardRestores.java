@@ -35,12 +35,16 @@ final class ShardRestores {
   Collection<JsonNode> restore(List<Integer> shards) throws InterruptedException {
     try (ProgressBar progress = new ProgressBar("Restoring")) {
       while (!restored.keySet().containsAll(shards)) {
-        shards.stream().filter(shard -> !restored.containsKey(shard)).forEach(shard -> step(shard, progress));
+        shards.stream()
+            .filter(shard -> !restored.containsKey(shard))
+            .forEach(shard -> step(shard, progress));
         progress.describe(
             "Restored %s of %s shards, and loaded %s of %s"
                 .formatted(
                     shards.stream().filter(restored::containsKey).count(),
-                    shards.size(), loaded("bytes"), loaded("total_bytes")));
+                    shards.size(),
+                    loaded("bytes"),
+                    loaded("total_bytes")));
         Thread.sleep(POLL);
       }
     }
@@ -75,8 +79,8 @@ final class ShardRestores {
       if (answer.path("done").asBoolean()) {
         restored.put(shard, answer);
         progress.say(
-            "Restored shard %s, whose last change was backed up at %s.".formatted(
-            shard, answer.path("as_of").asText()));
+            "Restored shard %s, whose last change was backed up at %s."
+                .formatted(shard, answer.path("as_of").asText()));
       }
     } catch (Reply.FailedException e) {
       // A host keeps a failure until it is asked, so the first may be that of an earlier run.

@@ -146,7 +146,9 @@ public final class Control {
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
     orders.serve(
         FleetCalls.OVERRIDE, (order, validity) -> active().placer.overrides.order(order, validity));
-    orders.serve(FleetCalls.REHOME, (order, validity) -> active().placer.lostRegions.rehome(order, validity));
+    orders.serve(
+        FleetCalls.REHOME,
+        (order, validity) -> active().placer.lostRegions.rehome(order, validity));
     context.network().serve(BackupCalls.FEED, (_, query) -> active().placer.overrides.feed(query));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);

@@ -1,6 +1,5 @@
 package dev.flotilla.node;
 
-import dev.flotilla.backup.restore.StoredEnds;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.restore.ShardLoads;
+import dev.flotilla.backup.restore.StoredEnds;
 import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;

@@ -1,12 +1,12 @@
 package dev.flotilla.protocol;
 
-import dev.flotilla.wire.backup.EndsQuery;
-import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.backup.EndsQuery;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
+import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.wire.backup.ShardFeed;
 
 /** The calls that restore a shard whose every copy is lost. */

@@ -1,13 +1,13 @@
 package dev.flotilla.protocol;
 
-import dev.flotilla.wire.control.RehomeRegion;
-import dev.flotilla.wire.control.Rehomed;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.control.Overridden;
 import dev.flotilla.wire.control.OverrideShard;
+import dev.flotilla.wire.control.RehomeRegion;
+import dev.flotilla.wire.control.Rehomed;
 import dev.flotilla.wire.placer.ClockReading;
 import dev.flotilla.wire.placer.DiskReport;
 import dev.flotilla.wire.placer.FleetNodes;

@@ -284,13 +284,15 @@ public record Archive(BlobStore store, String root, String title) {
 
   /**
    * Deletes all, if the archive ends before {@code successor}. Two places may be one store, and the
-   * archive is then the successor's own. Manifests go last, so that a second look finds what is left.
+   * archive is then the successor's own. Manifests go last, so that a second look finds what is
+   * left.
    */
   void eraseIfBefore(Point successor) {
     if (!snapshots().isEmpty()
         && listFromNewest().points().allMatch(it -> successor.isAfter(it.position()))) {
       for (String folder : List.of(PARTS, LOG, MARKS, SNAPSHOTS)) {
-        store.delete(root + folder, store.list(root + folder, "").map(BlobStore.Listed::name).toList());
+        store.delete(
+            root + folder, store.list(root + folder, "").map(BlobStore.Listed::name).toList());
       }
     }
   }

@@ -1,9 +1,9 @@
 package dev.flotilla.backup.archive;
 
-import java.util.Map;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure;
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * One fleet's backup: an {@link Archive} of its catalog, and one of each shard.

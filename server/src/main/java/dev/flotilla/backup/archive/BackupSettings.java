@@ -1,22 +1,18 @@
 package dev.flotilla.backup.archive;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.backup.blob.FolderStore;
 import dev.flotilla.backup.blob.MountPoint;
 import dev.flotilla.backup.blob.S3Bucket;
-import dev.flotilla.backup.blob.S3Store;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param regions the regions whose shards go to a place of their own
  */
 public record BackupSettings(
-    @Nullable String folder, @Nullable S3Bucket s3, Long retentionSeconds,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BackupPlace> regions) {
+    @Nullable String folder,
+    @Nullable S3Bucket s3,
+    Long retentionSeconds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BackupPlace> regions) {
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
   private static final Duration MIN_RETENTION = Duration.ofMinutes(1);
   private static final Duration MAX_RETENTION = Duration.ofDays(3_650);
@@ -48,7 +46,11 @@ public record BackupSettings(
   /** The same retention and regions as {@code earlier}, if there is one, in a folder. */
   public static BackupSettings inFolder(Path folder, @Nullable BackupSettings earlier) {
     long retention = earlier == null ? DEFAULT_RETENTION.toSeconds() : earlier.retentionSeconds;
-    return new BackupSettings(folder.toAbsolutePath().toString(), null, retention, earlier == null ? Map.of() : earlier.regions);
+    return new BackupSettings(
+        folder.toAbsolutePath().toString(),
+        null,
+        retention,
+        earlier == null ? Map.of() : earlier.regions);
   }
 
   /** Tells one set of places from another, and has no keys in it. */
@@ -74,7 +76,11 @@ public record BackupSettings(
    * The same, for its own nodes. A control node gives a file of its own: see {@link MountPoint}.
    */
   public Backup openForNode(String fleet, @Nullable Path note) {
-    return open(fleet, (root, suffix) -> new FolderStore(root,
-        new MountPoint(root.resolve(fleet), note == null ? null : Path.of(note + suffix))));
+    return open(
+        fleet,
+        (root, suffix) ->
+            new FolderStore(
+                root,
+                new MountPoint(root.resolve(fleet), note == null ? null : Path.of(note + suffix))));
   }
 }

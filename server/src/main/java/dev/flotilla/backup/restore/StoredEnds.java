@@ -40,9 +40,11 @@ public final class StoredEnds {
   public void start(NodeContext context) {
     context
         .network()
-        .serve(BackupCalls.ENDS, (_, query) ->
-            CompletableFuture.supplyAsync(() -> answer(query), THREADS)
-                .whenCompleteAsync((_, _) -> {}, context.loop()::execute));
+        .serve(
+            BackupCalls.ENDS,
+            (_, query) ->
+                CompletableFuture.supplyAsync(() -> answer(query), THREADS)
+                    .whenCompleteAsync((_, _) -> {}, context.loop()::execute));
   }
 
   private LogEnds answer(EndsQuery query) {

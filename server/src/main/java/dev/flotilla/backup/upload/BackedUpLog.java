@@ -1,9 +1,9 @@
 package dev.flotilla.backup.upload;
 
-import dev.flotilla.backup.archive.Point;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.TermHistory;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.shard.AgreedClock;

@@ -1,12 +1,12 @@
 package dev.flotilla.backup.upload;
 
-import dev.flotilla.backup.archive.Point;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.backup.archive.TermHistory;
 import dev.flotilla.fleet.NodeContext;

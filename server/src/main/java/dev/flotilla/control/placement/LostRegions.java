@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * Moves the shards and the pinned groups of a lost region to another, on an operator's order.
  *
  * <p>Each shard gets its new members and a new era in one entry, so the old members may never serve
- * it again. That entry opens an override. {@link Overrides} finishes it from a copy that was outside
- * the region, and a shard with no such copy waits to be restored from the backup.
+ * it again. That entry opens an override. {@link Overrides} finishes it from a copy that was
+ * outside the region, and a shard with no such copy waits to be restored from the backup.
  */
 public final class LostRegions {
   private static final Logger LOG = LoggerFactory.getLogger(LostRegions.class);
@@ -40,7 +40,11 @@ public final class LostRegions {
   private final Pins pins;
 
   LostRegions(
-      Epoch epoch, Sequencer sequencer, HostReports hostReports, Relocations relocations, Pins pins) {
+      Epoch epoch,
+      Sequencer sequencer,
+      HostReports hostReports,
+      Relocations relocations,
+      Pins pins) {
     this.epoch = epoch;
     this.sequencer = sequencer;
     this.hostReports = hostReports;
@@ -61,7 +65,8 @@ public final class LostRegions {
         .inOffice(CompletableFuture.allOf(Futures.all(surveys), hostReports.take()))
         .thenCompose(_ -> {
           validity.check();
-          return epoch.inOffice(decide(order, surveys.stream().map(CompletableFuture::join).toList()));
+          return epoch.inOffice(
+              decide(order, surveys.stream().map(CompletableFuture::join).toList()));
         })
         .thenCompose(_ -> epoch.inOffice(sequencer.publisher().announce()))
         .thenApply(_ -> unfinished(order.getRegion()));

@@ -7,7 +7,6 @@ import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.OrderReceiver.Validity;
-import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.backup.FeedQuery;
@@ -101,10 +100,12 @@ public final class Overrides {
   /** Takes an operator's order. */
   public CompletableFuture<Overridden> order(OverrideShard order, Validity validity) {
     validity.check();
-    return epoch.inOffice(steps.survey(placement(order.getShard())))
+    return epoch
+        .inOffice(steps.survey(placement(order.getShard())))
         .thenCompose(copies -> {
           if (!relocations.isLatest(copies.placement())) {
-            return epoch.inOffice(Futures.delay(epoch.context.loop(), PUBLISHING_PAUSE))
+            return epoch
+                .inOffice(Futures.delay(epoch.context.loop(), PUBLISHING_PAUSE))
                 .thenCompose(_ -> order(order, validity));
           }
           validity.check();
@@ -192,10 +193,7 @@ public final class Overrides {
 
   private CompletableFuture<Placement> foundAnew(Copies copies, boolean fromBackup) {
     Found founding = refounding.plan(copies, fromBackup);
-    PendingOverride accepted =
-        copies.consentToFounding()
-            .setFoundsEmpty(!fromBackup)
-            .build();
+    PendingOverride accepted = copies.consentToFounding().setFoundsEmpty(!fromBackup).build();
     return publish(copies, accepted)
         .thenApply(Entry::getPlacement)
         .thenCompose(decided -> {
@@ -207,8 +205,7 @@ public final class Overrides {
 
   private CompletableFuture<Entry> publish(Copies copies, PendingOverride accepted) {
     sequencer.checkAvailable();
-    Placement.Builder decided =
-        copies.inNextEra(accepted, epoch.context.loop().wallMillis());
+    Placement.Builder decided = copies.inNextEra(accepted, epoch.context.loop().wallMillis());
     // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.
     return epoch.inOffice(
         relocations
@@ -267,7 +264,8 @@ public final class Overrides {
     }
     track(
         attempts,
-        epoch.inOffice(survey.get())
+        epoch
+            .inOffice(survey.get())
             .thenCompose(copies ->
                 isNeeded.test(copies) && relocations.isLatest(placement)
                     ? goOnFromBest(copies, accepted)

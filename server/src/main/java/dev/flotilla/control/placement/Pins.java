@@ -1,13 +1,13 @@
 package dev.flotilla.control.placement;
 
-import com.google.common.collect.Lists;
-import dev.flotilla.wire.catalog.Group;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,7 +58,9 @@ public final class Pins {
   /** Whether some group is pinned to a site of the region. */
   boolean confine(String region) {
     if (sites == null) {
-      sites = HashMultiset.create(Lists.transform(epoch.log.map().accounts().pinnedGroups(), Group::getLocation));
+      sites =
+          HashMultiset.create(
+              Lists.transform(epoch.log.map().accounts().pinnedGroups(), Group::getLocation));
     }
     return sites.elementSet().stream().anyMatch(site -> regionOf(site).equals(region));
   }

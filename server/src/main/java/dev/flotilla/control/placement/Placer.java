@@ -53,7 +53,8 @@ public final class Placer {
             replicaRebalancer.relocations(),
             sightings,
             onFoundedEmpty);
-    this.lostRegions = new LostRegions(epoch, sequencer, hostReports, replicaRebalancer.relocations(), pins);
+    this.lostRegions =
+        new LostRegions(epoch, sequencer, hostReports, replicaRebalancer.relocations(), pins);
     this.databaseRebalancer =
         new DatabaseRebalancer(epoch, hostReports, policy, mover, this::homeSite);
     this.proximity = new Proximity(epoch, hostReports, policy, chooser, mover);

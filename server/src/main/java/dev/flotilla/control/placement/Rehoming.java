@@ -1,9 +1,9 @@
 package dev.flotilla.control.placement;
 
-import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.PendingOverride;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.RehomeRegion;
@@ -47,11 +47,13 @@ final class Rehoming {
   Placement.Builder place(Copies copies, long weight, long wallMillis) {
     String home = siteFor(copies.placement().getHomeSite());
     List<Node> members = new ArrayList<>();
-    copies.byNode().forEach((node, copy) -> {
-      if (!copy.getEmpty()) {
-        members.add(topology.node(node));
-      }
-    });
+    copies
+        .byNode()
+        .forEach((node, copy) -> {
+          if (!copy.getEmpty()) {
+            members.add(topology.node(node));
+          }
+        });
     if (members.stream().noneMatch(node -> node.site().equals(home))) {
       spread.leader(home).ifPresent(members::addFirst);
     }

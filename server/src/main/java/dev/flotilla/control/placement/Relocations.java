@@ -54,7 +54,8 @@ final class Relocations {
   }
 
   boolean isLatest(Placement placement) {
-    return mayBegin(placement.getShard()) && placement.equals(entry(placement.getShard()).getPlacement());
+    return mayBegin(placement.getShard())
+        && placement.equals(entry(placement.getShard()).getPlacement());
   }
 
   /** Begins a change, in place of any that is under way. It completes once that is published. */

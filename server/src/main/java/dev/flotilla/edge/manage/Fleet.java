@@ -1,7 +1,5 @@
 package dev.flotilla.edge.manage;
 
-import dev.flotilla.wire.backup.EndsQuery;
-import dev.flotilla.wire.backup.LogEnds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -22,8 +20,10 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
+import dev.flotilla.wire.backup.EndsQuery;
 import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
+import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.OverrideShard;
@@ -249,8 +249,9 @@ public final class Fleet {
     for (String member : members) {
       if (!answers.containsKey(member)) {
         throw Code.UNAVAILABLE.because(
-            member + " does not answer; start it, with an empty folder if its disk is lost,"
- + " or use `flotilla region restore` if its whole region is");
+            member
+                + " does not answer; start it, with an empty folder if its disk is lost,"
+                + " or use `flotilla region restore` if its whole region is");
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.flotilla.edge.manage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -21,7 +22,6 @@ import dev.flotilla.wire.control.RehomeRegion;
 import dev.flotilla.wire.control.Rehomed;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.status.NodeStatus;
-import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -101,11 +101,13 @@ public final class RegionRestores {
 
   private static void checkEnd(Placement shard, LogEnd end) {
     if (!end.getProblem().isEmpty()) {
-      throw refusal("shard %s cannot be restored: %s".formatted(shard.getShard(), end.getProblem()));
+      throw refusal(
+          "shard %s cannot be restored: %s".formatted(shard.getShard(), end.getProblem()));
     }
     if (end.getEra() < Shards.wholeSinceEra(shard)) {
       throw refusal(
-          "the backup of shard %s ends before its last override or restore".formatted(shard.getShard()));
+          "the backup of shard %s ends before its last override or restore"
+              .formatted(shard.getShard()));
     }
   }
 

@@ -1,9 +1,5 @@
 package dev.flotilla.edge.manage;
 
-import java.util.stream.LongStream;
-import dev.flotilla.protocol.BackupCalls;
-import dev.flotilla.wire.backup.LogEnd;
-import dev.flotilla.wire.backup.LogEnds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -15,6 +11,9 @@ import dev.flotilla.edge.manage.FleetStatus.SiteState;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.wire.backup.LogEnd;
+import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -202,7 +202,8 @@ final class Reports {
             .mapToLong(NodeStatus::getBackedUpAsOfMillis);
     LongStream unled =
         unledLogs(placements).stream()
-            .mapToLong(log -> stored.getLogsOrDefault(log, LogEnd.getDefaultInstance()).getCompleteMillis());
+            .mapToLong(log ->
+                stored.getLogsOrDefault(log, LogEnd.getDefaultInstance()).getCompleteMillis());
     long millis = LongStream.concat(led, unled).min().orElse(0);
     return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
   }

@@ -1,10 +1,10 @@
 package dev.flotilla.edge.manage;
 
-import dev.flotilla.wire.backup.LogEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.sim.Topologies;
+import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import java.util.List;

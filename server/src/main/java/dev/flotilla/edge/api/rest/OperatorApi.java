@@ -133,9 +133,7 @@ public final class OperatorApi {
   }
 
   private CompletableFuture<?> restore(ApiCall call, RestoreConsent body) {
-    int shard =
-        shardAtRisk(
-call, body.acceptDataLoss(), RESTORE_RISK);
+    int shard = shardAtRisk(call, body.acceptDataLoss(), RESTORE_RISK);
     return management
         .fleet()
         .restore(shard, Boolean.TRUE.equals(body.acceptOlder()), call.deadline())
