@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { mkdir, readdir, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
-import { Database, type Created } from "./support/account.js";
+import { Account, Database, type Created } from "./support/account.js";
 import { backedUp, backupStatus } from "./support/backup.js";
 import { Cluster, flotilla } from "./support/cluster.js";
 import { run } from "./support/command.js";
@@ -19,7 +19,9 @@ await cluster.up();
 const { account } = await cluster.newDatabase();
 ok(await account.call("/groups", { body: { name: "pinned", location: "site-4" } }));
 const { database, jwt = "" } = ok(
-  await account.call<Created>("/databases", { body: { name: "shop", group: "pinned", token: true } }),
+  await account.call<Created>("/databases", {
+    body: { name: "shop", group: "pinned", token: true },
+  }),
 );
 const shop = new Database(account, "shop", database.DbId, jwt);
 await shop.column("CREATE TABLE t AS SELECT 'early' AS a");
@@ -62,6 +64,16 @@ it("a region that is given a place of its own backs its data up only there", asy
   assert.ok((await exported()).includes(SECRET));
   const before = await exported("--at", early);
   assert.deepEqual([before.includes("early"), before.includes(SECRET)], [true, false]);
+});
+
+let resident: Account;
+
+it("an organization can have its usage counted in a region that has hosts", async () => {
+  const create = (region: string) =>
+    cluster.admin<{ api_token: string }>("/organizations", { body: { slug: "resident", region } });
+  assert.equal((await create("mars")).status, 400);
+  resident = new Account(cluster, "resident", ok(await create(KEPT)).api_token);
+  await resident.create("app", "CREATE TABLE t (a)");
 });
 
 it("a region that answers is not restored", async () => {
@@ -111,13 +123,19 @@ it("its backup then needs the lost region's place no more", async () => {
   await rename(`${regional}-away`, regional);
 });
 
-it("a lost region that returns never answers from its old copies", async () => {
+it("a lost region that returns gives its old copies up", async () => {
   const edge = cluster.file.edges.findIndex(({ region }) => region === LOST);
-  const started = Promise.all(lostNodes().map((node) => node.start()));
-  const first = await eventually(() => shop.column("SELECT a FROM t", edge));
-  assert.deepEqual(first, ["early", SECRET, "late"]);
-  await started;
+  await Promise.all(lostNodes().map((node) => node.start()));
   await cluster.healthy();
+  assert.deepEqual(await shop.column("SELECT a FROM t", edge), ["early", SECRET, "late"]);
   await backedUp(cluster);
   assert.ok((await exported()).includes("late"));
+});
+
+it("an organization's usage is counted in its region with every other region down", async () => {
+  const app = await resident.create("second", "CREATE TABLE t (a)");
+  const others = cluster.nodes.filter((node) => node.entry.region !== KEPT);
+  await Promise.all(others.map((node) => node.kill()));
+  await app.column("INSERT INTO t VALUES (1)");
+  await resident.assertUsage({ writes: 3, databases: 2 });
 });

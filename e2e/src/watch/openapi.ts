@@ -195,9 +195,7 @@ describe("the OpenAPI file", () => {
         operation.operationId === "restoreRegion"
           ? []
           : [...success, ...("409" in operation.responses ? ["409"] : [])];
-      for (const status of [
-        ...errors,
-...outcomes      ]) {
+      for (const status of [...errors, ...outcomes]) {
         await check(operation, status, await provoke(operation, status));
       }
     });

@@ -117,6 +117,7 @@ paths:
               required: [slug]
               properties:
                 slug: { type: string }
+                region: { type: string, description: The region in which its usage is counted. }
                 storage_limit_bytes: { type: integer }
                 history_seconds: { type: integer }
             example: { slug: globex, storage_limit_bytes: 1000000000 }

@@ -48,10 +48,18 @@ final class OrgCommand {
   void create(
       @Parameters(paramLabel = "SLUG", description = "Lower-case letters, digits and dashes.")
           String slug,
+      @Option(
+              names = "--region",
+              description = "Count its usage there, so that this needs no other region.")
+          @Nullable String region,
       @Mixin Settings settings,
       @Mixin Target target)
       throws IOException {
-    JsonNode created = target.admin().at("organizations").post(settings.toJson().put("slug", slug));
+    JsonNode created =
+        target
+            .admin()
+            .at("organizations")
+            .post(settings.toJson().put("slug", slug).put("region", region));
     String next =
         target.use(slug)
             ? "It is now the one in use; `flotilla token api` prints a token for it."

@@ -194,7 +194,7 @@ public final class Node {
       roles.host().ifPresent(it -> uploaders.addShards(it.replicas(), it.commitClock()));
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();
-      new StoredEnds(backup).start(context);
+      new StoredEnds(backup, threads).start(context);
       roles.describeWith(uploaders::describe);
       roles.describeWith(status -> status.setBackupPlace(fleet.requireBackup().place()));
     }

@@ -66,7 +66,7 @@ public final class AccountCommands {
         Account.newBuilder()
             .setId(sequencer.nextSequence())
             .setSlug(slug)
-            .setLedgerShard(chooser.ledger())
+            .setLedgerShard(chooser.ledger(create.getRegion()))
             .setApiTokens(withToken(ApiTokens.getDefaultInstance(), TokenLists.DEFAULT_NAME));
     if (create.hasStorageLimitBytes()) {
       account.setStorageLimitBytes(create.getStorageLimitBytes());

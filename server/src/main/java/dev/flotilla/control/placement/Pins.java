@@ -74,17 +74,15 @@ public final class Pins {
 
   /** The data shards that may take a database of a group that is pinned to {@code site}. */
   public List<Integer> shardsFor(String site) {
-    String region = regionOf(site);
     List<Placement> within =
-        epoch.log.map().placements().stream()
-            .filter(shard -> !Shards.isLedger(shard.getShard()))
-            .filter(shard ->
-                Stream.concat(
-                        shard.getMembersList().stream(), shard.getWantedMembersList().stream())
-                    .allMatch(host -> isIn(region, host)))
-            .toList();
+        shardsWithin(regionOf(site)).filter(shard -> !Shards.isLedger(shard.getShard())).toList();
     List<Placement> atHome = within.stream().filter(it -> it.getHomeSite().equals(site)).toList();
     return (atHome.isEmpty() ? within : atHome).stream().map(Placement::getShard).toList();
+  }
+
+  Stream<Placement> shardsWithin(String region) {
+    return epoch.log.map().placements().stream()
+        .filter(shard -> Shards.holders(shard).stream().allMatch(host -> isIn(region, host)));
   }
 
   private boolean isIn(String region, String host) {

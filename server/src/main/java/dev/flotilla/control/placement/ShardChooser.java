@@ -96,9 +96,18 @@ public final class ShardChooser {
     return shardsByPin.computeIfAbsent(pinned, pins::shardsFor);
   }
 
-  public int ledger() {
+  /** A ledger shard that lies wholly in {@code region}, unless that is empty. */
+  public int ledger(String region) {
     refresh();
-    return choose(List.of(ledgerShards), "no shard of the usage ledger has a leader");
+    List<Integer> allowed =
+        region.isEmpty()
+            ? ledgerShards
+            : pins.shardsWithin(region).map(Placement::getShard).filter(Shards::isLedger).toList();
+    if (allowed.isEmpty() && !ledgerShards.isEmpty()) {
+      throw Code.BAD_REQUEST.because(
+          "the region " + region + " has no shard of the usage ledger, which needs three hosts");
+    }
+    return choose(List.of(allowed), "no shard of the usage ledger has a leader");
   }
 
   private int choose(List<List<Integer>> tiers, String otherwise) {

@@ -19,7 +19,7 @@ import java.util.Map;
 /** Works out which shards the fleet lacks. */
 final class Shortage {
   private static final int DATA_SHARDS_PER_HOST = 4;
-  private static final int MAX_LEDGER_SHARDS = 8;
+  private static final int MIN_LEDGER_SHARDS = 8;
 
   record Wanted(Node leader, boolean ledger) {}
 
@@ -47,9 +47,11 @@ final class Shortage {
     Map<String, Collection<Node>> sites = Multimaps.index(hosts, Node::site).asMap();
     List<Wanted> wanted = new ArrayList<>();
     Multiset<String> lacking = HashMultiset.create();
+    ListMultimap<String, Node> regions = Multimaps.index(hosts, Node::region);
     for (Node host : regionsInTurn(hosts)) {
-      if (ledgerSites.size() < Math.min(MAX_LEDGER_SHARDS, sites.size())
-          && !ledgerSites.contains(host.site())) {
+      if (!ledgerSites.contains(host.site())
+          && (ledgerSites.size() < Math.min(MIN_LEDGER_SHARDS, sites.size())
+              || lacksLedger(regions.get(host.region()), ledgerSites))) {
         ledgerSites.add(host.site());
         wanted.add(new Wanted(host, true));
       }
@@ -63,6 +65,12 @@ final class Shortage {
       }
     }
     return wanted;
+  }
+
+  /** Each region that can hold a whole shard gets one, for the accounts that ask for it. */
+  private static boolean lacksLedger(List<Node> region, List<String> ledgerSites) {
+    return region.size() >= Shards.MEMBERS
+        && region.stream().noneMatch(host -> ledgerSites.contains(host.site()));
   }
 
   /** The first host of each region, then the second of each, and so on. */

@@ -29,7 +29,18 @@ public final class Accounts {
 
   public CompletableFuture<Account> create(
       String slug, OptionalLong storageLimitBytes, OptionalLong historySeconds, Deadline deadline) {
-    CreateAccount.Builder request = CreateAccount.newBuilder().setSlug(Names.check("slug", slug));
+    return create(slug, "", storageLimitBytes, historySeconds, deadline);
+  }
+
+  /** The account's usage is counted in {@code region}, unless that is empty. */
+  public CompletableFuture<Account> create(
+      String slug,
+      String region,
+      OptionalLong storageLimitBytes,
+      OptionalLong historySeconds,
+      Deadline deadline) {
+    CreateAccount.Builder request =
+        CreateAccount.newBuilder().setSlug(Names.check("slug", slug)).setRegion(region);
     if (slug.startsWith("-") || slug.contains("--")) {
       throw Code.BAD_REQUEST.because(
           "slug must not start with a dash or have two in a row, which host names use as a"

@@ -3,6 +3,7 @@ package dev.flotilla.edge.api.rest;
 import static dev.flotilla.edge.api.route.Routes.ADMIN;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorApi {
   record NewAccount(
       String slug,
+      @Nullable String region,
       Fields.@Nullable Count storageLimitBytes,
       Fields.@Nullable Count historySeconds) {}
 
@@ -79,6 +81,7 @@ public final class OperatorApi {
     return accounts
         .create(
             body.slug(),
+            Strings.nullToEmpty(body.region()),
             limit == null ? OptionalLong.empty() : OptionalLong.of(limit.value()),
             history == null ? OptionalLong.empty() : OptionalLong.of(checkHistory(history.value())),
             call.deadline())
