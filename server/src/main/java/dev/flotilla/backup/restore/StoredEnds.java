@@ -53,7 +53,7 @@ public final class StoredEnds {
                 LogEnds.newBuilder()
                     .putAllLogs(Maps.filterKeys(known, Set.copyOf(query.getLogsList())::contains))
                     .build(),
-            loop::execute);
+            loop);
   }
 
   private CompletableFuture<?> reading(int log) {

@@ -63,7 +63,7 @@ class StoresTest {
     BackupSettings settings = BackupSettings.inFolder(root, null);
     Path note = machine.resolve("note");
     Point point = new Point(Point.position(1, 1), 1);
-    Archive host = settings.openForNode("fleet", null).shard(1000);
+    Archive host = settings.openForNode("fleet", null).placesOf(1000).forLeaderIn("region");
     settings.openForNode("fleet", note).catalog().mark(point);
     host.mark(point);
 

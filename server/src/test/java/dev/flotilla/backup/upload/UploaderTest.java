@@ -596,7 +596,7 @@ class UploaderTest {
 
     @Override
     public Archive archiveIn(Backup backup) {
-      return backup.shard(1000);
+      return backup.placesOf(1000).forLeaderIn("region");
     }
 
     @Override

@@ -1,0 +1,81 @@
+package dev.flotilla.backup.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.flotilla.backup.MemoryBlobs;
+import dev.flotilla.wire.backup.Manifest;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ShardPlacesTest {
+  private static final Duration RETENTION = Duration.ofMinutes(1);
+
+  private final MemoryBlobs main = new MemoryBlobs();
+  private final MemoryBlobs europe = new MemoryBlobs();
+  private final MemoryBlobs asia = new MemoryBlobs();
+  private final Backup backup =
+      new Backup(
+          main, Map.of("eu-west", europe, "eu-east", europe, "asia", asia), "fleet", RETENTION);
+  private final ShardPlaces places = backup.placesOf(1000);
+
+  @Test
+  void aRestoreFollowsTheLatestLeaderAndNeedsNoOtherPlace() {
+    lead("america", 1);
+    assertThat(backup.shard(1000).store()).isSameAs(main);
+
+    lead("asia", 3);
+    lead("eu-west", 2);
+    europe.isDown = true;
+
+    assertThat(backup.shard(1000).latest().end().term()).isEqualTo(3);
+  }
+
+  @Test
+  void aPlaceThatIsNoLongerNamedIsNotTakenForAbsent() {
+    lead("america", 1);
+    lead("asia", 2);
+
+    assertThatThrownBy(() -> new Backup(main, "fleet", RETENTION).shard(1000))
+        .hasMessageContaining("the region asia");
+  }
+
+  @Test
+  void aPlaceThatWasLeftIsEmptiedOnceBothClocksHavePassedTheRetention() {
+    lead("america", 1);
+    lead("eu-west", 2);
+    lead("asia", 3);
+
+    expire(RETENTION.toMillis(), RETENTION.toMillis() - 1);
+    expire(RETENTION.toMillis() - 1, RETENTION.toMillis());
+    assertThat(europe.objects).isNotEmpty();
+
+    expire(RETENTION.toMillis(), RETENTION.toMillis());
+    assertThat(europe.objects).isEmpty();
+    assertThat(main.names("shard-1000/snapshots")).isEmpty();
+    assertThat(backup.shard(1000).latest().end().term()).isEqualTo(3);
+  }
+
+  @Test
+  void twoRegionsMayShareAStore() {
+    lead("eu-west", 1);
+    lead("eu-east", 2);
+
+    expire(RETENTION.toMillis(), RETENTION.toMillis());
+
+    assertThat(backup.shard(1000).latest().end().term()).isEqualTo(2);
+  }
+
+  private void lead(String region, long term) {
+    Point point = new Point(Point.position(term, term), 0);
+    places.forLeaderIn(region).put(point, Manifest.getDefaultInstance());
+    places.note(region, point);
+  }
+
+  private void expire(long fleetMillis, long storeMillis) {
+    main.nowMillis = storeMillis;
+    backup.catalog().mark(new Point(Point.position(1, 1), fleetMillis));
+    places.expire(fleetMillis);
+  }
+}
