@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { chromium, type Locator, type Page } from "playwright-core";
+import { chromium, type Browser, type Locator, type Page } from "playwright-core";
 import type { Cluster } from "./cluster.js";
 
 const FLAGS = ["--disable-gpu", "--disable-quic", "--disable-sync"];
@@ -15,6 +15,10 @@ function findChromium(): string {
   return path;
 }
 
+export function launchBrowser(): Promise<Browser> {
+  return chromium.launch({ executablePath: findChromium(), args: FLAGS });
+}
+
 /**
  * Runs `use` on the console's first page, in headless Chromium. It fails if a script throws, if the
  * page's policy blocks anything, or if anything is asked of another host. `use` may move the page to
@@ -24,7 +28,7 @@ export async function inConsole(
   cluster: Cluster,
   use: (page: Page, follow: (link: Locator) => Promise<void>) => Promise<void>,
 ) {
-  const browser = await chromium.launch({ executablePath: findChromium(), args: FLAGS });
+  const browser = await launchBrowser();
   try {
     const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
     const faults: string[] = [];

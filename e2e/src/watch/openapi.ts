@@ -107,7 +107,10 @@ async function check(operation: (typeof operations)[number], status: string, cha
     headers: { authorization: `Bearer ${changes.token ?? (await tokenOf(acme, operation))}` },
     body: changes.body ?? (typeof example === "string" ? example : JSON.stringify(example)),
   });
-  const text = await response.text();
+  const type = response.headers.get("content-type")?.split(";")[0] ?? "";
+  // A stream of events has no end.
+  const text =
+    type === "text/event-stream" ? String(await response.body?.cancel()) : await response.text();
   assert.equal(
     String(response.status),
     status,
@@ -115,7 +118,7 @@ async function check(operation: (typeof operations)[number], status: string, cha
   );
 
   const described = operation.responses[status]?.content;
-  const type = response.headers.get("content-type")?.split(";")[0] ?? "";
+
   assert.ok(described ? type in described : text === "", `${status} has the type "${type}"`);
   const schema = described?.[type]?.schema;
   if (schema) {

@@ -1639,6 +1639,66 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /db/{org}/{name}/changes:
+    get:
+      operationId: changes
+      summary: Hear which tables change
+      description: Server-sent events. `change` has `tables`, `reset` means that any table may have changed, and `error` ends the stream.
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - name: tables
+          in: query
+          description: Names with commas between them. The default is every table that the token may read.
+          schema: { type: string }
+        - name: Last-Event-ID
+          in: header
+          description: The id to go on from.
+          schema: { type: string }
+        - name: auth_token
+          in: query
+          description: The token, for a client that can set no header.
+          schema: { type: string }
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { text/event-stream: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/beta/listen:
+    get:
+      operationId: listen
+      summary: Hear how many of a table's rows each commit changes
+      description: Server-sent events, as sqld's. `changes` has the counts `insert`, `update` and `delete`, without those that are 0.
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - name: table
+          in: query
+          description: The table.
+          schema: { type: string }
+          required: true
+          example: orders
+        - name: action
+          in: query
+          description: Only the commits that do one of these.
+          schema: { type: array, items: { enum: [insert, update, delete] } }
+        - name: auth_token
+          in: query
+          description: The token, for a client that can set no header.
+          schema: { type: string }
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { text/event-stream: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /db/{org}/{name}/v2:
     get:
       operationId: probeV2

@@ -29,7 +29,7 @@ class ArchitectureTest {
       List.of(
           List.of("wire", "runtime"),
           List.of("limits", "storage", "transport"),
-          List.of("fleet", "protocol"),
+          List.of("change", "fleet", "protocol"),
           List.of("raft", "sqlite", "sql", "pages", "catalog"),
           List.of("shard"),
           List.of("job", "routing", "usage"),
@@ -42,6 +42,7 @@ class ArchitectureTest {
   /** The code that the simulator runs, and that must therefore replay from a seed. */
   private static final List<String> PROTOCOL =
       List.of(
+          "change",
           "fleet",
           "protocol",
           "raft",
@@ -121,7 +122,13 @@ class ArchitectureTest {
             List.of("host.state"),
             List.of("host.leader"),
             List.of(
-                "host.move", "host.copy", "host.history", "host.dedup", "host.disk", "host.read"),
+                "host.move",
+                "host.copy",
+                "host.history",
+                "host.dedup",
+                "host.disk",
+                "host.read",
+                "host.live"),
             List.of("host.services"),
             List.of("host.usage"),
             List.of("host.query"),
@@ -145,7 +152,7 @@ class ArchitectureTest {
 
   @Test
   void apiIsLayered() {
-    checkOrder("edge.api", "route", "hrana", "rest");
+    checkOrder("edge.api", "route", "hrana", "live", "rest");
   }
 
   /** The roles of Raft are public only for its own packages. */

@@ -16,7 +16,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "db",
     description = "Manage databases.",
-    subcommands = {ImportCommand.class, ExportCommand.class, MoveCommand.class},
+    subcommands = {
+      ImportCommand.class,
+      ExportCommand.class,
+      ChangesCommand.class,
+      MoveCommand.class
+    },
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla db create shop",

@@ -2,6 +2,7 @@ package dev.flotilla.edge;
 
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.live.Subscriptions;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
@@ -22,6 +23,7 @@ public final class Edge {
   private final Tokens tokens;
   private final Locator locator;
   private final Queries queries;
+  private final Subscriptions subscriptions;
   private final Management management;
 
   public Edge(
@@ -40,6 +42,7 @@ public final class Edge {
     this.settings = settings;
     this.shards = shards;
     this.queries = new Queries(tokens, locator, accounts, new Deliveries(context, shards, port));
+    this.subscriptions = new Subscriptions(context, queries, shards, locator);
     this.management =
         new Management(
             context,
@@ -71,6 +74,10 @@ public final class Edge {
 
   public Queries queries() {
     return queries;
+  }
+
+  public Subscriptions subscriptions() {
+    return subscriptions;
   }
 
   public Management management() {

@@ -297,6 +297,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       leadership.restrictions.onWritten(account, commit.command().size());
       leadership.moves.outgoing.onCommit(commit);
       leadership.hot.onCommit(commit);
+      leadership.feeds.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
     }
   }
@@ -319,6 +320,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   public void onDeleted(ObjectRecord last) {
     if (leadership != null) {
       leadership.onDeleted(last);
+    }
+  }
+
+  @Override
+  public void onDeparting(long sequence) {
+    if (leadership != null) {
+      leadership.feeds.onRecordChanged(sequence);
     }
   }
 

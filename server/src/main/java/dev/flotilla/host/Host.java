@@ -26,6 +26,7 @@ import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.pages.Volumes;
+import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.MoveCalls;
@@ -269,6 +270,9 @@ public final class Host {
                   leader.onReadsOfCopy(from, report);
                   return completedFuture(Empty.getDefaultInstance());
                 }));
+    network.serve(
+        ChangeCalls.AWAIT,
+        (_, asked) -> leader(asked.getRoute().getShard(), asked.getEra()).feeds.await(asked));
     network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,

@@ -7,6 +7,7 @@ import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.Api;
 import dev.flotilla.edge.api.hrana.TransferApi;
+import dev.flotilla.edge.api.live.LiveApi;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
@@ -49,7 +50,9 @@ final class ClientLoops {
     ConnectionLimit connectionLimit = new ConnectionLimit(edge.context().metrics());
     for (int i = 0; i < loops.size(); i++) {
       ClientLoop clientLoop = clientLoops.get(i);
-      Service service = new TransferApi(api.at(clientLoop), edge, clientLoop, transfers);
+      Service service =
+          new TransferApi(
+              new LiveApi(api.at(clientLoop), edge, clientLoop), edge, clientLoop, transfers);
       servers.put(loops.get(i), new HttpServer(clientLoop.context(), service, connectionLimit));
     }
     this.acceptor = loops.getFirst();

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
@@ -83,6 +84,11 @@ public final class DatabaseObject {
   /** Its last stored version. For any thread. */
   public DatabaseView view() {
     return new StoredView(database);
+  }
+
+  /** Ask it while the commit of that version is being applied. */
+  public TableChanges tablesChangedBy(long version) {
+    return database.pages.tablesChangedBy(version);
   }
 
   /**

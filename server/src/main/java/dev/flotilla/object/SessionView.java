@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.Header;
@@ -256,6 +257,16 @@ final class SessionView implements Backing {
     committedBytes += commit.version().weightBytes;
     latest = commit.version();
     beginRead();
+  }
+
+  @Override
+  public boolean hasListeners() {
+    return database.shard.hasListeners(database.record.getRoute().getSequence());
+  }
+
+  @Override
+  public void afterCommit(TableChanges tables) {
+    latest.tables = tables;
   }
 
   private List<WriteKey> keysOfCommit() {

@@ -29,6 +29,9 @@ public interface ShardPort {
   /** Whether a stored commit of the database has this idempotency key. */
   boolean hasReceipt(long sequence, String key);
 
+  /** Whether an edge listens to the database's commits. For any thread. */
+  boolean hasListeners(long sequence);
+
   /** Whether {@link #confirmLeadership} would complete at once. For any thread. */
   boolean leadsAlone();
 

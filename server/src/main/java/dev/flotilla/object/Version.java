@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.Page;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.pages.Revision;
@@ -45,6 +46,9 @@ final class Version {
 
   /** The start of page 1, once somebody has read it. */
   volatile byte @Nullable [] header;
+
+  /** What its commit has changed. */
+  volatile TableChanges tables = TableChanges.UNKNOWN;
 
   /** Null once the store has them, and so all earlier ones too. */
   volatile @Nullable Changes changes;

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.sql.connection.SchemaMemo;
@@ -45,6 +46,17 @@ final class WorkingCopy {
   /** The newest commit that is on a majority's disks. No answer that has left saw a later one. */
   Version stored() {
     return stored;
+  }
+
+  /** For a commit that is not {@linkplain #markStored marked as stored} yet. */
+  TableChanges tablesChangedBy(long number) {
+    Version version = head;
+    for (Version.Changes at = version.changes;
+        at != null && version.number > number;
+        at = version.changes) {
+      version = at.previous();
+    }
+    return version.number == number ? version.tables : TableChanges.UNKNOWN;
   }
 
   long newContentId() {

@@ -3,6 +3,7 @@ package dev.flotilla.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -21,14 +22,18 @@ import java.util.concurrent.CompletableFuture;
  * leader. It fails as a direct call does: {@code UNREACHABLE} only if neither leg was sent.
  */
 public final class Detours {
-  /** What a query needs, from finding its database to settling it, and what a create waits for. */
+  /**
+   * What a query needs, from finding its database to settling it, and what a create or a listener
+   * waits for.
+   */
   private static final List<Method<?, ?>> METHODS =
       List.of(
           ShardCalls.QUERY,
           ShardCalls.SETTLE,
           ShardCalls.DESCRIBE,
           ShardCalls.FIND_BY_NAME,
-          ShardCalls.AWAIT_ENTRY);
+          ShardCalls.AWAIT_ENTRY,
+          ChangeCalls.AWAIT);
 
   private Detours() {}
 

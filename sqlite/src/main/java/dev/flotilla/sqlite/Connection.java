@@ -107,6 +107,7 @@ public final class Connection implements AutoCloseable {
   private final Supervisor supervisor;
   private final OpenFiles files = new OpenFiles();
   private final RowCounts rowCounts = new RowCounts();
+  private final RowsByTable rowsByTable = new RowsByTable();
   private final CostlyFunctions costlyFunctions;
   private final RollbackDetector rollbackDetector;
   private final RowUpdate rowUpdate;
@@ -606,6 +607,10 @@ public final class Connection implements AutoCloseable {
 
   public RowCounts rowCounts() {
     return rowCounts;
+  }
+
+  public RowsByTable rowsByTable() {
+    return rowsByTable;
   }
 
   /** The error of a step that has just given {@link Statement.Step#BUSY}. */

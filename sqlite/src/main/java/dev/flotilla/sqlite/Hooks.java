@@ -66,6 +66,9 @@ final class Hooks {
     Connection connection = CallingThread.caller();
     Action action = Action.of(code);
     connection.rowCounts().add(action, inMain);
+    if (inMain) {
+      connection.rowsByTable().add(action, table);
+    }
     if (action == Action.UPDATE) {
       connection.rowUpdate().showToSupervisor(inMain, table);
     }

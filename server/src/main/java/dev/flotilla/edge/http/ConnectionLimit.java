@@ -7,12 +7,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The connections of all of an edge's servers, and how many there may be. Thread-safe. */
 public final class ConnectionLimit {
   private static final int MAX_CONNECTIONS = 20_000;
+  private static final int MAX_ENDLESS = 40_000;
 
   private final int capacity = Math.min(MAX_CONNECTIONS, Descriptors.percent(40));
+
+  /** With those whose response is endless. Where descriptors are few, both kinds share them. */
+  private final int totalCapacity = Descriptors.percent(70);
+
   private final AtomicInteger connections = new AtomicInteger();
+  private final AtomicInteger endless = new AtomicInteger();
 
   public ConnectionLimit(MeterRegistry metrics) {
     metrics.gauge("flotilla.edge.connections", connections);
+  }
+
+  /** How many responses may be {@linkplain Response#endless endless} at once. */
+  public static int endlessCapacity() {
+    return Math.min(MAX_ENDLESS, Descriptors.percent(60));
   }
 
   int capacity() {
@@ -21,7 +32,11 @@ public final class ConnectionLimit {
 
   /** Negative when there are too many. */
   int room() {
-    return capacity - connections.get();
+    return Math.min(capacity + endless.get(), totalCapacity) - connections.get();
+  }
+
+  void addEndless(int change) {
+    endless.addAndGet(change);
   }
 
   void add(int change) {

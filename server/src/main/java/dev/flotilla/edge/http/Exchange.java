@@ -292,7 +292,7 @@ final class Exchange {
     } else if (response.rest() != null && !HttpUtil.isContentLengthSet(response.head())) {
       markEndOfStream(response);
     }
-    keepAlive &= !server.isStopping();
+    keepAlive &= !server.isStopping() && !response.isEndless();
     HttpUtil.setKeepAlive(response.head().headers(), request.version(), keepAlive);
     ResponseWriter.send(server.service().budget(), connection, response, request.wantsBody())
         .whenComplete((_, thrown) -> {

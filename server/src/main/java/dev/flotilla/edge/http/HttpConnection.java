@@ -80,6 +80,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
   private @Nullable HangUpProbe probe;
 
   private boolean resetOnClose;
+  private boolean endless;
   private Occupant occupant = this;
 
   HttpConnection(HttpServer server, Channel channel, boolean admitted) {
@@ -145,7 +146,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
 
   @Override
   public void onStopping(StopPhase phase) {
-    if (phase == StopPhase.CUT_OFF && !isBusy()) {
+    if (endless || (phase == StopPhase.CUT_OFF && !isBusy())) {
       close();
     }
   }
@@ -228,6 +229,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
       probe = null;
     }
     channel.write(bytes, channel.voidPromise());
+  }
+
+  /**
+   * The response is {@linkplain Response#endless endless}, so it may not be writing when the end
+   * comes.
+   */
+  void beginEndless(Runnable onClosed) {
+    endless = true;
+    server.connectionLimit().addEndless(1);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          server.connectionLimit().addEndless(-1);
+          onClosed.run();
+        });
+    resume();
   }
 
   /** Leaves the channel to another protocol, whose handshake needs Netty's codec. */
@@ -418,7 +435,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
   }
 
   private void onInputEnded(boolean wantsBytes) {
-    if (wantsBytes) {
+    if (wantsBytes || endless) {
       refuseAtOnce();
       if (current != null) {
         current.sendDeferred();

@@ -40,6 +40,7 @@ public final class HttpServer {
 
   private final Pulse pulse;
   private final HttpConnections connections;
+  private final ConnectionLimit connectionLimit;
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
 
   // What the connections take turns to use, so that it stays in the processor's cache.
@@ -59,6 +60,7 @@ public final class HttpServer {
     this.pulse = new Pulse(context.loop());
     this.log = new RequestLog(context);
 
+    this.connectionLimit = connectionLimit;
     this.connections = new HttpConnections(context, service.budget(), connectionLimit);
   }
 
@@ -107,6 +109,10 @@ public final class HttpServer {
           occupants.forEach(it -> it.onStopping(phase));
           return occupants.stream().noneMatch(kind);
         });
+  }
+
+  ConnectionLimit connectionLimit() {
+    return connectionLimit;
   }
 
   boolean isStopping() {

@@ -40,6 +40,7 @@ public final class Response {
 
   private @Nullable Pieces rest;
   private @Nullable Upgrade upgrade;
+  private boolean endless;
   private String errorMessage = "";
 
   private Response(int status, byte[] body, @Nullable Pieces rest) {
@@ -93,6 +94,17 @@ public final class Response {
    */
   public static Response streamed(String contentType, byte[] start, Pieces rest) {
     return new Response(200, start, rest).with(HttpHeaderNames.CONTENT_TYPE, contentType);
+  }
+
+  /**
+   * A stream that lasts until its client hangs up or the server stops. Its connection then no
+   * longer counts among the others, so the caller keeps to {@link ConnectionLimit#endlessCapacity}.
+   */
+  public static Response endless(String contentType, byte[] start, Pieces rest) {
+    Response response = streamed(contentType, start, rest);
+    response.endless = true;
+    // The second header keeps nginx from holding pieces back.
+    return response.with(HttpHeaderNames.CACHE_CONTROL, "no-store").with("X-Accel-Buffering", "no");
   }
 
   public static Response upgrade(Upgrade upgrade) {
@@ -166,6 +178,10 @@ public final class Response {
 
   @Nullable Pieces rest() {
     return rest;
+  }
+
+  boolean isEndless() {
+    return endless;
   }
 
   @Nullable Upgrade upgrade() {

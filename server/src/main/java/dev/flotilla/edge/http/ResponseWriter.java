@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class ResponseWriter {
       reply.write(response.body());
     } else {
       reply.write(blocks, response.tenant());
+    }
+    if (response.isEndless()) {
+      connection.beginEndless(() -> reply.sent.completeExceptionally(new ClosedChannelException()));
     }
     return rest == null ? reply.sent : reply.sent.whenComplete((_, _) -> rest.close());
   }

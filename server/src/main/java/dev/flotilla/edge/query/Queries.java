@@ -218,7 +218,7 @@ public final class Queries {
   }
 
   /** An object knows when its own tokens are rotated, but neither of its group's nor of expiry. */
-  private CompletableFuture<Void> checkToken(Access access) {
+  public CompletableFuture<Void> checkToken(Access access) {
     try {
       access.checkCurrent();
     } catch (Failure expired) {

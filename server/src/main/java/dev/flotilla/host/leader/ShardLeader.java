@@ -64,6 +64,9 @@ public interface ShardLeader {
 
   DatabaseObject objectAt(Route route);
 
+  /** See {@link dev.flotilla.raft.driver.Replica#wholeSinceEra}. */
+  long wholeSinceEra();
+
   /** Completes once a hand-over that is under way would keep these streams too. It never fails. */
   CompletableFuture<Void> addToHandOver(Route route, List<IdleStream> streams);
 

@@ -15,6 +15,7 @@ import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.DateLog;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.live.CommitFeeds;
 import dev.flotilla.host.move.Moves;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.services.Restrictions;
@@ -90,6 +91,7 @@ public final class Leadership implements ShardPort, ShardLeader {
   public final SlowStatements slowStatements;
 
   public final HotDatabases hot;
+  public final CommitFeeds feeds;
 
   private final Services services;
   private final Shard shard;
@@ -140,6 +142,7 @@ public final class Leadership implements ShardPort, ShardLeader {
             services.awake().writerMark);
     this.hot =
         new HotDatabases(services.context(), this, this::openObject, services.hotReadsPerSecond());
+    this.feeds = new CommitFeeds(services.context().loop(), this);
     this.descriptions = new Descriptions(services.context().name(), this, hot);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake, moves);
@@ -178,6 +181,16 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public Optional<DatabaseObject> awake(long sequence) {
     return Optional.ofNullable(awake.get(sequence));
+  }
+
+  @Override
+  public long wholeSinceEra() {
+    return shard.replica().wholeSinceEra();
+  }
+
+  @Override
+  public boolean hasListeners(long sequence) {
+    return feeds.hasListeners(sequence);
   }
 
   @Override
@@ -226,6 +239,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     deduplicator.tick();
     moves.tick();
     load.tick();
+    feeds.tick();
   }
 
   public void end(Failure cause) {
@@ -237,6 +251,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     moves.stop();
     uploads.restores.stop();
     handoff.stop();
+    feeds.stop();
   }
 
   /** Counts a copy's reads like this leader's own. Their database may have been deleted since. */
@@ -282,6 +297,7 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   public void onChanged(Database database) {
+    feeds.onRecordChanged(database.getRoute().getSequence());
     DatabaseObject object = awake.get(database.getRoute().getSequence());
     if (object != null) {
       object.reconfigure(database, Grants::checkRead);
@@ -290,6 +306,7 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   public void onDeleted(ObjectRecord last) {
     billing.onDeleted(last);
+    feeds.onRecordChanged(sequenceOf(last));
     if (ObjectRecords.isFrozen(last)) {
       hot.onMovedAway(sequenceOf(last), last.getDeparture().getDestination());
     }

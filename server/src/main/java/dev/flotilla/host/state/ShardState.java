@@ -56,6 +56,9 @@ public final class ShardState {
     /** Rows that were read of a database have been logged after its record went. */
     default void onLateReads(long sequence, long rows) {}
 
+    /** A move is about to take a step, such as freezing the database here. */
+    default void onDeparting(long sequence) {}
+
     default void onArrivalStarted(ObjectRecord expected) {}
 
     default void onArrivalEnded(long sequence) {}
@@ -296,7 +299,10 @@ public final class ShardState {
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), command.getJobsList(), batch);
       case DROP_TEMPLATE ->
           records.get(command.getDropTemplate()).ifPresent(copy -> drop(index, copy, batch));
-      case DEPART -> moves.depart(index, command.getDepart(), batch);
+      case DEPART -> {
+        moves.depart(index, command.getDepart(), batch);
+        listener.onDeparting(command.getDepart().getSource().getSequence());
+      }
       case UNDO_DEPARTURE -> moves.undoDeparture(index, command.getUndoDeparture(), batch);
       case EXPECT -> moves.expect(command.getExpect(), batch);
       case UNPACK -> moves.unpack(index, command.getUnpack(), batch);

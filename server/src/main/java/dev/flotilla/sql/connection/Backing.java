@@ -1,5 +1,6 @@
 package dev.flotilla.sql.connection;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.Page;
 import dev.flotilla.sql.resource.DiskUser;
 import dev.flotilla.sql.resource.Restriction;
@@ -79,6 +80,14 @@ public interface Backing extends DiskUser {
    * @param schemaChanged it changed something that a connection remembers
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
+
+  /** Whether somebody is to be told which rows each commit changes. */
+  default boolean hasListeners() {
+    return false;
+  }
+
+  /** Says which tables the last commit has changed. */
+  default void afterCommit(TableChanges tables) {}
 
   /** What the pipeline's writes are to be noted under. See {@code Session.writeKeys}. */
   default @Nullable WriteKey writeKey() {

@@ -8,6 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.Comparators;
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sql.connection.ConnectionPool.Bucket;
 import dev.flotilla.sql.resource.SqlFailure;
@@ -105,7 +106,7 @@ final class DatabaseFile implements VfsFile {
   public boolean lock(Access wanted) {
     if (sealed) {
       // One statement commits again and again, as PRAGMA optimize does.
-      publish(0);
+      publish(0, TableChanges.UNKNOWN);
     }
     if (!reading) {
       backing.beginRead();
@@ -257,13 +258,17 @@ final class DatabaseFile implements VfsFile {
     if (staged.isEmpty()) {
       return false;
     }
-    if (backing.pageCount() == 0 || !Header.sameSettings(backing.header(), header())) {
+    if (changesSettings()) {
       return true;
     }
     Schema schema = bucketOf(backing, shared).schema;
     return !schema.isPlain()
         && IntStream.iterate(staged.after(0), it -> it != StagedPages.NONE, staged::after)
             .anyMatch(schema.isRemembered());
+  }
+
+  private boolean changesSettings() {
+    return backing.pageCount() == 0 || !Header.sameSettings(backing.header(), header());
   }
 
   /** Call it before the whole transaction is rolled back, which no limit may then stop. */
@@ -286,23 +291,30 @@ final class DatabaseFile implements VfsFile {
   /**
    * Ends a statement: hands over what it committed, and gives up the locks that it has done with.
    */
-  void settle(long rowsWritten) {
+  void settle(long rowsWritten, TableChanges tables) {
     try {
       if (sealed) {
-        publish(rowsWritten);
+        publish(rowsWritten, tables);
       }
     } finally {
       releaseUnwantedLocks();
     }
   }
 
-  private void publish(long rowsWritten) {
+  boolean hasListeners() {
+    return backing.hasListeners();
+  }
+
+  private void publish(long rowsWritten, TableChanges tables) {
     sealed = false;
     boolean wasSuspect = cacheIsSuspect;
     cacheIsSuspect |= !staged.isEmpty();
     strayed |= changesSchema;
     if (rowsWritten > 0 || changesContent()) {
+      RedefinedTables redefined =
+          changesSchema && changesSettings() ? new RedefinedTables(backing) : null;
       backing.commit(staged, pageCount, rowsWritten, changesSchema);
+      backing.afterCommit(redefined == null ? tables : tables.plus(redefined.afterCommit()));
       if (changesSchema) {
         seenSchema = backing.schema();
       }

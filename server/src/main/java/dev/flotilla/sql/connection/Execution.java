@@ -3,6 +3,7 @@ package dev.flotilla.sql.connection;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_BUSY_SNAPSHOT;
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.sandbox.Traits;
@@ -42,6 +43,7 @@ final class Execution {
   private boolean counts;
   private boolean hooked;
   private boolean waiting;
+  private boolean succeeded;
   private boolean watched;
   private boolean adopting;
   private boolean releasesWrites;
@@ -76,6 +78,7 @@ final class Execution {
     lastChanges = statement.writes() ? connection.changes() : 0;
     waiting = false;
     watched = false;
+    succeeded = false;
     adopted = false;
     releasesWrites = statement.kind() == Kind.RELEASE && connection.isWriting();
   }
@@ -130,7 +133,8 @@ final class Execution {
     boolean finished = false;
     try {
       boolean checks = prepared().writes() && storedColumns.beforeWriting(prepared());
-      if (counts || checks) {
+      connection.rowsByTable().restart(prepared().kind().changesRows() && file.hasListeners());
+      if (counts || checks || connection.rowsByTable().isOn()) {
         hookRows();
       }
       finished = attempt(terms);
@@ -144,6 +148,7 @@ final class Execution {
       }
     }
     waiting = !finished;
+    succeeded = finished;
     if (waiting && file.snapshotWasStale() && file.holdsSnapshot()) {
       throw SQLITE_BUSY_SNAPSHOT.because(
           "database is locked: another stream has committed since this transaction first read;"
@@ -295,6 +300,7 @@ final class Execution {
     } finally {
       adopting = false;
       seen.clear();
+      connection.rowsByTable().restart(connection.rowsByTable().isOn());
     }
     adopted = true;
     lastChanges = connection.changes();
@@ -416,8 +422,27 @@ final class Execution {
         traits.createsTableOrIndex() || (traits.mayInsert() && seen.inserted() > seen.deleted());
     Change change = adds ? Change.ADDS : Change.WRITES;
     return traits.kind() == Kind.DELETE || traits.kind() == Kind.DROP
-        ? new Effect(rows, Change.DELETES, triggersDidMoreThanDelete(traits) ? change : Change.NONE)
-        : new Effect(rows, change, Change.NONE);
+        ? new Effect(
+            rows,
+            Change.DELETES,
+            triggersDidMoreThanDelete(traits) ? change : Change.NONE,
+            changedTables(traits))
+        : new Effect(rows, change, Change.NONE, changedTables(traits));
+  }
+
+  /**
+   * Rows are counted by table only while somebody listens. Until then, this errs on the high side.
+   */
+  private TableChanges changedTables(Traits traits) {
+    if (!connection.rowsByTable().isOn()) {
+      return traits.writtenTables().possible();
+    }
+    long all = connection.totalChanges() - changesBefore;
+    // SQLite does not count the rows of a trigger's statement that stopped halfway.
+    boolean inDoubt = !succeeded || (all > 0 && traits.mayUseVirtualTable());
+    return traits
+        .writtenTables()
+        .actual(connection.rowsByTable(), connection.changes(), all, inDoubt);
   }
 
   /** A virtual table may keep a new row in memory, where it is not counted. */

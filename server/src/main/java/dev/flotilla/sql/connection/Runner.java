@@ -2,6 +2,7 @@ package dev.flotilla.sql.connection;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.TRANSACTION_LOST;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.sql.connection.ConnectionPool.Bucket;
 import dev.flotilla.sql.resource.NeedsWorker;
@@ -602,7 +603,8 @@ public final class Runner {
     long rowsWritten = sandbox.terms().isUpkeep() ? Backing.UPKEEP : tally.total().rowsWritten();
     boolean hasEnded = connection.isAutocommit();
     try {
-      file.settle(rowsWritten);
+      file.settle(
+          rowsWritten, sandbox.terms().isUpkeep() ? TableChanges.UNKNOWN : tally.total().tables());
     } catch (RuntimeException e) {
       // SQLite takes the commit for made.
       freshness.onRolledBack();

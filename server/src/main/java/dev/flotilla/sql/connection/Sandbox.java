@@ -191,6 +191,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       // SQLite may be compiling the statement again, for tables that nobody has checked.
       checkSchemaIsAsSeen();
     }
+    if (running != null) {
+      guard.noteWhileRunning(running.prepared().traits(), action, subject, schema);
+    }
     return guard.authorize(action, subject, detail, schema);
   }
 

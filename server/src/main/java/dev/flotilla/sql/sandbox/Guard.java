@@ -133,6 +133,9 @@ public final class Guard {
         if (compiling != null && (virtualTables.contains(table) || BUILT_IN.contains(table))) {
           compiling.useVirtualTable();
         }
+        if (compiling != null && action != Action.READ) {
+          compiling.writtenTables().add(action, subject, schema);
+        }
         // Every temporary table, view and trigger begins as such a row.
         if (action == Action.INSERT && table.equals("sqlite_temp_master")) {
           tieStream();
@@ -168,6 +171,20 @@ public final class Guard {
       case TRANSACTION, SAVEPOINT, TRIGGERED_WRITE, OTHER -> {}
     }
     return true;
+  }
+
+  /**
+   * Notes an action that was authorized while a statement ran. SQLite may have compiled the
+   * statement again, with more cascades than it had.
+   */
+  public void noteWhileRunning(Traits running, Action action, String subject, String schema) {
+    if (action == Action.ATTACH) {
+      running.writtenTables().onVacuum();
+    } else if ((action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE)
+        && running.kind() != Traits.Kind.DEFINE
+        && !TableNames.isShadow(Ascii.toLowerCase(subject), virtualTables::contains)) {
+      running.writtenTables().add(action, subject, schema);
+    }
   }
 
   /** Views can multiply a short statement's reads, and this memory counts against no limit. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What the names and the root pages of a main database stand for. Names are in lower case. */
 public final class TableNames {
@@ -69,7 +70,7 @@ public final class TableNames {
     if (SCHEMA_TABLES.contains(name)) {
       return Role.SCHEMA;
     }
-    return name.startsWith("sqlite_") || isShadow(name)
+    return name.startsWith("sqlite_") || isShadow(name, owner -> roles.get(owner) == Role.VIRTUAL)
         ? Role.INTERNAL
         : roles.getOrDefault(name, Role.UNDEFINED);
   }
@@ -78,11 +79,16 @@ public final class TableNames {
     return withTriggers.contains(table);
   }
 
-  private boolean isShadow(String name) {
+  /** Whether SQLite, a virtual table or we keep it, and not the tenant. */
+  public boolean isInternal(Definition definition) {
+    return roleOf(Ascii.toLowerCase(definition.name())) == Role.INTERNAL;
+  }
+
+  static boolean isShadow(String name, Predicate<String> isVirtual) {
     int end = name.lastIndexOf('_');
     return end >= 0
         && SHADOWS.contains(name.substring(end + 1))
-        && roles.get(name.substring(0, end)) == Role.VIRTUAL;
+        && isVirtual.test(name.substring(0, end));
   }
 
   /** The table that has this b-tree, as its own or as an index. */

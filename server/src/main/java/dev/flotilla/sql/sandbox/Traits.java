@@ -47,6 +47,7 @@ public final class Traits {
   }
 
   private final BiPredicate<String, String> unindexes;
+  private final WrittenTables writtenTables = new WrittenTables();
   private String trigger = "";
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
@@ -264,6 +265,10 @@ public final class Traits {
   /** SQL to run in place of the statement, if any. */
   public @Nullable String substitute() {
     return substitute;
+  }
+
+  public WrittenTables writtenTables() {
+    return writtenTables;
   }
 
   public Kind kind() {

@@ -2,6 +2,7 @@ package dev.flotilla.sql.sandbox;
 
 import static com.google.common.collect.Comparators.max;
 
+import dev.flotilla.change.TableChanges;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.ArrayList;
@@ -20,16 +21,23 @@ public final class TransactionTally {
    * @param own what they did themselves, and the triggers of all but DELETE and DROP
    * @param ofDeletes what the triggers of a DELETE or DROP did, if more than delete
    */
-  public record Effect(long rowsWritten, Change own, Change ofDeletes) {
+  public record Effect(long rowsWritten, Change own, Change ofDeletes, TableChanges tables) {
     public static final Effect NONE = new Effect(0, Change.NONE, Change.NONE);
     public static final Effect FAILED = new Effect(0, Change.FAILED, Change.NONE);
 
     /** Enough to split a page at each level of a dozen indexes. */
     static final int PAGES_FOR_ANY_DELETE = 64;
 
+    public Effect(long rowsWritten, Change own, Change ofDeletes) {
+      this(rowsWritten, own, ofDeletes, TableChanges.NONE);
+    }
+
     public Effect plus(Effect other) {
       return new Effect(
-          rowsWritten + other.rowsWritten, max(own, other.own), max(ofDeletes, other.ofDeletes));
+          rowsWritten + other.rowsWritten,
+          max(own, other.own),
+          max(ofDeletes, other.ofDeletes),
+          tables.plus(other.tables));
     }
 
     /** A delete that frees pages is let through, whatever its triggers note down. */

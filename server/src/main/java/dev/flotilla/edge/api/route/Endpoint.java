@@ -3,6 +3,7 @@ package dev.flotilla.edge.api.route;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.HashMap;
@@ -16,9 +17,14 @@ import java.util.Set;
  *
  * @param pattern the path's segments, where {@code {name}} matches any one
  * @param parameters the query parameters that it honours
+ * @param repeatable those of them that may be given more than once
  */
 public record Endpoint(
-    String method, List<String> pattern, List<String> parameters, Set<Trait> traits) {
+    String method,
+    List<String> pattern,
+    List<String> parameters,
+    Set<String> repeatable,
+    Set<Trait> traits) {
   /** How a call differs from the usual. */
   public enum Trait {
     /**
@@ -53,7 +59,11 @@ public record Endpoint(
 
   private static Endpoint of(String method, String path) {
     return new Endpoint(
-        method, Splitter.on('/').omitEmptyStrings().splitToList(path), List.of(), Set.of());
+        method,
+        Splitter.on('/').omitEmptyStrings().splitToList(path),
+        List.of(),
+        Set.of(),
+        Set.of());
   }
 
   public Endpoint taking(String... more) {
@@ -61,7 +71,14 @@ public record Endpoint(
         method,
         pattern,
         ImmutableList.<String>builder().addAll(parameters).add(more).build(),
+        repeatable,
         traits);
+  }
+
+  public Endpoint takingMany(String parameter) {
+    return new Endpoint(
+            method, pattern, parameters, Sets.union(repeatable, Set.of(parameter)), traits)
+        .taking(parameter);
   }
 
   public Endpoint with(Trait... more) {
@@ -69,6 +86,7 @@ public record Endpoint(
         method,
         pattern,
         parameters,
+        repeatable,
         ImmutableSet.<Trait>builder().addAll(traits).add(more).build());
   }
 
@@ -77,7 +95,7 @@ public record Endpoint(
   }
 
   /** The segments that stand for the placeholders, if {@code path} is this call's. */
-  Optional<Map<String, String>> match(List<String> path) {
+  public Optional<Map<String, String>> match(List<String> path) {
     if (path.size() != pattern.size()) {
       return Optional.empty();
     }
@@ -101,7 +119,7 @@ public record Endpoint(
           if (!parameters.contains(name)) {
             throw Refusals.unsupported("parameter", name, parameters);
           }
-          if (values.size() > 1) {
+          if (values.size() > 1 && !repeatable.contains(name)) {
             throw Code.BAD_REQUEST.because("the parameter \"" + name + "\" is given twice");
           }
         });

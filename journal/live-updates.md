@@ -1,0 +1,33 @@
+# Live updates
+
+## The problem
+
+A chat with 100 open tabs made 1,964 queries to see five messages, because polling was the only way. Listeners had to miss no commit, and a database with none had to pay next to nothing.
+
+## Which tables did a commit change?
+
+| Option | Verdict |
+|---|---|
+| SQLite's update hook, as sqld does | It misses `WITHOUT ROWID` tables, virtual tables and a `DELETE` with no `WHERE`. |
+| The pre-update hook alone | It sees `WITHOUT ROWID`. But SQLite turns the truncating `DELETE` off only if the hook is set while it compiles, and our compiled statements are shared among databases. |
+| Map the commit's pages to b-trees | It would catch everything, restores too. But it needs a walk of the whole file for each database that gets a listener, and gives no counts for `/beta/listen`. Not built. |
+| The authorizer's list alone | It is free and complete, but too wide: deleting a parent with no children names the child table. |
+| The authorizer's list, narrowed by the hook | Chosen. |
+
+The list is computed once for a compiled statement, and travels in the transaction's tally, so savepoints undo it for free. It is kept even with no listener, so a transaction that began before the first listener came still names its tables.
+With listeners, the hook counts rows by table. If those counts do not add up to SQLite's own total, something went past the hook, and the whole list is reported.
+A first version of that rule compared plain totals. A `REPLACE`, which the hook sees and SQLite does not count, could then hide a trigger's truncation of one row. `CommitNoticesTest` has the case.
+
+Changes of the schema are found by comparing `sqlite_schema` before and after, because the authorizer does not give a renamed table's new name.
+A commit that says nothing about its tables, such as a restore, counts as "any table". So a new way to commit fails safe.
+
+## From the leader to the edges
+
+Putting the tables into each log entry would let a new leader go on with no `reset`. But every database would pay bytes on three disks for it. So the notices live in the leader's memory, and a gap means "query again".
+
+The edge polls with a call that waits, and the leader does not push. The call names the last commit that the edge has, so there is no registration to lose, and the existing search for leaders and moved databases serves unchanged.
+The price is that a commit made while an answer is on its way waits for the next call: up to one more round trip, for a far edge under steady writes.
+
+An id is a version and a hash of the database's id, the shard's last override and the commit's time. A Raft stamp would be exact without any clock, but does not survive a move, and each move would have cost every embedded replica a whole download.
+
+We first built a second stage that held notices back until read regions had the commit. Read regions then came to be told before the log, so it was deleted before it landed.

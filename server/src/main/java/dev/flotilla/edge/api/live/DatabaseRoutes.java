@@ -1,0 +1,74 @@
+package dev.flotilla.edge.api.live;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.api.route.Endpoint;
+import dev.flotilla.edge.api.route.Routes;
+import dev.flotilla.edge.api.route.Urls;
+import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.edge.http.Service.Handler;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Address;
+import dev.flotilla.edge.query.Queries;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A table of calls that lie below a database's URL, and take a token that can query it. */
+final class DatabaseRoutes {
+  /** One request, with the segments that stand for its endpoint's placeholders. */
+  record Asked(RequestHead request, Access access, Map<String, String> placeholders) {}
+
+  /** A browser's {@code EventSource} can set no header, so some calls take the token like this. */
+  static final String TOKEN_PARAMETER = "auth_token";
+
+  /** The segments of {@code /db/{org}/{name}}. With fewer, a call's name could be a database's. */
+  private static final int BASE_SEGMENTS = 3;
+
+  private final Urls urls;
+  private final Queries queries;
+  private final Map<Endpoint, Function<Asked, Handler>> calls = new LinkedHashMap<>();
+
+  DatabaseRoutes(Edge edge) {
+    this.urls = new Urls(edge.settings());
+    this.queries = edge.queries();
+  }
+
+  void add(Endpoint endpoint, Function<Asked, Handler> serve) {
+    calls.put(endpoint, serve);
+  }
+
+  /** Empty if the path is not one of these calls'. */
+  Optional<Handler> accept(RequestHead request) {
+    List<String> path = request.path();
+    int base = path.size() > BASE_SEGMENTS && path.getFirst().equals("db") ? BASE_SEGMENTS : 0;
+    List<String> rest = path.subList(base, path.size());
+    List<Endpoint> matching =
+        calls.keySet().stream().filter(it -> it.match(rest).isPresent()).toList();
+    if (matching.isEmpty()) {
+      return Optional.empty();
+    }
+    return urls.parse(request, path.subList(0, base))
+        .map(address ->
+            matching.stream()
+                .filter(endpoint -> endpoint.method().equals(request.method()))
+                .findFirst()
+                .map(endpoint -> serve(endpoint, request, address, rest))
+                .orElseGet(() -> Routes.wrongMethod(request, matching.getFirst().method())));
+  }
+
+  private Handler serve(
+      Endpoint endpoint, RequestHead request, Address address, List<String> path) {
+    String token = request.bearerToken();
+    if (token.isEmpty() && endpoint.parameters().contains(TOKEN_PARAMETER)) {
+      token = request.parameter(TOKEN_PARAMETER).orElse("");
+    }
+    Access access = queries.authorize(token, address);
+    endpoint.check(request);
+    return requireNonNull(calls.get(endpoint))
+        .apply(new Asked(request, access, endpoint.match(path).orElseThrow()));
+  }
+}

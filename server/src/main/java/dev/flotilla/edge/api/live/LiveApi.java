@@ -1,0 +1,43 @@
+package dev.flotilla.edge.api.live;
+
+import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.Head;
+import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.http.Service.Handler;
+import dev.flotilla.edge.http.Shortcut;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the URLs by which clients follow a database to the rest, for one client loop. */
+public final class LiveApi implements Service {
+  private final Service rest;
+  private final DatabaseRoutes routes;
+
+  public LiveApi(Service rest, Edge edge, ClientLoop clientLoop) {
+    this.rest = rest;
+    this.routes = new DatabaseRoutes(edge);
+    new ChangesApi(edge.subscriptions(), clientLoop.bridge()).addTo(routes);
+  }
+
+  @Override
+  public Handler accept(RequestHead request) {
+    return routes.accept(request).orElseGet(() -> rest.accept(request));
+  }
+
+  @Override
+  public @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
+    return rest.shortcut(head, responder);
+  }
+
+  @Override
+  public @Nullable Refuser refuser(RequestHead request) {
+    return rest.refuser(request);
+  }
+
+  @Override
+  public Budget budget() {
+    return rest.budget();
+  }
+}

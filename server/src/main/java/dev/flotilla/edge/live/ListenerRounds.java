@@ -1,0 +1,84 @@
+package dev.flotilla.edge.live;
+
+import com.google.common.collect.ImmutableMap;
+import dev.flotilla.edge.http.ConnectionLimit;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * All of an edge's listeners. It keeps each account to its share of them, and visits each once a
+ * second, a part of them at a time so that no query waits for all.
+ */
+final class ListenerRounds {
+  private static final int PARTS = 50;
+  private static final Duration STEP = Duration.ofSeconds(1).dividedBy(PARTS);
+
+  /** Proxies close a stream that is silent for long. */
+  private static final int KEEP_ALIVE_ROUNDS = 15;
+
+  private final Loop loop;
+
+  private final FairPool places =
+      new FairPool(ConnectionLimit.endlessCapacity(), FairShare.THREE_QUARTERS);
+
+  /** Each listener, with the round in which it came. */
+  private final List<Map<CommitListener, Long>> parts =
+      Stream.<Map<CommitListener, Long>>generate(LinkedHashMap::new).limit(PARTS).toList();
+
+  private long added;
+  private long steps;
+  private boolean running;
+
+  ListenerRounds(NodeContext context) {
+    this.loop = context.loop();
+
+    context.metrics().gauge("flotilla.edge.listeners", places, FairPool::totalDrawn);
+  }
+
+  void checkRoomFor(Access access) {
+    if (!places.hasRoomFor(access.grant().getAccount())) {
+      throw Code.OVERLOADED.because("this edge has too many listeners");
+    }
+  }
+
+  void add(CommitListener listener) {
+    long account = listener.access.grant().getAccount();
+    Map<CommitListener, Long> part = parts.get((int) (added++ % PARTS));
+    places.overdraw(account, 1);
+    part.put(listener, steps / PARTS);
+    listener.whenClosed(() -> {
+      part.remove(listener);
+      places.giveBack(account, 1);
+    });
+    if (!running) {
+      running = true;
+      loop.schedule(STEP, this::step);
+    }
+  }
+
+  private void step() {
+    long round = steps / PARTS;
+    ImmutableMap.copyOf(parts.get((int) (steps++ % PARTS)))
+        .forEach((listener, firstRound) -> visit(listener, round - firstRound));
+    running = places.totalDrawn() > 0;
+    if (running) {
+      loop.schedule(STEP, this::step);
+    }
+  }
+
+  private void visit(CommitListener listener, long ageRounds) {
+    listener.checkToken();
+    if (ageRounds % KEEP_ALIVE_ROUNDS == KEEP_ALIVE_ROUNDS - 1) {
+      listener.wake();
+    }
+  }
+}

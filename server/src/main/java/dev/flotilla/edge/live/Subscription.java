@@ -1,0 +1,116 @@
+package dev.flotilla.edge.live;
+
+import dev.flotilla.change.NoticeLog;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.change.AwaitCommits;
+import dev.flotilla.wire.change.NewCommits;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Follows one database's commits for all of an edge's listeners. One call at a time waits at the
+ * leader, and names the last commit that has come, so a lost call or a new leader loses nothing
+ * unnoticed.
+ */
+final class Subscription {
+  /** A quiet database costs one call in about this time. */
+  private static final int WAIT_MILLIS = 15_000;
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+
+  /** After this long with no leader in reach, its listeners had better try another edge. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  final NoticeLog log;
+
+  private final NodeContext context;
+  private final Function<AwaitCommits.Builder, CompletableFuture<NewCommits>> leader;
+  private final Runnable onEnded;
+
+  private final Set<CommitListener> listeners = new LinkedHashSet<>();
+  private Database database;
+
+  Subscription(
+      NodeContext context,
+      NewCommits first,
+      Function<AwaitCommits.Builder, CompletableFuture<NewCommits>> leader,
+      Runnable onEnded) {
+    this.context = context;
+    this.leader = leader;
+    this.onEnded = onEnded;
+    this.database = first.getDatabase();
+    this.log = new NoticeLog(first.getAfter());
+    append(first);
+    context.loop().execute(() -> ask(OptionalLong.empty()));
+  }
+
+  void add(CommitListener listener) {
+    listeners.add(listener);
+    listener.whenClosed(() -> listeners.remove(listener));
+  }
+
+  private void ask(OptionalLong failingSinceNanos) {
+    if (listeners.isEmpty()) {
+      onEnded.run();
+      return;
+    }
+    AwaitCommits.Builder request =
+        AwaitCommits.newBuilder()
+            .setAfter(log.end())
+            .setKnown(database)
+            .setWaitMillis(
+                failingSinceNanos.isPresent()
+                    ? 0
+                    : context.random().nextInt(WAIT_MILLIS / 2, WAIT_MILLIS * 3 / 2));
+    Futures.on(
+        context.loop(),
+        leader.apply(request),
+        this::onAnswer,
+        failure -> onFailure(failure, failingSinceNanos.orElse(context.loop().nanoTime())));
+  }
+
+  private void onAnswer(NewCommits news) {
+    boolean hasGap = !news.getAfter().equals(log.end());
+    boolean isReconfigured = !news.getDatabase().equals(database);
+    if (hasGap) {
+      log.restartAt(news.getAfter());
+    }
+    database = news.getDatabase();
+    append(news);
+    ask(OptionalLong.empty());
+    for (CommitListener listener : List.copyOf(listeners)) {
+      if (isReconfigured) {
+        listener.checkAgainst(database);
+      }
+      if (hasGap) {
+        listener.onGap();
+      }
+      listener.wakeIfBehind();
+    }
+  }
+
+  private void append(NewCommits news) {
+    long now = context.loop().nanoTime();
+    news.getCommitsList().forEach(notice -> log.add(notice, now));
+    log.trim(now);
+  }
+
+  private void onFailure(Failure failure, long sinceNanos) {
+    boolean mayPass = failure.code().httpStatus() >= 500 || failure.code() == Code.OVERLOADED;
+    if (mayPass && context.loop().nanoTime() - sinceNanos < PATIENCE.toNanos()) {
+      context.loop().schedule(RETRY_PAUSE, () -> ask(OptionalLong.of(sinceNanos)));
+    } else {
+      onEnded.run();
+      List.copyOf(listeners).forEach(listener -> listener.fail(failure));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.flotilla.host.live;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.change.ContentIds;
+import dev.flotilla.change.TableChanges;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.change.AwaitCommits;
+import dev.flotilla.wire.change.NewCommits;
+import dev.flotilla.wire.host.ObjectRecord;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells edges of the commits of the databases that they listen to, for one term. It wakes no
+ * database. While nobody listens, it costs a commit one look at an empty map.
+ */
+public final class CommitFeeds {
+
+  private final Loop loop;
+  private final ShardLeader leader;
+
+  /** By sequence number. Other threads only look for keys. */
+  private final Map<Long, CommitFeed> feeds = new ConcurrentHashMap<>();
+
+  public CommitFeeds(Loop loop, ShardLeader leader) {
+    this.loop = loop;
+    this.leader = leader;
+  }
+
+  /** For any thread. */
+  public boolean hasListeners(long sequence) {
+    return find(sequence) != null;
+  }
+
+  /** See {@link dev.flotilla.protocol.ChangeCalls#AWAIT}. */
+  public CompletableFuture<NewCommits> await(AwaitCommits request) {
+    if (!request.hasKnown()) {
+      return leader.readLatest(() -> answer(request));
+    }
+    // A commit is true whoever tells of it, so only a refusal needs the true leader.
+    return completedFuture(request)
+        .thenCompose(this::answerOnNews)
+        .exceptionallyCompose(leader::refuse);
+  }
+
+  /** Call it with every commit that is applied, whoever made it. */
+  public void onCommit(CommitEntry commit) {
+    CommitFeed feed = find(commit.layer());
+    if (feed == null || commit.hasMore()) {
+      return;
+    }
+    // A restore or an upload commits while the database sleeps.
+    TableChanges tables =
+        leader
+            .awake(commit.layer())
+            .map(object -> object.tablesChangedBy(commit.version()))
+            .orElse(TableChanges.UNKNOWN);
+    feed.add(
+        tables.toNotice(
+            ContentIds.of(
+                feed.route, leader.wholeSinceEra(), commit.version(), commit.timeMillis())));
+  }
+
+  /** The database's record is about to change, or to go. */
+  public void onRecordChanged(long sequence) {
+    CommitFeed feed = find(sequence);
+    if (feed != null) {
+      loop.execute(feed::wake);
+    }
+  }
+
+  public void tick() {
+    feeds.values().removeIf(CommitFeed::isAbandoned);
+    feeds.values().forEach(CommitFeed::trim);
+  }
+
+  /** The term has ended, so the calls that wait are sent on to the next leader. */
+  public void stop() {
+    feeds.values().forEach(CommitFeed::wake);
+  }
+
+  private CompletableFuture<NewCommits> answerOnNews(AwaitCommits request) {
+    NewCommits now = answer(request);
+    if (now.getCommitsCount() > 0
+        || !now.getAfter().equals(request.getAfter())
+        || !now.getDatabase().equals(request.getKnown())) {
+      return completedFuture(now);
+    }
+    return requireNonNull(find(request.getRoute().getSequence()))
+        .awaitNews(Duration.ofMillis(request.getWaitMillis()))
+        .thenApply(_ -> answer(request));
+  }
+
+  private NewCommits answer(AwaitCommits request) {
+    leader.checkLeading();
+    ObjectRecord record = leader.state().records.require(request.getRoute());
+    return feedOf(record).since(request.getAfter()).setDatabase(record.getDatabase()).build();
+  }
+
+  private CommitFeed feedOf(ObjectRecord record) {
+    Route route = record.getDatabase().getRoute();
+    return feeds.computeIfAbsent(
+        route.getSequence(),
+        _ ->
+            new CommitFeed(
+                loop,
+                route,
+                ContentIds.of(route, leader.wholeSinceEra(), record.getVolume().getHead())));
+  }
+
+  private @Nullable CommitFeed find(long sequence) {
+    return feeds.isEmpty() ? null : feeds.get(sequence);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.flotilla.sql.connection;
+
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.flotilla.change.TableChanges;
+import dev.flotilla.sql.sandbox.TableNames;
+import dev.flotilla.sql.schema.Definition;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the tables and views that a commit creates, alters or drops, whatever statement did it. */
+final class RedefinedTables {
+  private final Backing backing;
+  private final @Nullable Set<Definition> before;
+
+  /** Make it before the commit. It reads nothing unless somebody listens to the database. */
+  RedefinedTables(Backing backing) {
+    this.backing = backing;
+    this.before = backing.hasListeners() ? read(backing) : null;
+  }
+
+  TableChanges afterCommit() {
+    Set<Definition> after = before == null ? null : read(backing);
+    if (before == null || after == null) {
+      return TableChanges.UNKNOWN;
+    }
+    return TableChanges.named(
+        Sets.symmetricDifference(before, after).stream().map(Definition::name).distinct().toList());
+  }
+
+  /** Null if the schema cannot be read now, which must not fail a commit that SQLite has made. */
+  private static @Nullable ImmutableSet<Definition> read(Backing backing) {
+    List<Definition> all;
+    try {
+      all = SchemaReader.definitions(backing);
+    } catch (RuntimeException _) {
+      return null;
+    }
+    TableNames names = new TableNames(all);
+    return all.stream()
+        .filter(it -> it.type().equals("table") || it.type().equals("view"))
+        .filter(it -> !names.isInternal(it))
+        .collect(toImmutableSet());
+  }
+}
