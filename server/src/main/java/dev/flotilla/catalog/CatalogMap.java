@@ -210,7 +210,7 @@ public final class CatalogMap {
     if (!entry.getRequestKey().isEmpty() && entry.getSequence() > horizon.getExpired()) {
       batch.put(space, CatalogKeys.request(entry.getRequestKey()), value);
     }
-    publishedAccounts.forget(entry);
+    publishedAccounts.onPublished(entry);
     remember(entry);
   }
 

@@ -1,5 +1,7 @@
 package dev.flotilla.catalog;
 
+import java.util.Collection;
+import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.wire.catalog.Entry;
@@ -8,14 +10,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accounts and their groups without the tail. Every edge asks about each of its busy accounts once
- * a second, so the answers are kept until an entry changes them.
+ * Accounts and their groups without the tail. Every edge asks about its busy accounts again and
+ * again, so the answers are kept until an entry changes them.
  */
 public final class PublishedAccounts {
   private static final int CACHED_ACCOUNTS = 20_000;
   private static final int CACHED_GROUPS = 100_000;
 
   private final AccountMap stored;
+  private final AccountChanges changes = new AccountChanges();
   private final Cache<Long, @Nullable Entry> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
   private final Cache<Long, List<Group>> groups =
       Caches.weighed(CACHED_GROUPS, (Long _, List<Group> list) -> 1 + list.size()).build();
@@ -42,6 +45,16 @@ public final class PublishedAccounts {
     return stored.lastChange(account);
   }
 
+  /** The accounts that have changed after an entry, up to the published end. Empty if unknown. */
+  public Optional<Collection<Long>> changedBetween(long after, long published) {
+    return changes.between(after, published);
+  }
+
+  void onPublished(Entry entry) {
+    changes.onPublished(entry);
+    forget(entry);
+  }
+
   /** Call it in the turn in which the store gains or loses the entry's subjects. */
   void forget(Entry entry) {
     switch (entry.getChangeCase()) {
@@ -53,6 +66,7 @@ public final class PublishedAccounts {
   }
 
   void clear() {
+    changes.clear();
     accounts.invalidateAll();
     groups.invalidateAll();
   }

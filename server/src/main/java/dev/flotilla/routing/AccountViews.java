@@ -123,7 +123,13 @@ final class AccountViews {
     if (!query.getAfterRound()) {
       hints.groups(id).forEach(group -> groups.put(group.getName(), group));
     }
-    return dated().setAccount(entry.getAccount()).addAllGroups(groups.values()).build();
+    AccountView.Builder view = dated().setAccount(entry.getAccount()).addAllGroups(groups.values());
+    if (query.hasChangesAfter() && log.isWhole()) {
+      published
+          .changedBetween(query.getChangesAfter(), view.getPublished())
+          .ifPresent(ids -> view.setChanged(AccountIds.newBuilder().addAllIds(ids)));
+    }
+    return view.build();
   }
 
   private AccountView.Builder dated() {

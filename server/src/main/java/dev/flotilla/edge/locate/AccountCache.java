@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Accounts' groups and API tokens as a routing replica had them a few seconds ago at most. If none
  * can say, the last answer about a group stands, because queries must go on. One about API tokens
- * stands for {@link #REVOCATION_BOUND}.
+ * stands for 30 s. Each answer also {@link Renewals renews} all accounts that have not changed.
  */
 public final class AccountCache {
   private static final int CACHED_ACCOUNTS = 50_000;
@@ -40,8 +40,6 @@ public final class AccountCache {
   /** An older answer is not used until it has been refreshed. */
   private static final Duration USABLE = Duration.ofSeconds(4);
 
-  /** However this edge or its replica is cut off, no API token outlives its revocation longer. */
-  private static final Duration REVOCATION_BOUND = Duration.ofSeconds(30);
 
   /** The token's share of a create's 3 s. */
   private static final Duration MANAGEMENT_PATIENCE = Duration.ofMillis(700);
@@ -55,92 +53,12 @@ public final class AccountCache {
   private static final Duration TROUBLE_PERIOD = Duration.ofSeconds(30);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
-  private static final class Known {
-    @Nullable ApiTokens apiTokens;
-
-    // Other threads read these, and hasAllGroups.
-    final Map<String, Group> groups = new ConcurrentHashMap<>();
-    volatile CompletableFuture<?> refresh = completedFuture(null);
-    volatile long askedAtNanos;
-
-    /** Until then, every revocation that {@link #apiTokens} may lack is within the bound. */
-    long trustedUntilNanos;
-
-    /** A replica has listed the groups, so one that is missing here does not exist. */
-    volatile boolean hasAllGroups;
-
-    Known(long askedAtNanos) {
-      this.askedAtNanos = askedAtNanos;
-      this.trustedUntilNanos = askedAtNanos;
-    }
-
-    boolean knowsGroup(String name) {
-      return hasAllGroups || groups.containsKey(name);
-    }
-
-    Group group(String name) {
-      if (!knowsGroup(name)) {
-        throw unheard();
-      }
-      return groups.getOrDefault(name, Group.getDefaultInstance());
-    }
-
-    boolean knowsApiToken(long serial, long nowNanos) {
-      return isTrusted(nowNanos) && apiTokens != null && serial < apiTokens.getMinted();
-    }
-
-    /** A revocation that is known stays known, however old the list. */
-    ApiTokens apiTokens(long serial, long nowNanos) {
-      if (apiTokens == null || !(isTrusted(nowNanos) || TokenLists.isRevoked(apiTokens, serial))) {
-        throw unheard();
-      }
-      return apiTokens;
-    }
-
-    private boolean isTrusted(long nowNanos) {
-      return trustedUntilNanos - nowNanos > 0;
-    }
-
-    /** The list of API tokens had every change that was acknowledged before {@code nanos}. */
-    void confirm(long nanos) {
-      long untilNanos = nanos + REVOCATION_BOUND.toNanos();
-      trustedUntilNanos += Math.max(0, untilNanos - trustedUntilNanos);
-    }
-
-    void learn(ApiTokens heard) {
-      apiTokens = apiTokens == null ? heard : TokenLists.later(apiTokens, heard);
-    }
-
-    /** A replica that is behind must neither undo a rotation, nor bring an earlier group back. */
-    void learn(Group group) {
-      groups.merge(group.getName(), group, (old, _) -> isLater(old, group) ? old : group);
-    }
-
-    private static boolean isLater(Group one, Group other) {
-      return one.getId().equals(other.getId())
-          ? one.getTokenGeneration() > other.getTokenGeneration()
-          : one.getSequence() > other.getSequence();
-    }
-
-    /** Takes the answer to a question that was asked at {@code askedNanos}. */
-    void learn(AccountView view, long askedNanos) {
-      Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
-      groups
-          .values()
-          .removeIf(
-              it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
-      view.getGroupsList().forEach(this::learn);
-      hasAllGroups = true;
-      if (!view.getPredatesAccount()) {
-        learn(view.getAccount().getApiTokens());
-        confirm(askedNanos - MILLISECONDS.toNanos(view.getAgeMillis()));
-      }
-    }
-  }
 
   private final Loop loop;
   private final Reads reads;
-  private final Cache<Long, Known> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
+  private final Cache<Long, KnownAccount> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
+
+  private @Nullable Renewals renewals;
 
   /** When the last wait for a current replica began. */
   private long troubleNanos;
@@ -157,7 +75,7 @@ public final class AccountCache {
    * rotation from before it fell behind. A group that is not known has the default of every field.
    */
   public CompletableFuture<Group> group(long account, String name) {
-    Known known = of(account);
+    KnownAccount known = of(account);
     return refreshed(account, known, !known.knowsGroup(name)).thenApply(_ -> known.group(name));
   }
 
@@ -166,19 +84,19 @@ public final class AccountCache {
    * ask.
    */
   public @Nullable Group freshGroup(long account, String name) {
-    Known known = accounts.getIfPresent(account);
+    KnownAccount known = accounts.getIfPresent(account);
     if (known == null) {
       return null;
     }
     // The age is read first, so that the group is no older.
     Duration oldest = known.refresh.isDone() ? FRESH : USABLE;
-    boolean isFresh = loop.nanoTime() - known.askedAtNanos < oldest.toNanos();
+    boolean isFresh = known.ageNanos(loop.nanoTime()) < oldest.toNanos();
     return isFresh && known.knowsGroup(name) ? known.group(name) : null;
   }
 
   /** A list by which to judge the token {@code serial}. Fails if there is none new enough. */
   public CompletableFuture<ApiTokens> apiTokens(long account, long serial) {
-    Known known = of(account);
+    KnownAccount known = of(account);
     boolean blind = !known.knowsApiToken(serial, loop.nanoTime());
     CompletableFuture<?> ready = refreshed(account, known, blind).copy();
     if (!ready.isDone()) {
@@ -187,9 +105,9 @@ public final class AccountCache {
     return ready.thenApply(_ -> known.apiTokens(serial, loop.nanoTime()));
   }
 
-  private CompletableFuture<?> refreshed(long account, Known known, boolean blind) {
+  private CompletableFuture<?> refreshed(long account, KnownAccount known, boolean blind) {
     long nowNanos = loop.nanoTime();
-    long ageNanos = nowNanos - known.askedAtNanos;
+    long ageNanos = known.ageNanos(nowNanos);
     if ((blind || ageNanos >= FRESH.toNanos()) && known.refresh.isDone()) {
       known.refresh = refresh(account, known);
     }
@@ -197,14 +115,24 @@ public final class AccountCache {
   }
 
   /** It does not fail. If no replica is current, what is known stands until the next refresh. */
-  private CompletableFuture<Void> refresh(long account, Known known) {
+  private CompletableFuture<Void> refresh(long account, KnownAccount known) {
     long askedNanos = loop.nanoTime();
+    AccountQuery.Builder query = AccountQuery.newBuilder().setId(account).setEvenIfYounger(true);
+    Renewals run = renewals;
+    if (run != null) {
+      query.setChangesAfter(run.through());
+    }
     return reads
         .fromRouting(
             RoutingCalls.ACCOUNT,
-            AccountQuery.newBuilder().setId(account).setEvenIfYounger(true).build(),
+            query.build(),
             view -> {
               known.learn(view, askedNanos);
+              if (isCurrent(view)) {
+                Renewals renewed = renewOthers(run, view, askedNanos);
+                // The run may have named a change that this view is too early for.
+                known.renewBy(view.getPublished() >= renewed.through() ? renewed : null);
+              }
               return isCurrent(view);
             })
         .handle((view, _) -> view != null && isCurrent(view))
@@ -223,13 +151,24 @@ public final class AccountCache {
         });
   }
 
+  /** Extends the run by which the view was asked for, or else starts one. */
+  private Renewals renewOthers(@Nullable Renewals run, AccountView view, long askedNanos) {
+    if (run == null || !view.hasChanged()) {
+      renewals = new Renewals(view, askedNanos);
+      return renewals;
+    }
+    accounts.getAllPresent(view.getChanged().getIdsList()).values().forEach(it -> it.renewBy(null));
+    run.extend(view, askedNanos);
+    return run;
+  }
+
   private static boolean isCurrent(AccountView view) {
     return !view.getPredatesAccount() && RoutingClient.isCurrent(view.getAgeMillis());
   }
 
   /** A node that wakes from a pause finds its peers again in a moment. A partition lasts. */
-  private boolean isWorthWaiting(Known known, long nowNanos) {
-    if (!known.hasAllGroups || nowNanos - known.askedAtNanos < USABLE.toNanos()) {
+  private boolean isWorthWaiting(KnownAccount known, long nowNanos) {
+    if (!known.hasAllGroups || known.ageNanos(nowNanos) < USABLE.toNanos()) {
       return false;
     }
     if (nowNanos - troubleNanos >= TROUBLE_PERIOD.toNanos()) {
@@ -248,12 +187,9 @@ public final class AccountCache {
     of(group.getAccount()).learn(group);
   }
 
-  private Known of(long account) {
+  private KnownAccount of(long account) {
     return requireNonNull(
-        accounts.get(account, _ -> new Known(loop.nanoTime() - USABLE.toNanos())));
+        accounts.get(account, _ -> new KnownAccount(loop.nanoTime() - USABLE.toNanos())));
   }
 
-  private static Failure unheard() {
-    return Code.UNAVAILABLE.because("no routing replica can say whether the token is current");
-  }
 }
