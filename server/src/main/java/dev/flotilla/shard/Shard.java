@@ -112,7 +112,8 @@ public abstract class Shard implements StateMachine {
       if (entry.getPreviousInShard() == proposedCursor) {
         beforeFeedEntry(entry);
         proposedCursor = entry.getSequence();
-        lastProposal = replica.propose(Command.newBuilder().setEntry(entry).build().toByteString());
+        ByteString command = Command.newBuilder().setEntry(entry).build().toByteString();
+        lastProposal = entry.hasDatabaseDeleted() ? replica.proposeUnhurried(command) : replica.propose(command);
       }
     }
     return lastProposal.thenApply(_ -> cursor);
@@ -150,8 +151,16 @@ public abstract class Shard implements StateMachine {
 
   /** See {@link Replica#propose}. */
   public final CompletableFuture<Void> propose(MessageLite command) {
-    return replica.propose(
-        Command.newBuilder().setOwn(command.toByteString()).build().toByteString());
+    return replica.propose(own(command));
+  }
+
+  /** See {@link Replica#proposeUnhurried}. */
+  public final CompletableFuture<Void> proposeUnhurried(MessageLite command) {
+    return replica.proposeUnhurried(own(command));
+  }
+
+  private static ByteString own(MessageLite command) {
+    return Command.newBuilder().setOwn(command.toByteString()).build().toByteString();
   }
 
   /** A subclass with commands that are not protobuf overrides this, and passes the others on. */

@@ -256,7 +256,7 @@ public final class LedgerShard extends Shard {
       return failedFuture(Code.OVERLOADED.because("the ledger is behind on the audit list"));
     }
     auditBytesInFlight += block.getSerializedSize();
-    return propose(Report.newBuilder().setAuditBlock(block).build())
+    return proposeUnhurried(Report.newBuilder().setAuditBlock(block).build())
         .whenComplete((_, _) -> auditBytesInFlight -= block.getSerializedSize())
         .thenApply(_ -> Empty.getDefaultInstance());
   }
@@ -271,7 +271,7 @@ public final class LedgerShard extends Shard {
     if (clockCheck.isDone() && clock.isDue()) {
       clockCheck = clock.check(replica.members());
     }
-    return clockCheck.thenCompose(_ -> propose(report.setTimeMillis(nowMillis()).build()));
+    return clockCheck.thenCompose(_ -> proposeUnhurried(report.setTimeMillis(nowMillis()).build()));
   }
 
   /** Where the members leave a doubt, the host may have seen which of their clocks jumped. */

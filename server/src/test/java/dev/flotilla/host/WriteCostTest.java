@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -25,6 +27,18 @@ class WriteCostTest extends OneDatabase {
   }
 
   @Test
+  void amongWritersADeleteMakesNoSyncOfItsOwn() {
+    List<Database> doomed = Stream.generate(rig::create).limit(50).toList();
+    world.runFor(Duration.ofSeconds(1));
+    long start = syncs();
+    doomed.forEach(_ -> writeTwiceSoon(() -> {}));
+    long ofWrites = syncs() - start;
+    doomed.forEach(it -> writeTwiceSoon(() -> rig.delete(it)));
+
+    assertThat(syncs() - start - 2 * ofWrites).isLessThan(doomed.size() / 5);
+  }
+
+  @Test
   void aWriteAllocatesLittleBeyondItsPages() {
     assertAllocatesUnder(60 << 10, this::write);
   }
@@ -36,6 +50,14 @@ class WriteCostTest extends OneDatabase {
 
   private void write() {
     rig.run(database, INSERT);
+  }
+
+  private void writeTwiceSoon(Runnable meanwhile) {
+    for (int writer = 0; writer < 2; writer++) {
+      world.after(Duration.ofMillis(8), () -> rig.send(rig.query(database, INSERT)));
+    }
+    meanwhile.run();
+    world.runFor(Duration.ofMillis(30));
   }
 
   private void live() {

@@ -107,7 +107,7 @@ public final class Reclaimer {
             return goOn(found);
           }
           return leader
-              .propose(DataCommand.newBuilder().setGarbage(found.garbage()))
+              .proposeUnhurried(DataCommand.newBuilder().setGarbage(found.garbage()))
               .thenCompose(_ -> goOn(found));
         });
   }

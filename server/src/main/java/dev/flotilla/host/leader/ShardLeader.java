@@ -35,6 +35,9 @@ public interface ShardLeader {
 
   CompletableFuture<Void> propose(DataCommand.Builder command);
 
+  /** For a command that no query waits for. It keeps its place among the others. */
+  CompletableFuture<Void> proposeUnhurried(DataCommand.Builder command);
+
   /** Logs an entry that is already encoded. */
   CompletableFuture<Void> replicate(ByteString entry);
 

@@ -345,6 +345,11 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public CompletableFuture<Void> proposeUnhurried(DataCommand.Builder command) {
+    return shard.proposeUnhurried(command.build());
+  }
+
+  @Override
   public <T> CompletableFuture<T> readLatest(Supplier<T> read) {
     return shard.readLatest(read);
   }

@@ -78,7 +78,7 @@ public final class Billing {
             MAX_SCANS,
             MAX_SCANS,
             "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
-    this.reads = new ReadTally(leader::propose);
+    this.reads = new ReadTally(leader::proposeUnhurried);
     this.justDeleted =
         Caches.bounded(REMEMBERED_DELETES)
             .expireAfterWrite(REMEMBERED_FOR)

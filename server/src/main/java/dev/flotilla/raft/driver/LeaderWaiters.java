@@ -1,5 +1,6 @@
 package dev.flotilla.raft.driver;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ final class LeaderWaiters {
   private static final class Proposal {
     final Entry entry;
     final Outcome outcome;
+    boolean isUnhurried;
     long index;
 
     Proposal(Entry entry, Outcome outcome) {
@@ -57,6 +59,12 @@ final class LeaderWaiters {
     rounds.onProposed(command.size());
   }
 
+  void proposeUnhurried(ByteString command, Outcome outcome, long now) {
+    held.add(new Proposal(Entry.ofCommand(term, command), outcome));
+    held.getLast().isUnhurried = true;
+    rounds.onUnhurried(command.size(), now);
+  }
+
   boolean canAppend() {
     return !held.isEmpty() && !leader.isHandingOver() && !leader.isBackedUp();
   }
@@ -90,7 +98,7 @@ final class LeaderWaiters {
 
   void onApplied(long index) {
     if (!proposals.isEmpty() && proposals.getFirst().index == index) {
-      rounds.onEnded(1);
+      rounds.onEnded(proposals.getFirst().isUnhurried ? 0 : 1);
       proposals.removeFirst().outcome.onApplied();
     }
   }
@@ -103,7 +111,7 @@ final class LeaderWaiters {
   void end(Failure notLeader) {
     Failure unknown =
         Code.OUTCOME_UNKNOWN.because("the shard changed its leader before the write was confirmed");
-    rounds.onEnded(proposals.size() + held.size());
+    rounds.onEnded((int) Stream.concat(proposals.stream(), held.stream()).filter(it -> !it.isUnhurried).count());
     proposals.forEach(proposal -> proposal.outcome.onFailed(unknown));
     held.forEach(proposal -> proposal.outcome.onFailed(notLeader));
     reads.forEach(read -> read.result.completeExceptionally(notLeader));

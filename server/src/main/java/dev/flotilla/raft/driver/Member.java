@@ -175,6 +175,18 @@ public final class Member implements Replica {
     driver.joinRound(this);
   }
 
+  @Override
+  public CompletableFuture<Void> proposeUnhurried(ByteString command) {
+    LeaderWaiters current = currentWaiters();
+    if (current == null) {
+      return CompletableFuture.failedFuture(notLeader());
+    }
+    return Replica.futureOf(outcome -> {
+      current.proposeUnhurried(command, outcome, driver.now());
+      driver.joinRound(this);
+    });
+  }
+
   /** The driver calls it when the round has come. */
   void appendProposals() {
     LeaderWaiters current = currentWaiters();

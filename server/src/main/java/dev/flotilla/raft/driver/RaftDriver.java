@@ -49,6 +49,7 @@ public final class RaftDriver {
   private int slicesInNextTurn = 1;
   private long yieldedNanos;
   private Loop.@Nullable Timer roundTimer;
+  private long roundDue;
 
   /** Members with work left over. They wait until the loop has looked at its sockets. */
   private final Set<Member> unfinished = new LinkedHashSet<>();
@@ -109,7 +110,12 @@ public final class RaftDriver {
   }
 
   private void turnAfter(long nanos) {
+    long due = now() + nanos;
+    if (roundTimer != null && due < roundDue - SLICE_NANOS) {
+      cancelRoundTimer();
+    }
     if (roundTimer == null) {
+      roundDue = due;
       roundTimer =
           context
               .loop()
@@ -119,6 +125,13 @@ public final class RaftDriver {
                     roundTimer = null;
                     turnSoon();
                   });
+    }
+  }
+
+  private void cancelRoundTimer() {
+    if (roundTimer != null) {
+      roundTimer.cancel();
+      roundTimer = null;
     }
   }
 
@@ -133,10 +146,7 @@ public final class RaftDriver {
       turnAfter(rounds.delayNanos(now, /* syncsAnyway= */ false));
       return;
     }
-    if (roundTimer != null) {
-      roundTimer.cancel();
-      roundTimer = null;
-    }
+    cancelRoundTimer();
     rounds.onRound(now);
     for (Member member : nextRound) {
       member.isInRound = false;

@@ -1,5 +1,6 @@
 package dev.flotilla.raft.driver;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
@@ -73,9 +74,12 @@ public interface Replica {
 
   /** The same, with the outcome as a future. */
   default CompletableFuture<Void> propose(ByteString command) {
+    return futureOf(outcome -> propose(command, outcome));
+  }
+
+  static CompletableFuture<Void> futureOf(Consumer<Outcome> start) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    propose(
-        command,
+    start.accept(
         new Outcome() {
           @Override
           public void onApplied() {
@@ -88,6 +92,14 @@ public interface Replica {
           }
         });
     return result;
+  }
+
+  /**
+   * The same, for a command that no query waits for. On a busy node it waits a few milliseconds to
+   * share another's round. It keeps its place in the order.
+   */
+  default CompletableFuture<Void> proposeUnhurried(ByteString command) {
+    return propose(command);
   }
 
   /**

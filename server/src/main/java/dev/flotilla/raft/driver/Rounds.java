@@ -17,7 +17,20 @@ final class Rounds {
 
   private static final int FULL_BYTES = 128 << 10;
 
+  /** How long unhurried proposals wait for a round to share. See journal/background-work.md. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(15).toNanos();
+
+  /** If no writers have overlapped for this long, there is unlikely to be a round to share. */
+  private static final long BUSY_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long NONE = -1;
+
   private long lastRound;
+
+  /** When the last round began that writers overlapped in, and the first unhurried one came. */
+  private long lastBusyRound = NONE;
+
+  private long unhurriedSince = NONE;
   private int waiting;
   private long waitingBytes;
 
@@ -39,6 +52,12 @@ final class Rounds {
     waitingBytes += bytes;
   }
 
+  /** Nobody is waiting to make another, so it does not count as a writer, and has no end here. */
+  void onUnhurried(int bytes, long now) {
+    waitingBytes += bytes;
+    unhurriedSince = unhurriedSince == NONE ? now : unhurriedSince;
+  }
+
   void onEnded(int proposals) {
     open -= proposals;
   }
@@ -49,7 +68,14 @@ final class Rounds {
    * @param syncsAnyway the node is about to sync for another leader, which the round can share
    */
   long delayNanos(long now, boolean syncsAnyway) {
-    if (waiting >= Math.min(writers, FULL_PROPOSALS) || waitingBytes >= FULL_BYTES) {
+    if (waitingBytes >= FULL_BYTES) {
+      return 0;
+    }
+    if (waiting == 0 && unhurriedSince != NONE) {
+      boolean isBusy = lastBusyRound != NONE && now - lastBusyRound < BUSY_NANOS;
+      return isBusy ? Math.max(0, unhurriedSince + PATIENCE_NANOS - now) : 0;
+    }
+    if (waiting >= Math.min(writers, FULL_PROPOSALS)) {
       return 0;
     }
     return Math.max(0, lastRound + (syncsAnyway ? GAP_NANOS / 2 : GAP_NANOS) - now);
@@ -57,6 +83,8 @@ final class Rounds {
 
   void onRound(long now) {
     lastRound = now;
+    lastBusyRound = peak > 1 ? now : lastBusyRound;
+    unhurriedSince = NONE;
     waiting = 0;
     waitingBytes = 0;
     recentPeaks[nextSlot] = peak;
