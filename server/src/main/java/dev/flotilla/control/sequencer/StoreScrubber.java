@@ -21,7 +21,12 @@ public final class StoreScrubber {
   private static final Duration PAUSE_BETWEEN_PASSES = Duration.ofMinutes(1);
 
   /** A pass over 12 million databases then takes 17 hours. */
-  private static final Duration PAUSE_BETWEEN_PAGES = Duration.ofMillis(500);
+  private static final long LEAST_PAUSE_MILLIS = 500;
+
+  private static final long LONGEST_PAUSE_MILLIS = 5_000;
+
+  /** A smaller catalog is spread over this long, as far as the longest pause allows. */
+  private static final Duration PASS = Duration.ofHours(1);
 
   private final Epoch epoch;
   private final CatalogLog log;
@@ -79,7 +84,13 @@ public final class StoreScrubber {
     } else {
       note("the central store has lost or changed an entry between " + after + " and " + through);
     }
-    epoch.after(PAUSE_BETWEEN_PAGES, () -> read(through));
+    epoch.after(pauseBetweenPages(), () -> read(through));
+  }
+
+  private Duration pauseBetweenPages() {
+    long pages = 1 + log.tallies().databases() / CatalogStore.MAX_ROWS;
+    return Duration.ofMillis(
+        Math.clamp(PASS.toMillis() / pages, LEAST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS));
   }
 
   private void send(Sample sample) {
