@@ -1,5 +1,6 @@
 package dev.flotilla.sql.text;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,6 +22,9 @@ public final class SqlTokens {
           | [\\w$\\P{ASCII}]++ | .\
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
+
+  /** Each new matcher would copy the names of the groups. */
+  private static final int SKIPPED = requireNonNull(TOKEN.namedGroups().get("skipped"));
 
   /**
    * A string, which may have been cut short, a blob or a number. Names and comments may hold those.
@@ -93,7 +97,7 @@ public final class SqlTokens {
     while (token.isEmpty() && end < matcher.regionEnd() && matcher.find()) {
       start = matcher.start();
       end = matcher.end();
-      token = matcher.start("skipped") < 0 ? matcher.group() : "";
+      token = matcher.start(SKIPPED) < 0 ? matcher.group() : "";
     }
     return left;
   }
