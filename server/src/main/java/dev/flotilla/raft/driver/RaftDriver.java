@@ -202,17 +202,26 @@ public final class RaftDriver {
     }
   }
 
-  /** Each member gets a share of the slice, so a long backlog does not hold up a short one. */
+  /**
+   * Each member gets a share of the slice, so a long backlog does not hold up a short one. Queries
+   * wait only for leaders, so no other member gets more slices while a leader has a backlog.
+   */
   private void applySlice(List<Member> members) {
     int busy = 0;
+    int busyLeaders = 0;
     for (Member member : members) {
       busy += member.hasBacklog() ? 1 : 0;
+      busyLeaders += member.hasBacklog() && member.raft.role() instanceof Leader ? 1 : 0;
     }
     int shares = Math.max(1, busy);
     int bytes = Math.max(1, applyBytes / shares);
     for (Member member : members) {
       boolean hadBacklog = member.hasBacklog();
-      member.apply(bytes, SLICE_NANOS / shares, slicesInNextTurn);
+      int more = slicesInNextTurn - 1;
+      if (busyLeaders > 0) {
+        more = member.raft.role() instanceof Leader ? more * shares / busyLeaders : 0;
+      }
+      member.apply(bytes, SLICE_NANOS / shares, 1 + more);
       if (member.hasBacklog()
           || member.raft.log.shouldSpill()
           || (member.raft.role() instanceof Leader leader
