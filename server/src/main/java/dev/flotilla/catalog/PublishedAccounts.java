@@ -1,12 +1,12 @@
 package dev.flotilla.catalog;
 
-import java.util.Collection;
-import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -113,7 +113,10 @@ public abstract class Shard implements StateMachine {
         beforeFeedEntry(entry);
         proposedCursor = entry.getSequence();
         ByteString command = Command.newBuilder().setEntry(entry).build().toByteString();
-        lastProposal = entry.hasDatabaseDeleted() ? replica.proposeUnhurried(command) : replica.propose(command);
+        lastProposal =
+            entry.hasDatabaseDeleted()
+                ? replica.proposeUnhurried(command)
+                : replica.propose(command);
       }
     }
     return lastProposal.thenApply(_ -> cursor);

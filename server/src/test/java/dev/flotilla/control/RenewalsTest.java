@@ -1,11 +1,11 @@
 package dev.flotilla.control;
 
-import dev.flotilla.protocol.ControlCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.shard.ShardClient;
@@ -54,7 +54,10 @@ class RenewalsTest {
   @Test
   void soAreThoseThatTheReplicaNoLongerLists() {
     accounts.stream().map(this::rotate).toList().forEach(rig.world::await);
-    IntStream.range(0, 300).mapToObj(_ -> rotate(rig.account.getId())).toList().forEach(rig.world::await);
+    IntStream.range(0, 300)
+        .mapToObj(_ -> rotate(rig.account.getId()))
+        .toList()
+        .forEach(rig.world::await);
     useAllFor(2);
 
     assertThat(accounts).map(this::generation).containsOnly(1);

@@ -1,14 +1,14 @@
 package dev.flotilla.host;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.flotilla.wire.catalog.Database;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a write and a database's life cost all three replicas, in the counts that do not vary. */

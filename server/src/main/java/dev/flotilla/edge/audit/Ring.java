@@ -83,7 +83,8 @@ final class Ring {
       entries.add(Records.parse(AuditEntry.parser(), stored.element()));
     }
     long through = from + entries.size();
-    return new Run(entries, through, stored.isEmpty() && entries.size() < RUN_ENTRIES, from < inherited);
+    return new Run(
+        entries, through, stored.isEmpty() && entries.size() < RUN_ENTRIES, from < inherited);
   }
 
   /** It goes to the disk with the next sync. After a crash, the run is only sent again. */

@@ -2,16 +2,11 @@ package dev.flotilla.edge.locate;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toSet;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Caches;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Account;
@@ -20,10 +15,7 @@ import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +32,6 @@ public final class AccountCache {
   /** An older answer is not used until it has been refreshed. */
   private static final Duration USABLE = Duration.ofSeconds(4);
 
-
   /** The token's share of a create's 3 s. */
   private static final Duration MANAGEMENT_PATIENCE = Duration.ofMillis(700);
 
@@ -52,7 +43,6 @@ public final class AccountCache {
 
   private static final Duration TROUBLE_PERIOD = Duration.ofSeconds(30);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
-
 
   private final Loop loop;
   private final Reads reads;
@@ -191,5 +181,4 @@ public final class AccountCache {
     return requireNonNull(
         accounts.get(account, _ -> new KnownAccount(loop.nanoTime() - USABLE.toNanos())));
   }
-
 }

@@ -1,23 +1,13 @@
 package dev.flotilla.edge.locate;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.catalog.TokenLists;
-import dev.flotilla.protocol.RoutingCalls;
-import dev.flotilla.routing.RoutingClient;
-import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
-import dev.flotilla.runtime.Loop;
-import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Group;
-import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
 import java.util.Map;
@@ -31,116 +21,117 @@ final class KnownAccount {
   /** However this edge or its replica is cut off, no API token outlives its revocation longer. */
   private static final Duration REVOCATION_BOUND = Duration.ofSeconds(30);
 
-  /** An older answer is asked for again, so that a replica whose copy is wrong misleads no longer. */
+  /**
+   * An older answer is asked for again, so that a replica whose copy is wrong misleads no longer.
+   */
   private static final Duration RENEWABLE = Duration.ofSeconds(20);
 
-    @Nullable ApiTokens apiTokens;
+  @Nullable ApiTokens apiTokens;
 
-    // Other threads read these, and hasAllGroups.
-    final Map<String, Group> groups = new ConcurrentHashMap<>();
-    volatile CompletableFuture<?> refresh = completedFuture(null);
-    volatile long askedAtNanos;
+  // Other threads read these, and hasAllGroups.
+  final Map<String, Group> groups = new ConcurrentHashMap<>();
+  volatile CompletableFuture<?> refresh = completedFuture(null);
+  volatile long askedAtNanos;
 
-    /** Those that vouch for the last answer, from when it came until they name a change. */
-    private volatile @Nullable Renewals renewals;
+  /** Those that vouch for the last answer, from when it came until they name a change. */
+  private volatile @Nullable Renewals renewals;
 
-    /** Until then, every revocation that {@link #apiTokens} may lack is within the bound. */
-    private long trustedUntilNanos;
+  /** Until then, every revocation that {@link #apiTokens} may lack is within the bound. */
+  private long trustedUntilNanos;
 
-    /** A replica has listed the groups, so one that is missing here does not exist. */
-    volatile boolean hasAllGroups;
+  /** A replica has listed the groups, so one that is missing here does not exist. */
+  volatile boolean hasAllGroups;
 
-    KnownAccount(long askedAtNanos) {
-      this.askedAtNanos = askedAtNanos;
-      this.trustedUntilNanos = askedAtNanos;
+  KnownAccount(long askedAtNanos) {
+    this.askedAtNanos = askedAtNanos;
+    this.trustedUntilNanos = askedAtNanos;
+  }
+
+  /** Any thread may ask. */
+  long ageNanos(long nowNanos) {
+    long ownNanos = nowNanos - askedAtNanos;
+    Renewals run = renewals;
+    if (run == null || ownNanos >= RENEWABLE.toNanos()) {
+      return ownNanos;
     }
+    long renewedNanos = nowNanos - run.askedAtNanos();
+    // The loop may have named a change, and then extended the run, between the two reads.
+    return run.equals(renewals) ? Math.min(ownNanos, renewedNanos) : ownNanos;
+  }
 
-    /** Any thread may ask. */
-    long ageNanos(long nowNanos) {
-      long ownNanos = nowNanos - askedAtNanos;
-      Renewals run = renewals;
-      if (run == null || ownNanos >= RENEWABLE.toNanos()) {
-        return ownNanos;
-      }
-      long renewedNanos = nowNanos - run.askedAtNanos();
-      // The loop may have named a change, and then extended the run, between the two reads.
-      return run.equals(renewals) ? Math.min(ownNanos, renewedNanos) : ownNanos;
-    }
+  void renewBy(@Nullable Renewals next) {
+    trustedUntilNanos = trustedUntilNanos();
+    renewals = next;
+  }
 
-    void renewBy(@Nullable Renewals next) {
-      trustedUntilNanos = trustedUntilNanos();
-      renewals = next;
-    }
+  private long trustedUntilNanos() {
+    Renewals run = renewals;
+    return run == null
+        ? trustedUntilNanos
+        : Renewals.later(trustedUntilNanos, run.confirmedNanos() + REVOCATION_BOUND.toNanos());
+  }
 
-    private long trustedUntilNanos() {
-      Renewals run = renewals;
-      return run == null
-          ? trustedUntilNanos
-          : Renewals.later(trustedUntilNanos, run.confirmedNanos() + REVOCATION_BOUND.toNanos());
-    }
+  boolean knowsGroup(String name) {
+    return hasAllGroups || groups.containsKey(name);
+  }
 
-    boolean knowsGroup(String name) {
-      return hasAllGroups || groups.containsKey(name);
+  Group group(String name) {
+    if (!knowsGroup(name)) {
+      throw unheard();
     }
+    return groups.getOrDefault(name, Group.getDefaultInstance());
+  }
 
-    Group group(String name) {
-      if (!knowsGroup(name)) {
-        throw unheard();
-      }
-      return groups.getOrDefault(name, Group.getDefaultInstance());
-    }
+  boolean knowsApiToken(long serial, long nowNanos) {
+    return isTrusted(nowNanos) && apiTokens != null && serial < apiTokens.getMinted();
+  }
 
-    boolean knowsApiToken(long serial, long nowNanos) {
-      return isTrusted(nowNanos) && apiTokens != null && serial < apiTokens.getMinted();
+  /** A revocation that is known stays known, however old the list. */
+  ApiTokens apiTokens(long serial, long nowNanos) {
+    if (apiTokens == null || !(isTrusted(nowNanos) || TokenLists.isRevoked(apiTokens, serial))) {
+      throw unheard();
     }
+    return apiTokens;
+  }
 
-    /** A revocation that is known stays known, however old the list. */
-    ApiTokens apiTokens(long serial, long nowNanos) {
-      if (apiTokens == null || !(isTrusted(nowNanos) || TokenLists.isRevoked(apiTokens, serial))) {
-        throw unheard();
-      }
-      return apiTokens;
-    }
+  private boolean isTrusted(long nowNanos) {
+    return trustedUntilNanos() - nowNanos > 0;
+  }
 
-    private boolean isTrusted(long nowNanos) {
-      return trustedUntilNanos() - nowNanos > 0;
-    }
+  /** The list of API tokens had every change that was acknowledged before {@code nanos}. */
+  void confirm(long nanos) {
+    trustedUntilNanos = Renewals.later(trustedUntilNanos, nanos + REVOCATION_BOUND.toNanos());
+  }
 
-    /** The list of API tokens had every change that was acknowledged before {@code nanos}. */
-    void confirm(long nanos) {
-      trustedUntilNanos = Renewals.later(trustedUntilNanos, nanos + REVOCATION_BOUND.toNanos());
-    }
+  void learn(ApiTokens heard) {
+    apiTokens = apiTokens == null ? heard : TokenLists.later(apiTokens, heard);
+  }
 
-    void learn(ApiTokens heard) {
-      apiTokens = apiTokens == null ? heard : TokenLists.later(apiTokens, heard);
-    }
+  /** A replica that is behind must neither undo a rotation, nor bring an earlier group back. */
+  void learn(Group group) {
+    groups.merge(group.getName(), group, (old, _) -> isLater(old, group) ? old : group);
+  }
 
-    /** A replica that is behind must neither undo a rotation, nor bring an earlier group back. */
-    void learn(Group group) {
-      groups.merge(group.getName(), group, (old, _) -> isLater(old, group) ? old : group);
-    }
+  private static boolean isLater(Group one, Group other) {
+    return one.getId().equals(other.getId())
+        ? one.getTokenGeneration() > other.getTokenGeneration()
+        : one.getSequence() > other.getSequence();
+  }
 
-    private static boolean isLater(Group one, Group other) {
-      return one.getId().equals(other.getId())
-          ? one.getTokenGeneration() > other.getTokenGeneration()
-          : one.getSequence() > other.getSequence();
+  /** Takes the answer to a question that was asked at {@code askedNanos}. */
+  void learn(AccountView view, long askedNanos) {
+    Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
+    groups
+        .values()
+        .removeIf(it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
+    view.getGroupsList().forEach(this::learn);
+    hasAllGroups = true;
+    if (!view.getPredatesAccount()) {
+      learn(view.getAccount().getApiTokens());
+      confirm(Renewals.confirmedBy(view, askedNanos));
     }
+  }
 
-    /** Takes the answer to a question that was asked at {@code askedNanos}. */
-    void learn(AccountView view, long askedNanos) {
-      Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
-      groups
-          .values()
-          .removeIf(
-              it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
-      view.getGroupsList().forEach(this::learn);
-      hasAllGroups = true;
-      if (!view.getPredatesAccount()) {
-        learn(view.getAccount().getApiTokens());
-        confirm(Renewals.confirmedBy(view, askedNanos));
-      }
-    }
-  
   private static Failure unheard() {
     return Code.UNAVAILABLE.because("no routing replica can say whether the token is current");
   }

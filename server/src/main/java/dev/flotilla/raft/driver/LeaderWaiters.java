@@ -1,6 +1,5 @@
 package dev.flotilla.raft.driver;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The callers that wait on one term of leadership. */
 final class LeaderWaiters {
@@ -111,7 +111,9 @@ final class LeaderWaiters {
   void end(Failure notLeader) {
     Failure unknown =
         Code.OUTCOME_UNKNOWN.because("the shard changed its leader before the write was confirmed");
-    rounds.onEnded((int) Stream.concat(proposals.stream(), held.stream()).filter(it -> !it.isUnhurried).count());
+    rounds.onEnded(
+        (int)
+            Stream.concat(proposals.stream(), held.stream()).filter(it -> !it.isUnhurried).count());
     proposals.forEach(proposal -> proposal.outcome.onFailed(unknown));
     held.forEach(proposal -> proposal.outcome.onFailed(notLeader));
     reads.forEach(read -> read.result.completeExceptionally(notLeader));

@@ -1,12 +1,12 @@
 package dev.flotilla.raft.driver;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */
 public interface Replica {

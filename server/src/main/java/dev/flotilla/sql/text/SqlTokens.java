@@ -1,6 +1,7 @@
 package dev.flotilla.sql.text;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.HashSet;
