@@ -51,6 +51,11 @@ final class Compare implements Callable<Integer> {
   double remoteShare;
 
   @Option(
+      names = "--balanced",
+      description = "In place of --remote, each query goes to the edge that has the fewest under way.")
+  boolean balanced;
+
+  @Option(
       names = "--connections",
       defaultValue = "512",
       description = "The most that an open loop has to one HTTP server.")
@@ -142,7 +147,7 @@ final class Compare implements Callable<Integer> {
             builder.run(program, "warm");
           }
           return new FlotillaTarget(
-              checkout, servers, clients, remoteShare, smallHosts ? cores - 1 : 0);
+              checkout, servers, clients, new EdgeChoice(remoteShare, balanced), smallHosts ? cores - 1 : 0);
         });
   }
 

@@ -1,5 +1,9 @@
 package dev.flotilla.compare;
 
+import java.util.Map;
+import com.google.common.collect.Maps;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -21,6 +25,16 @@ final class Cpu {
         .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
         .mapToDouble(process -> micros(read(folder(process).resolve("stat")), 4))
         .sum();
+  }
+
+  /** Gives the share of a core that each process, without its descendants, has used since now. */
+  static Supplier<List<Long>> percentsFromNow(List<ProcessHandle> processes) {
+    ToDoubleFunction<ProcessHandle> spent = it -> micros(read(folder(it).resolve("stat")), 2);
+    Map<ProcessHandle, Double> before = Maps.toMap(processes, spent::applyAsDouble);
+    long startNanos = System.nanoTime();
+    return () -> processes.stream()
+        .map(it -> Math.round(1e5 * (spent.applyAsDouble(it) - before.get(it)) / (System.nanoTime() - startNanos)))
+        .toList();
   }
 
   /** Of the compiler threads that these processes have now, if they are JVMs. */

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+
 
 /**
  * A default local cluster: three sites and two control nodes. A database lives at the site where it
@@ -19,11 +19,12 @@ import java.util.concurrent.ThreadLocalRandom;
 final class FlotillaTarget implements Target {
   private static final String ORGANIZATION = "compare";
   private static final int DEFAULT_SITES = 3;
+ private static final String JAVA_OPTIONS = "FLOTILLA_JAVA_OPTS";
 
   private final Servers servers;
   private final String program;
   private final String dir;
-  private final double remoteShare;
+  private final EdgeChoice choice;
   private final Http management = new Http();
   private final ClusterFile cluster;
   private final List<JsonPort> edges;
@@ -31,18 +32,18 @@ final class FlotillaTarget implements Target {
 
   /**
    * @param checkout the folder of the build to run
-   * @param remoteShare the share of queries that enter at another site
    * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core
    */
   FlotillaTarget(
-      Path checkout, Servers servers, Clients clients, double remoteShare, int pinnedHosts)
+      Path checkout, Servers servers, Clients clients, EdgeChoice choice, int pinnedHosts)
       throws IOException {
     this.servers = servers;
     this.program = checkout.resolve("bin/flotilla").toString();
     this.dir = servers.dir().resolve("cluster").toString();
-    this.remoteShare = remoteShare;
+    this.choice = choice;
     String sites = "--sites=" + (pinnedHosts == 0 ? DEFAULT_SITES : pinnedHosts);
-    servers.run(program, "up", "--detach", sites, "--dir", dir, "--port", "" + servers.firstPort());
+    String options = System.getenv().getOrDefault(JAVA_OPTIONS, "") + (pinnedHosts == 0 ? "" : " -XX:ActiveProcessorCount=1");
+    servers.run("env", JAVA_OPTIONS + "=" + options, program, "up", "--detach", sites, "--dir", dir, "--port", "" + servers.firstPort());
     this.cluster = ClusterFile.read(Path.of(dir));
     if (pinnedHosts > 0) {
       pinNodes(pinnedHosts);
@@ -96,17 +97,15 @@ final class FlotillaTarget implements Target {
   }
 
   private CompletableFuture<Item> query(Tenant tenant, String token, boolean write, int id) {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    int away = random.nextDouble() < remoteShare ? random.nextInt(1, edges.size()) : 0;
+    
     String pipeline =
         "{\"baton\":null,\"requests\":[{\"type\":\"execute\",\"stmt\":{\"sql\":\""
             + tenant.statement(write)
             + "\",\"args\":[{\"type\":\"integer\",\"value\":\""
             + id
             + "\"}]}},{\"type\":\"close\"}]}";
-    return edges
-        .get((tenant.number() + away) % edges.size())
-        .post("/db/" + ORGANIZATION + "/" + tenant.name() + "/v2/pipeline", token, pipeline)
+    String path = "/db/" + ORGANIZATION + "/" + tenant.name() + "/v2/pipeline";
+    return choice.send(tenant.number(), edges.size(), edge -> edges.get(edge).post(path, token, pipeline))
         .thenApply(FlotillaTarget::item);
   }
 

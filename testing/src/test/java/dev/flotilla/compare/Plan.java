@@ -60,6 +60,9 @@ final class Plan {
       description = "The most seconds. A warm-up ends once the system's compilers are at rest.")
   int warmUpSeconds;
 
+  @Option(names = "--busy", description = "Show how busy each process was in each closed loop.")
+  boolean showsBusy;
+
   @Option(names = "--seconds", defaultValue = "15", description = "For each measure.")
   int seconds;
 }

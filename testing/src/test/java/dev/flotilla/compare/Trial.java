@@ -91,7 +91,12 @@ final class Trial {
     warmUp(Collections.max(clientCounts), query);
     double peak = 0;
     for (int clients : clientCounts) {
+      Supplier<List<Long>> busy = Cpu.percentsFromNow(target.processes());
+      Supplier<List<Long>> ownBusy = Cpu.percentsFromNow(List.of(ProcessHandle.current()));
       Measured measured = closed(clients, Duration.ofSeconds(plan.seconds), query);
+      if (plan.showsBusy) {
+        System.err.printf("# %% of a core: servers %s, client %s%n", busy.get(), ownBusy.get());
+      }
       String work = "%.0f%% writes%s".formatted(100 * writes, variant);
       table.print(active, work, clients, measured, measured.all());
       peak = Math.max(peak, measured.perSecond());
