@@ -18,7 +18,7 @@ public final class Activity {
   private static final int ROWS_PER_REQUEST = 256;
 
   /** Counts of this {@link #weight} are worth fetching at once, as the database may be hot. */
-  private static final int BUSY_WEIGHT = 500;
+  private static final int BUSY_WEIGHT = 250;
 
   private final Database database;
   private final Consumer<Activity> onActive;

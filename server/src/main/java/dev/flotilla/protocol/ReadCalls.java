@@ -38,7 +38,7 @@ public final class ReadCalls {
       new Method<>(374, "read.plan", Lane.REQUEST, ReadPlan.parser(), Empty.parser());
 
   /** A leader repeats each plan this often, and an edge drops one that has missed two turns. */
-  public static final Duration PLAN_RENEWAL = Duration.ofSeconds(1);
+  public static final Duration PLAN_RENEWAL = Duration.ofSeconds(4);
 
   private ReadCalls() {}
 }

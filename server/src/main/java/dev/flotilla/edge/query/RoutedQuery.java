@@ -93,8 +93,12 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     Route route = queries.readyRoute(access());
     if (route == null) {
       search();
-      return;
+    } else {
+      sendAlong(route);
     }
+  }
+
+  private void sendAlong(Route route) {
     String reader = maySpread ? queries.deliveries.plans.choose(route) : "";
     if (reader.isEmpty() || !queries.deliveries.peek.isLoneRead(delivery)) {
       delivery.send(route, loop.nanoTime());
@@ -174,7 +178,7 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     CompletableFuture<Buffer> outcome = new CompletableFuture<>();
     trial = outcome;
     // The search's futures would swallow a broken invariant.
-    loop.runOrHalt(() -> delivery.send(route, loop.nanoTime()));
+    loop.runOrHalt(() -> sendAlong(route));
     return outcome;
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.host.read;
 
+import java.time.Duration;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.object.Activity;
@@ -9,9 +10,13 @@ import java.util.TreeMap;
 
 /** How many reads one database gets, from which edges, and where they are served. */
 final class Heat {
-  /**
-   * What a window leaves of the rates before it. A database that is left alone cools in seconds.
-   */
+  /** The counts are turned into rates this often, and sooner in a surge. */
+  static final Duration WINDOW = Duration.ofMillis(200);
+
+  /** Fewer reads are too few to tell a rate from. */
+  private static final int LEAST_SURGE = 100;
+
+  /** What a whole window leaves of the rates before it. A database that is left alone cools in seconds. */
   private static final double KEPT = 0.75;
 
   /** In reads a second. A node with less is forgotten. */
@@ -42,10 +47,14 @@ final class Heat {
       return rates.keySet();
     }
 
-    private void endWindow(double seconds) {
-      rates.replaceAll((_, rate) -> KEPT * rate);
+    double sum() {
+      return rates.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    private void endWindow(double seconds, double kept) {
+      rates.replaceAll((_, rate) -> kept * rate);
       inWindow.forEachEntry(
-          (node, reads) -> rates.merge(node, (1 - KEPT) * reads / seconds, Double::sum));
+          (node, reads) -> rates.merge(node, (1 - kept) * reads / seconds, Double::sum));
       rates.values().removeIf(rate -> rate < LEAST_RATE);
       lastWindow = inWindow;
       inWindow = LinkedHashMultiset.create();
@@ -64,13 +73,15 @@ final class Heat {
     weightOfAnswers += (double) Activity.weight(requests, rowsRead);
   }
 
+  /** Whether this window already has twice the reads that were expected in all of it. */
+  boolean isSurging() {
+    return byEdge.inWindow.size() >= Math.max(LEAST_SURGE, 2 * readsPerSecond * WINDOW.toMillis() / 1e3);
+  }
+
   /** The total rises at once, and falls slowly. */
   void endWindow(double seconds) {
-    readsPerSecond = Math.max(byEdge.inWindow.size() / seconds, KEPT * readsPerSecond);
-    byEdge.endWindow(seconds);
-    byCopy.endWindow(seconds);
-    answers *= KEPT;
-    weightOfAnswers *= KEPT;
+    double kept = Math.pow(KEPT, seconds * 1e3 / WINDOW.toMillis());
+ readsPerSecond = Math.max(byEdge.inWindow.size() / seconds, kept * readsPerSecond); byEdge.endWindow(seconds, kept); byCopy.endWindow(seconds, kept); answers *= kept; weightOfAnswers *= kept;
   }
 
   /** See {@link Activity#weight}. */

@@ -1,5 +1,8 @@
 package dev.flotilla.host.read;
 
+import java.time.Duration;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.host.leader.ShardLeader;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseView;
@@ -22,8 +25,17 @@ final class HotDatabase {
    */
   private static final int MICROS_PER_QUESTION = 200;
 
+  /** Reads that had queued up come all at once, and would seem a huge rate in a shorter window. */
+  private static final long LEAST_WINDOW_NANOS = Duration.ofMillis(15).toNanos();
+
   final Heat heat = new Heat();
   final Planner planner;
+
+  private final Loop loop;
+  private final ShardLeader leader;
+  private final Runnable onCooled;
+  private long windowStartNanos;
+  private Loop.Timer windowEnd;
 
   /** Null until a copy has asked, so that a database which is only written keeps none. */
   private @Nullable RecentCommits commits;
@@ -35,7 +47,13 @@ final class HotDatabase {
   private long schemaNumber;
   private int coolWindows;
 
-  HotDatabase(NodeContext context, String id, double hotPerSecond) {
+  /** {@code onCooled} hears that the notes can go. */
+  HotDatabase(NodeContext context, ShardLeader leader, String id, double hotPerSecond, Runnable onCooled) {
+    this.loop = context.loop();
+    this.leader = leader;
+    this.onCooled = onCooled;
+    this.windowStartNanos = loop.nanoTime();
+    this.windowEnd = loop.schedule(Heat.WINDOW, this::endWindow);
     this.planner = new Planner(context, id, heat, hotPerSecond);
   }
 
@@ -45,12 +63,31 @@ final class HotDatabase {
     }
   }
 
-  /** False once the notes can go. */
-  boolean endWindow(double seconds) {
-    heat.endWindow(seconds);
+  /** A surge can be more than the leader can serve, so each moment without a plan is a backlog. */
+  void onReads(String edge, int reads) {
+    heat.byEdge.add(edge, reads);
+    if (heat.isSurging() && loop.nanoTime() - windowStartNanos >= LEAST_WINDOW_NANOS) {
+      windowEnd.cancel();
+      coolWindows = 0;
+      endWindow();
+    }
+  }
+
+  /** The edges keep their plans when the term ends, so that the next leader is not flooded. */
+  private void endWindow() {
+    if (leader.hasEnded()) {
+      return;
+    }
+    long now = loop.nanoTime();
+    heat.endWindow((now - windowStartNanos) / 1e9);
+    windowStartNanos = now;
     planner.plan();
     coolWindows = planner.isHot() ? 0 : coolWindows + 1;
-    return coolWindows < COOL_WINDOWS;
+    if (coolWindows < COOL_WINDOWS) {
+      windowEnd = loop.schedule(Heat.WINDOW, this::endWindow);
+    } else {
+      onCooled.run();
+    }
   }
 
   /** What has become of the database since a question's version. */

@@ -1,7 +1,7 @@
 package dev.flotilla.host.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -30,7 +30,7 @@ import dev.flotilla.wire.read.ReadReport;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +48,7 @@ public final class HotDatabases {
    */
   public static final int HOT_PER_SECOND = 2_000;
 
-  private static final Duration WINDOW = Duration.ofMillis(200);
+  
 
   private final NodeContext context;
   private final ShardLeader leader;
@@ -62,7 +62,7 @@ public final class HotDatabases {
   /** See {@link News}. It is drawn when it is first needed. */
   private long lineage;
 
-  private long windowStartNanos;
+  
 
   /** {@code openObject} throws if a read of the database would now be held back or refused. */
   public HotDatabases(
@@ -80,13 +80,13 @@ public final class HotDatabases {
   public void onQuery(QueryCall call) {
     HotDatabase database = find(call.route.getSequence());
     if (database != null && peek.isLoneRead(call)) {
-      database.heat.byEdge.add(call.edgeNode, 1);
+      database.onReads(call.edgeNode, 1);
     }
   }
 
   /** Call it with what a database has answered, each second, and sooner if that is much. */
   public void onAnswers(Route route, long requests, long rowsRead) {
-    boolean mayBeHot = 4 * Activity.weight(requests, rowsRead) >= hotPerSecond;
+    boolean mayBeHot = 8 * Activity.weight(requests, rowsRead) >= hotPerSecond;
     HotDatabase database =
         mayBeHot && context.topology().with(Role.HOST).size() > 1
             ? watch(route)
@@ -118,7 +118,7 @@ public final class HotDatabases {
 
   public void onReport(String copy, ReadReport report) {
     HotDatabase database = watch(report.getDatabase().getRoute());
-    report.getArrivedMap().forEach(database.heat.byEdge::add);
+    report.getArrivedMap().forEach(database::onReads);
     database.heat.byCopy.add(copy, report.getAnswered());
     database.planner.onHeardFrom(copy);
   }
@@ -168,7 +168,7 @@ public final class HotDatabases {
   CompletableFuture<DatabaseObject> confirm(Route route, List<QueryCall> arrivals) {
     HotDatabase database = find(route.getSequence());
     if (database != null) {
-      arrivals.forEach(read -> database.heat.byEdge.add(read.edgeNode, 1));
+      arrivals.forEach(read -> database.onReads(read.edgeNode, 1));
     }
     return confirm(route);
   }
@@ -217,33 +217,9 @@ public final class HotDatabases {
   private HotDatabase watch(Route route) {
     HotDatabase database = hot.get(route.getSequence());
     if (database == null) {
-      if (hot.isEmpty()) {
-        startWindow();
-      }
-      database = new HotDatabase(context, route.getId(), hotPerSecond);
+      database = new HotDatabase(context, leader, route.getId(), hotPerSecond, () -> hot.remove(route.getSequence()));
       hot.put(route.getSequence(), database);
     }
     return database;
-  }
-
-  private void startWindow() {
-    windowStartNanos = context.loop().nanoTime();
-    context.loop().schedule(WINDOW, this::endWindow);
-  }
-
-  /** The edges keep their plans when the term ends, so that the next leader is not flooded. */
-  private void endWindow() {
-    if (leader.hasEnded()) {
-      return;
-    }
-    double seconds = (context.loop().nanoTime() - windowStartNanos) / 1e9;
-    for (Long sequence : List.copyOf(hot.keySet())) {
-      if (!requireNonNull(hot.get(sequence)).endWindow(seconds)) {
-        hot.remove(sequence);
-      }
-    }
-    if (!hot.isEmpty()) {
-      startWindow();
-    }
   }
 }

@@ -1,6 +1,10 @@
 package dev.flotilla.host.read;
 
-import static java.util.Comparator.comparingDouble;
+import com.google.common.collect.Iterables;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.function.ToDoubleFunction;
+import static java.util.Comparator.comparing;
 
 import com.google.common.hash.Hashing;
 import dev.flotilla.fleet.NodeContext;
@@ -28,6 +32,9 @@ final class Planner {
 
   private static final int MAX_HOSTS = 32;
 
+  /** An edge with this share of a hot database's least load keeps its reads on its own node. */
+  private static final double BUSY_EDGE = 0.25;
+
   /** Reads that weigh more are worth sending away from their edge's own host. */
   private static final double HEAVY = 3;
 
@@ -50,6 +57,9 @@ final class Planner {
   private final Map<String, Long> benched = new HashMap<>();
 
   private final Map<String, Told> told = new HashMap<>();
+  /** Those that take turns at the reads which do not stay on their edge's node. */
+  private List<String> dealt = List.of();
+
   private boolean isHot;
 
   Planner(NodeContext context, String databaseId, Heat heat, double hotPerSecond) {
@@ -77,7 +87,7 @@ final class Planner {
     double load = heat.weightPerSecond() / hotPerSecond;
     isHot = load >= (isHot ? 0.5 : 1);
     benchSilentHosts();
-    choose(isHot ? Math.clamp((long) load, 1, MAX_HOSTS - 1) : 0);
+    choose(isHot ? load : 0);
     told.keySet().retainAll(heat.byEdge.nodes());
     heat.byEdge.nodes().forEach(edge -> tell(edge, hostsFor(edge)));
   }
@@ -103,22 +113,45 @@ final class Planner {
     });
   }
 
-  private void choose(int wanted) {
-    List<String> best =
-        context.topology().active(Role.HOST).stream()
-            .filter(host -> !host.isFarFrom(context.self()))
-            .map(Topology.Node::name)
-            .filter(host -> !host.equals(context.name()) && !benched.containsKey(host))
-            .sorted(comparingDouble(this::merit).reversed().thenComparingInt(this::lot))
-            .limit(wanted)
+  /**
+   * A copy with few reads asks a question for each, which costs the leader as much as the read would. So the reads of
+   * all other edges go to no more hosts than they fill.
+   */
+  private void choose(double load) {
+    double allReads = heat.byEdge.sum();
+    ToDoubleFunction<String> loadOf = edge -> allReads == 0 ? 0 : load * heat.byEdge.of(edge) / allReads;
+    Predicate<String> isBusy = edge -> !isHeavy() && loadOf.applyAsDouble(edge) >= (chosen.containsKey(edge) ? BUSY_EDGE / 2 : BUSY_EDGE);
+    List<String> candidates = load == 0 ? List.of() : candidates();
+    List<String> busy = candidates.stream().filter(isBusy).limit(MAX_HOSTS - 1).toList();
+    double rest = load - busy.stream().mapToDouble(loadOf).sum() - (isHeavy() ? 0 : loadOf.applyAsDouble(context.name()));
+    List<String> spare =
+        candidates.stream()
+            .filter(isBusy.negate())
+            .limit(Math.clamp(Math.round(rest), 0, MAX_HOSTS - 1 - busy.size()))
             .toList();
-    chosen.keySet().retainAll(best);
-    best.forEach(host -> chosen.putIfAbsent(host, 0));
+    chosen.keySet().removeIf(host -> !busy.contains(host) && !spare.contains(host));
+    Iterables.concat(busy, spare).forEach(host -> chosen.putIfAbsent(host, 0));
+    dealt = spare;
+    if (spare.size() < Math.round(rest)) {
+      dealt = new ArrayList<>(chosen.keySet());
+    }
+    if (!dealt.isEmpty() && chosen.size() < FEW_HOSTS) {
+      dealt = Stream.concat(dealt.stream(), Stream.of("")).toList();
+    }
   }
 
-  /** A host saves a trip for each read of its own edge, and one that has a copy is hard to beat. */
-  private double merit(String host) {
-    return (1 + heat.byEdge.of(host)) * (chosen.containsKey(host) ? 2 : 1);
+  /** The hosts that may have a copy. Those that have one come first. */
+  private List<String> candidates() {
+    return context.topology().active(Role.HOST).stream()
+        .filter(host -> !host.isFarFrom(context.self()))
+        .map(Topology.Node::name)
+        .filter(host -> !host.equals(context.name()) && !benched.containsKey(host))
+        .sorted(comparing((String host) -> !chosen.containsKey(host)).thenComparingInt(this::lot))
+        .toList();
+  }
+
+  private boolean isHeavy() {
+    return heat.weightOfOneRead() > HEAVY;
   }
 
   /** Each database draws other hosts. */
@@ -130,15 +163,8 @@ final class Planner {
     if (!isHot) {
       return List.of();
     }
-    boolean isHeavy = heat.weightOfOneRead() > HEAVY;
-    if (!isHeavy && (edge.equals(context.name()) || chosen.containsKey(edge))) {
-      return List.of(edge);
-    }
-    List<String> hosts = new ArrayList<>(chosen.keySet());
-    if (hosts.size() < FEW_HOSTS) {
-      hosts.add("");
-    }
-    return hosts;
+    boolean servesItself = edge.equals(context.name()) || chosen.containsKey(edge);
+    return servesItself && !isHeavy() ? List.of(edge) : dealt;
   }
 
   private void tell(String edge, List<String> hosts) {
