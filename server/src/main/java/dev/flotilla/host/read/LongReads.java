@@ -1,5 +1,8 @@
 package dev.flotilla.host.read;
 
+import java.util.HashSet;
+import dev.flotilla.sql.connection.SchemaMemo;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -41,6 +44,9 @@ final class LongReads {
   private final ReadHost host;
   private final FairPool places = new FairPool(MAX_RUNNING, FairShare.HALF);
 
+  /** One read loads each, or a new copy would start a session and a worker for all its reads. */
+  private final Set<SchemaMemo> loading = new HashSet<>();
+
   LongReads(
       NodeContext context,
       Session.Factory sessions,
@@ -56,7 +62,17 @@ final class LongReads {
 
   /** Gives the session that has the answer, which the caller must release; or else null. */
   CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
-    return places.draw(call.tenant(), 1) ? new Read(call, view).start() : completedFuture(null);
+    SchemaMemo schema = view.schema();
+    boolean loads = !schema.isKnown();
+    if ((loads && loading.contains(schema)) || !places.draw(call.tenant(), 1)) {
+      return completedFuture(null);
+    }
+    CompletableFuture<@Nullable ViewSession> result = new Read(call, view).start();
+    if (loads) {
+      loading.add(schema);
+      result.thenRun(() -> loading.remove(schema));
+    }
+    return result;
   }
 
   private final class Read {

@@ -59,6 +59,19 @@ class HotReadsTest extends ReadRig {
   }
 
   @Test
+  void aSurgeIsSpreadWithinATenthOfASecondAndOnlyWhereItComesFrom() {
+    for (int millis = 0; millis < 100; millis++) {
+      for (int i = 0; i < 10; i++) {
+        send(near, COUNT);
+      }
+      world.runFor(ofMillis(1));
+    }
+
+    assertThat(ask(near, COUNT).value().servedBy()).isEqualTo(near.name());
+    assertThat(copies()).containsExactly(near.name());
+  }
+
+  @Test
   void copiesServeOnAfterAPauseInTheLoad() {
     heat();
     isHeating = false;
