@@ -51,8 +51,15 @@ final class Compare implements Callable<Integer> {
   double remoteShare;
 
   @Option(
+      names = "--home-edges",
+      defaultValue = "1",
+      description = "How many edges share a database's other queries.")
+  int homeEdges;
+
+  @Option(
       names = "--balanced",
-      description = "In place of --remote, each query goes to the edge that has the fewest under way.")
+      description =
+          "In place of --remote, each query goes to the edge that has the fewest under way.")
   boolean balanced;
 
   @Option(
@@ -147,7 +154,11 @@ final class Compare implements Callable<Integer> {
             builder.run(program, "warm");
           }
           return new FlotillaTarget(
-              checkout, servers, clients, new EdgeChoice(remoteShare, balanced), smallHosts ? cores - 1 : 0);
+              checkout,
+              servers,
+              clients,
+              new EdgeChoice(homeEdges, remoteShare, balanced),
+              smallHosts ? cores - 1 : 0);
         });
   }
 

@@ -1,15 +1,15 @@
 package dev.flotilla.compare;
 
-import java.util.Map;
-import com.google.common.collect.Maps;
-import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** The CPU that a system has spent so far, from {@code /proc}. */
@@ -32,9 +32,14 @@ final class Cpu {
     ToDoubleFunction<ProcessHandle> spent = it -> micros(read(folder(it).resolve("stat")), 2);
     Map<ProcessHandle, Double> before = Maps.toMap(processes, spent::applyAsDouble);
     long startNanos = System.nanoTime();
-    return () -> processes.stream()
-        .map(it -> Math.round(1e5 * (spent.applyAsDouble(it) - before.get(it)) / (System.nanoTime() - startNanos)))
-        .toList();
+    return () ->
+        processes.stream()
+            .map(it ->
+                Math.round(
+                    1e5
+                        * (spent.applyAsDouble(it) - before.get(it))
+                        / (System.nanoTime() - startNanos)))
+            .toList();
   }
 
   /** Of the compiler threads that these processes have now, if they are JVMs. */

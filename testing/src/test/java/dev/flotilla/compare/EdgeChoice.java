@@ -1,21 +1,26 @@
 package dev.flotilla.compare;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.ConcurrentHashMultiset;
-import java.util.function.IntFunction;
 import com.google.common.collect.Multiset;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+
 /** Chooses the edge for each query. */
 final class EdgeChoice {
+  private final int homeEdges;
   private final double remoteShare;
   private final boolean isBalanced;
-  private final ThreadLocal<Multiset<Integer>> underWay = ThreadLocal.withInitial(ConcurrentHashMultiset::create);
+  private final ThreadLocal<Multiset<Integer>> underWay =
+      ThreadLocal.withInitial(ConcurrentHashMultiset::create);
 
   /**
    * @param remoteShare the share of queries that enter at another site than their database's
-   * @param isBalanced whether to act as a load balancer instead. With fixed shares, all the clients of a closed loop end up waiting at the slowest edge.
+   * @param isBalanced whether to act as a load balancer instead. With fixed shares, all the clients
+   *     of a closed loop end up waiting at the slowest edge.
    */
-  EdgeChoice(double remoteShare, boolean isBalanced) {
+  EdgeChoice(int homeEdges, double remoteShare, boolean isBalanced) {
+    this.homeEdges = homeEdges;
     this.remoteShare = remoteShare;
     this.isBalanced = isBalanced;
   }
@@ -23,7 +28,10 @@ final class EdgeChoice {
   <T> CompletableFuture<T> send(int home, int edges, IntFunction<CompletableFuture<T>> query) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     if (!isBalanced) {
-      int away = random.nextDouble() < remoteShare ? random.nextInt(1, edges) : 0;
+      int away =
+          random.nextDouble() < remoteShare
+              ? random.nextInt(homeEdges, edges)
+              : random.nextInt(homeEdges);
       return query.apply((home + away) % edges);
     }
     Multiset<Integer> counts = underWay.get();

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-
 /**
  * A default local cluster: three sites and two control nodes. A database lives at the site where it
  * was created, and most of its queries enter there.
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 final class FlotillaTarget implements Target {
   private static final String ORGANIZATION = "compare";
   private static final int DEFAULT_SITES = 3;
- private static final String JAVA_OPTIONS = "FLOTILLA_JAVA_OPTS";
+  private static final String JAVA_OPTIONS = "FLOTILLA_JAVA_OPTS";
 
   private final Servers servers;
   private final String program;
@@ -42,8 +41,20 @@ final class FlotillaTarget implements Target {
     this.dir = servers.dir().resolve("cluster").toString();
     this.choice = choice;
     String sites = "--sites=" + (pinnedHosts == 0 ? DEFAULT_SITES : pinnedHosts);
-    String options = System.getenv().getOrDefault(JAVA_OPTIONS, "") + (pinnedHosts == 0 ? "" : " -XX:ActiveProcessorCount=1");
-    servers.run("env", JAVA_OPTIONS + "=" + options, program, "up", "--detach", sites, "--dir", dir, "--port", "" + servers.firstPort());
+    String options =
+        System.getenv().getOrDefault(JAVA_OPTIONS, "")
+            + (pinnedHosts == 0 ? "" : " -XX:ActiveProcessorCount=1");
+    servers.run(
+        "env",
+        JAVA_OPTIONS + "=" + options,
+        program,
+        "up",
+        "--detach",
+        sites,
+        "--dir",
+        dir,
+        "--port",
+        "" + servers.firstPort());
     this.cluster = ClusterFile.read(Path.of(dir));
     if (pinnedHosts > 0) {
       pinNodes(pinnedHosts);
@@ -97,7 +108,7 @@ final class FlotillaTarget implements Target {
   }
 
   private CompletableFuture<Item> query(Tenant tenant, String token, boolean write, int id) {
-    
+
     String pipeline =
         "{\"baton\":null,\"requests\":[{\"type\":\"execute\",\"stmt\":{\"sql\":\""
             + tenant.statement(write)
@@ -105,7 +116,8 @@ final class FlotillaTarget implements Target {
             + id
             + "\"}]}},{\"type\":\"close\"}]}";
     String path = "/db/" + ORGANIZATION + "/" + tenant.name() + "/v2/pipeline";
-    return choice.send(tenant.number(), edges.size(), edge -> edges.get(edge).post(path, token, pipeline))
+    return choice
+        .send(tenant.number(), edges.size(), edge -> edges.get(edge).post(path, token, pipeline))
         .thenApply(FlotillaTarget::item);
   }
 

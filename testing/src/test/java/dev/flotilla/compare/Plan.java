@@ -60,7 +60,9 @@ final class Plan {
       description = "The most seconds. A warm-up ends once the system's compilers are at rest.")
   int warmUpSeconds;
 
-  @Option(names = "--shifts", description = "How often a second the load moves on to the next databases.")
+  @Option(
+      names = "--shifts",
+      description = "How often a second the load moves on to the next databases.")
   double shiftsPerSecond;
 
   @Option(names = "--busy", description = "Show how busy each process was in each closed loop.")

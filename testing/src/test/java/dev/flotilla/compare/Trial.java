@@ -148,12 +148,14 @@ final class Trial {
 
   private Supplier<Sent> queries(int active, double writes) {
     Popularity popularity = new Popularity(active, 0.99, 0);
- long startNanos = System.nanoTime();
+
     return () -> {
       ThreadLocalRandom random = ThreadLocalRandom.current();
       boolean write = random.nextDouble() < writes;
-      long shift = (long) ((System.nanoTime() - startNanos) / 1e9 * plan.shiftsPerSecond);
-      return new Sent(write, workload.query(Math.floorMod(popularity.draw(random, 0) + shift, databases), write));
+      long shift = (long) (System.nanoTime() / 1e9 * plan.shiftsPerSecond);
+      return new Sent(
+          write,
+          workload.query(Math.floorMod(popularity.draw(random, 0) + shift, databases), write));
     };
   }
 

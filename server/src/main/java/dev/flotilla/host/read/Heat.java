@@ -1,9 +1,9 @@
 package dev.flotilla.host.read;
 
-import java.time.Duration;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.object.Activity;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,7 +16,10 @@ final class Heat {
   /** Fewer reads are too few to tell a rate from. */
   private static final int LEAST_SURGE = 100;
 
-  /** What a whole window leaves of the rates before it. A database that is left alone cools in seconds. */
+  /**
+   * What a whole window leaves of the rates before it. A database that is left alone cools in
+   * seconds.
+   */
   private static final double KEPT = 0.75;
 
   /** In reads a second. A node with less is forgotten. */
@@ -75,13 +78,18 @@ final class Heat {
 
   /** Whether this window already has twice the reads that were expected in all of it. */
   boolean isSurging() {
-    return byEdge.inWindow.size() >= Math.max(LEAST_SURGE, 2 * readsPerSecond * WINDOW.toMillis() / 1e3);
+    return byEdge.inWindow.size()
+        >= Math.max(LEAST_SURGE, 2 * readsPerSecond * WINDOW.toMillis() / 1e3);
   }
 
   /** The total rises at once, and falls slowly. */
   void endWindow(double seconds) {
     double kept = Math.pow(KEPT, seconds * 1e3 / WINDOW.toMillis());
- readsPerSecond = Math.max(byEdge.inWindow.size() / seconds, kept * readsPerSecond); byEdge.endWindow(seconds, kept); byCopy.endWindow(seconds, kept); answers *= kept; weightOfAnswers *= kept;
+    readsPerSecond = Math.max(byEdge.inWindow.size() / seconds, kept * readsPerSecond);
+    byEdge.endWindow(seconds, kept);
+    byCopy.endWindow(seconds, kept);
+    answers *= kept;
+    weightOfAnswers *= kept;
   }
 
   /** See {@link Activity#weight}. */

@@ -1,16 +1,16 @@
 package dev.flotilla.host.read;
 
-import java.time.Duration;
-import dev.flotilla.runtime.Loop;
-import dev.flotilla.host.leader.ShardLeader;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,8 @@ final class HotDatabase {
   private int coolWindows;
 
   /** {@code onCooled} hears that the notes can go. */
-  HotDatabase(NodeContext context, ShardLeader leader, String id, double hotPerSecond, Runnable onCooled) {
+  HotDatabase(
+      NodeContext context, ShardLeader leader, String id, double hotPerSecond, Runnable onCooled) {
     this.loop = context.loop();
     this.leader = leader;
     this.onCooled = onCooled;

@@ -1,7 +1,6 @@
 package dev.flotilla.host.read;
 
 import static com.google.common.base.Preconditions.checkArgument;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -30,7 +29,6 @@ import dev.flotilla.wire.read.ReadReport;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.nio.ByteBuffer;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,8 +46,6 @@ public final class HotDatabases {
    */
   public static final int HOT_PER_SECOND = 2_000;
 
-  
-
   private final NodeContext context;
   private final ShardLeader leader;
   private final Function<Route, DatabaseObject> openObject;
@@ -61,8 +57,6 @@ public final class HotDatabases {
 
   /** See {@link News}. It is drawn when it is first needed. */
   private long lineage;
-
-  
 
   /** {@code openObject} throws if a read of the database would now be held back or refused. */
   public HotDatabases(
@@ -217,7 +211,9 @@ public final class HotDatabases {
   private HotDatabase watch(Route route) {
     HotDatabase database = hot.get(route.getSequence());
     if (database == null) {
-      database = new HotDatabase(context, leader, route.getId(), hotPerSecond, () -> hot.remove(route.getSequence()));
+      database =
+          new HotDatabase(
+              context, leader, route.getId(), hotPerSecond, () -> hot.remove(route.getSequence()));
       hot.put(route.getSequence(), database);
     }
     return database;

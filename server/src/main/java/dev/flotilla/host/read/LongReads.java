@@ -1,8 +1,5 @@
 package dev.flotilla.host.read;
 
-import java.util.HashSet;
-import dev.flotilla.sql.connection.SchemaMemo;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -15,11 +12,14 @@ import dev.flotilla.object.TurnRunners;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,8 @@
 package dev.flotilla.host.read;
 
-import com.google.common.collect.Iterables;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.function.ToDoubleFunction;
 import static java.util.Comparator.comparing;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -20,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Chooses the hosts that serve one database's reads, and tells its edges. Each host costs the
@@ -57,6 +57,7 @@ final class Planner {
   private final Map<String, Long> benched = new HashMap<>();
 
   private final Map<String, Told> told = new HashMap<>();
+
   /** Those that take turns at the reads which do not stay on their edge's node. */
   private List<String> dealt = List.of();
 
@@ -114,16 +115,24 @@ final class Planner {
   }
 
   /**
-   * A copy with few reads asks a question for each, which costs the leader as much as the read would. So the reads of
-   * all other edges go to no more hosts than they fill.
+   * A copy with few reads asks a question for each, which costs the leader as much as the read
+   * would. So the reads of all other edges go to no more hosts than they fill.
    */
   private void choose(double load) {
     double allReads = heat.byEdge.sum();
-    ToDoubleFunction<String> loadOf = edge -> allReads == 0 ? 0 : load * heat.byEdge.of(edge) / allReads;
-    Predicate<String> isBusy = edge -> !isHeavy() && loadOf.applyAsDouble(edge) >= (chosen.containsKey(edge) ? BUSY_EDGE / 2 : BUSY_EDGE);
+    ToDoubleFunction<String> loadOf =
+        edge -> allReads == 0 ? 0 : load * heat.byEdge.of(edge) / allReads;
+    Predicate<String> isBusy =
+        edge ->
+            !isHeavy()
+                && loadOf.applyAsDouble(edge)
+                    >= (chosen.containsKey(edge) ? BUSY_EDGE / 2 : BUSY_EDGE);
     List<String> candidates = load == 0 ? List.of() : candidates();
     List<String> busy = candidates.stream().filter(isBusy).limit(MAX_HOSTS - 1).toList();
-    double rest = load - busy.stream().mapToDouble(loadOf).sum() - (isHeavy() ? 0 : loadOf.applyAsDouble(context.name()));
+    double rest =
+        load
+            - busy.stream().mapToDouble(loadOf).sum()
+            - (isHeavy() ? 0 : loadOf.applyAsDouble(context.name()));
     List<String> spare =
         candidates.stream()
             .filter(isBusy.negate())
