@@ -163,6 +163,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  /** Stops the node, for a caller that has caught what {@link #runOrHalt} would have. */
+  public void halt(Throwable broken) {
+    halt.accept(broken);
+  }
+
   @Override
   public long nanoTime() {
     return System.nanoTime();

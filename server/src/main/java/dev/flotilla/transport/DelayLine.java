@@ -49,10 +49,12 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) {
-    hold(
-        ((ByteBuf) bytes).capacity(),
-        () -> context.fireChannelRead(bytes).fireChannelReadComplete());
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    // The loop reads all its sockets into one buffer.
+    ByteBuf read = (ByteBuf) message;
+    ByteBuf bytes = context.alloc().directBuffer(read.readableBytes()).writeBytes(read);
+    read.release();
+    hold(bytes.capacity(), () -> context.fireChannelRead(bytes).fireChannelReadComplete());
   }
 
   @Override

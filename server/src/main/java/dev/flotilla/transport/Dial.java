@@ -99,10 +99,10 @@ final class Dial implements FrameSocket.Owner {
       connecting.channel().close();
     } else {
       Channel channel = connecting.channel();
-      if (endpoint.tls() != null) {
-        channel.pipeline().addLast(endpoint.tls().dialling().newHandler(channel.alloc()));
-      }
       connection = new FrameSocket(endpoint, channel, this);
+      if (endpoint.tls() != null) {
+        connection.secure(endpoint.tls().dialling());
+      }
       channel.pipeline().addLast(connection);
       connection.write(FrameSocket.HELLO, 0, 0, hello);
       link.onConnected(endpoint.loop().nanoTime() - startNanos);

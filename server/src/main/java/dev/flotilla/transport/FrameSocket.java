@@ -1,5 +1,7 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.runtime.PlainSockets;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -8,13 +10,15 @@ import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
 import javax.net.ssl.SSLException;
 
 /**
@@ -28,7 +32,7 @@ import javax.net.ssl.SSLException;
  * kind does not use are 0. A large call or answer may come as {@link #PART} frames, which {@link
  * Parts} reads, and then a frame of its own kind with the rest.
  */
-final class FrameSocket extends ByteToMessageDecoder {
+final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecords.Ends {
   static final byte HELLO = 1;
   static final byte WELCOME = 2;
   static final byte PROOF = 3;
@@ -41,6 +45,7 @@ final class FrameSocket extends ByteToMessageDecoder {
   static final byte PART = 10;
 
   static final int HEADER_BYTES = 15;
+  static final String CLOSED = "the connection was closed";
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
   /** By then the kernel waits over a second between tries, and a new dial would be quicker. */
@@ -69,6 +74,10 @@ final class FrameSocket extends ByteToMessageDecoder {
   private final Owner owner;
   private final FrameWriter writer;
   private final Parts parts;
+  private final SocketBuffers buffers = SocketBuffers.ofThisThread();
+  private final @Nullable Socket socket;
+  private final Remainder partOfFrame = new Remainder();
+  private @Nullable TlsRecords tls;
 
   private boolean trusted;
   private boolean closed;
@@ -78,14 +87,18 @@ final class FrameSocket extends ByteToMessageDecoder {
     this.channel = channel;
     this.owner = owner;
     this.parts = new Parts(endpoint);
-    this.writer = new FrameWriter(endpoint.loop(), channel);
+    this.writer = new FrameWriter(endpoint.loop(), channel, buffers, this::send);
+    this.socket = buffers.reads.adopt(channel);
+  }
+
+  /** Puts the connection under TLS. Call it before anything is read or written. */
+  void secure(SslContext context) {
+    tls = new TlsRecords(context.newEngine(channel.alloc()), buffers, this);
   }
 
   /** Throws if the connection has TLS, and the other end's certificate is not that node's. */
   void checkCertificate(String node) throws IOException {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls != null
-        && !tls.engine().getSession().getPeerPrincipal().equals(Identity.subject(node))) {
+    if (tls != null && !tls.peer().equals(Identity.subject(node))) {
       throw new IOException("its certificate is another node's");
     }
   }
@@ -150,22 +163,59 @@ final class FrameSocket extends ByteToMessageDecoder {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    endpoint
-        .loop()
-        .runOrHalt(() -> {
-          try {
-            readFrames(in);
-          } catch (IOException e) {
-            end(String.valueOf(e.getMessage()));
-          }
-        });
-    if (closed) {
-      in.skipBytes(in.readableBytes());
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    try {
+      if (tls == null) {
+        onDecrypted(bytes);
+      } else if (!closed) {
+        tls.decrypt(bytes);
+      }
+    } catch (IOException e) {
+      end(e instanceof SSLException ? explain(e) : String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error broken) {
+      endpoint.loop().halt(broken);
+    } finally {
+      bytes.release();
     }
   }
 
-  private void readFrames(ByteBuf in) throws IOException {
+  @Override
+  public void onDecrypted(ByteBuf bytes) throws IOException {
+    if (!closed) {
+      ByteBuf frames = partOfFrame.before(bytes);
+      partOfFrame.keep(frames, readFrames(frames));
+    }
+  }
+
+  private void send(ByteBuf frames) {
+    if (tls == null) {
+      onEncrypted(frames);
+    } else if (channel.isOpen()) {
+      try {
+        tls.encrypt(frames);
+      } catch (IOException e) {
+        end(explain(e));
+      }
+    }
+  }
+
+  /** What the kernel does not take at once is copied to the channel's queue. */
+  @Override
+  public void onEncrypted(ByteBuf bytes) {
+    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
+    if (socket != null && bytes.isReadable() && backlog != null && backlog.isEmpty()) {
+      ByteBuffer unsent = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+      bytes.skipBytes(PlainSockets.send(socket, unsent, unsent.position(), unsent.limit()));
+    }
+    if (bytes.isReadable()) {
+      ByteBuf rest = channel.alloc().directBuffer(bytes.readableBytes()).writeBytes(bytes);
+      channel.writeAndFlush(rest, channel.voidPromise());
+    }
+  }
+
+  /** Gives how many bytes are known to be missing from a frame that has begun. */
+  private int readFrames(ByteBuf in) throws IOException {
     if (!closed) {
       owner.onBytes();
     }
@@ -176,9 +226,8 @@ final class FrameSocket extends ByteToMessageDecoder {
       }
       int missing = HEADER_BYTES + length - in.readableBytes();
       if (missing > 0) {
-        in.ensureWritable(missing); // Grow once, not once for each piece of a large frame.
         owner.onPartOfFrame();
-        return;
+        return missing;
       }
       byte kind = in.skipBytes(Integer.BYTES).readByte();
       long tag = in.readLong();
@@ -201,6 +250,7 @@ final class FrameSocket extends ByteToMessageDecoder {
         body.clear();
       }
     }
+    return 0;
   }
 
   private void onNoRoom(byte kind, long tag) throws IOException {
@@ -220,10 +270,13 @@ final class FrameSocket extends ByteToMessageDecoder {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) throws Exception {
-    super.channelInactive(context);
+  public void channelInactive(ChannelHandlerContext context) {
     parts.clear();
-    end("the connection was closed");
+    end(CLOSED);
+    partOfFrame.clear();
+    if (tls != null) {
+      tls.close();
+    }
   }
 
   @Override

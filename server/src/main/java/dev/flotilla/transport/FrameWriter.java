@@ -4,10 +4,12 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.transport.SendQueue.Message;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +26,10 @@ final class FrameWriter {
   /** An account with no more than this waiting is not what has filled the connection. */
   private static final int MODEST_BYTES = 1 << 20;
 
-  private static final int FIRST_BUFFER_BYTES = 8 << 10;
-
   private final NettyLoop loop;
   private final Channel channel;
+  private final SocketBuffers buffers;
+  private final Consumer<ByteBuf> socket;
   private final Runnable flush = this::flush;
 
   private final SendQueue queue = new SendQueue();
@@ -36,10 +38,17 @@ final class FrameWriter {
 
   private @Nullable ByteBuf unflushed;
   private boolean flushScheduled;
+
+  /** What has been written since the last flush, of which the kernel may have some already. */
+  private long bytesOfTurn;
+
   private long paceNanos;
   private long flushedNanos;
 
-  FrameWriter(NettyLoop loop, Channel channel) {
+  /** {@code socket} sends a buffer's bytes, and does not keep it. */
+  FrameWriter(NettyLoop loop, Channel channel, SocketBuffers buffers, Consumer<ByteBuf> socket) {
+    this.buffers = buffers;
+    this.socket = socket;
     this.loop = loop;
     this.channel = channel;
   }
@@ -66,6 +75,7 @@ final class FrameWriter {
       return;
     }
     begin(kind, tag, method, body.size()).writeBytes(body.array(), 0, body.size());
+    bytesOfTurn += body.size();
     if (!flushScheduled) {
       flushScheduled = true;
       long waitNanos = paceNanos == 0 ? 0 : flushedNanos + paceNanos - loop.nanoTime();
@@ -79,7 +89,7 @@ final class FrameWriter {
 
   private boolean waitsItsTurn(long account, int bytes) {
     return bytes > PART_BYTES
-        || (bytes > SMALL_BYTES && account != Network.NOBODY && backlogBytes() > PART_BYTES);
+        || (bytes > SMALL_BYTES && account != Network.NOBODY && Math.max(bytesOfTurn, backlogBytes()) > PART_BYTES);
   }
 
   /** Past {@code capacityBytes} there is some more room for all but those who have filled it. */
@@ -103,19 +113,19 @@ final class FrameWriter {
 
   void flush() {
     flushScheduled = false;
+    bytesOfTurn = 0;
     flushedNanos = paceNanos == 0 ? 0 : loop.nanoTime();
     handOver();
-    channel.flush();
   }
 
-  /** Gives a buffer with room for the body. A full one goes to the socket, and is never copied. */
+  /** Gives a buffer with room for the body. A full one goes to the socket. */
   private ByteBuf begin(byte kind, long tag, int method, int bodyBytes) {
     int frameBytes = FrameSocket.HEADER_BYTES + bodyBytes;
     if (unflushed != null && unflushed.writableBytes() < frameBytes) {
       handOver();
     }
     if (unflushed == null) {
-      unflushed = channel.alloc().ioBuffer(Math.max(FIRST_BUFFER_BYTES, frameBytes));
+      unflushed = buffers.take(frameBytes);
     }
     return unflushed.writeInt(bodyBytes).writeByte(kind).writeLong(tag).writeShort(method);
   }
@@ -124,7 +134,8 @@ final class FrameWriter {
     if (unflushed != null) {
       ByteBuf buffer = unflushed;
       unflushed = null;
-      channel.write(buffer, channel.voidPromise());
+      socket.accept(buffer);
+      buffers.giveBack(buffer);
     }
   }
 
@@ -149,8 +160,9 @@ final class FrameWriter {
       frame.writeBytes(next.body.array(), next.sentBytes(), length);
       queue.onSent(length);
     }
-    ByteBuf last = unflushed;
-    unflushed = null;
-    channel.writeAndFlush(last).addListener(_ -> loop.schedule(Duration.ZERO, this::sendQueued));
+    handOver();
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> loop.schedule(Duration.ZERO, this::sendQueued));
   }
 }

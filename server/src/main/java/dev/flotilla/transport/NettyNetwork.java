@@ -111,8 +111,7 @@ public final class NettyNetwork implements Network {
 
   /** Starts to accept connections. Call it once every handler is in place. */
   public ChannelFuture bind(InetSocketAddress address) {
-    Identity.Tls tls = endpoint.tls();
-    return loop.listen(address, tls == null ? null : tls.accepting(), this::accept);
+    return loop.listen(address, /* tls= */ null, this::accept);
   }
 
   /** A peer proves itself within two round trips, so it is the oldest stranger that makes way. */
@@ -121,6 +120,9 @@ public final class NettyNetwork implements Network {
       strangers.removeFirst().abort();
     }
     FrameSocket connection = new Inbound(endpoint, channel, this::onAccepted).connection();
+    if (endpoint.tls() != null) {
+      connection.secure(endpoint.tls().accepting());
+    }
     channel.pipeline().addLast(connection);
     strangers.add(connection);
     channel.closeFuture().addListener(_ -> strangers.remove(connection));

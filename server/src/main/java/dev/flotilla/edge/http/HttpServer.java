@@ -4,6 +4,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.PlainSockets;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;

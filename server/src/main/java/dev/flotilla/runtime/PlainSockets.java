@@ -1,4 +1,6 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.runtime;
+
+import static io.netty.channel.unix.Buffer.memoryAddress;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,16 +17,17 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes one loop's sockets that have no TLS through buffers of its own. Netty's
- * allocator and its queue of writes would cost a small query more than parsing its head does.
+ * Reads and writes one loop's sockets that have no handler for TLS through buffers of its own.
+ * Netty's allocator and its queue of writes would cost a small query more than parsing its head
+ * does.
  */
-final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
-  private static final int BUFFER_BYTES = 64 << 10;
+public final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
+  public static final int BUFFER_BYTES = 64 << 10;
 
   private final ByteBuf in =
       Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BUFFER_BYTES)));
 
-  PlainSockets(int readsPerTurn) {
+  public PlainSockets(int readsPerTurn) {
     super(readsPerTurn);
   }
 
@@ -32,7 +35,7 @@ final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
    * Gives the channel's socket, if it is plain. What is then read from it is valid only until the
    * handler returns.
    */
-  @Nullable Socket adopt(Channel channel) {
+  public @Nullable Socket adopt(Channel channel) {
     if (channel instanceof EpollSocketChannel epoll
         && channel.pipeline().get(SslHandler.class) == null) {
       channel.config().setRecvByteBufAllocator(this);
@@ -42,7 +45,7 @@ final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
   }
 
   /** Lets the handlers of an adopted channel keep what they are given. */
-  static void copyReads(Channel channel) {
+  public static void copyReads(Channel channel) {
     channel
         .pipeline()
         .addFirst(
@@ -60,13 +63,13 @@ final class PlainSockets extends DefaultMaxMessagesRecvByteBufAllocator {
    * Sends as much as the kernel takes at once, and gives the count. Nothing may be waiting in the
    * channel's queue. The rest goes there, which also reports any error.
    */
-  static int send(Socket socket, ByteBuffer bytes, int from, int until) {
+  public static int send(Socket socket, ByteBuffer bytes, int from, int until) {
     // A closed socket's descriptor may be another's by now.
     if (!socket.isOpen()) {
       return 0;
     }
     try {
-      return socket.send(bytes, from, until);
+      return socket.sendAddress(memoryAddress(bytes), from, until);
     } catch (IOException reportedByTheChannel) {
       return 0;
     }

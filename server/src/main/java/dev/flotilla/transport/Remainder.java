@@ -1,0 +1,37 @@
+package dev.flotilla.transport;
+
+import dev.flotilla.runtime.PlainSockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import org.jspecify.annotations.Nullable;
+
+/** The start of a frame or of a TLS record, until the rest has come. Usually there is none. */
+final class Remainder {
+  private @Nullable ByteBuf kept;
+
+  /** What was kept, and then {@code bytes}. Pass the result to {@link #keep} after reading it. */
+  ByteBuf before(ByteBuf bytes) {
+    return kept == null ? bytes : kept.writeBytes(bytes);
+  }
+
+  /** Keeps what has not been read, with room for {@code missingBytes} more. */
+  void keep(ByteBuf joined, int missingBytes) {
+    // The read that ends a large frame goes on into the next, and must not have it copied.
+    int roomBytes = missingBytes + Math.min(missingBytes, PlainSockets.BUFFER_BYTES);
+    if (!joined.isReadable()) {
+      clear();
+    } else if (kept == null) {
+      kept = ByteBufAllocator.DEFAULT.directBuffer(joined.readableBytes() + roomBytes);
+      kept.writeBytes(joined);
+    } else {
+      kept.discardReadBytes().ensureWritable(roomBytes);
+    }
+  }
+
+  void clear() {
+    if (kept != null) {
+      kept.release();
+      kept = null;
+    }
+  }
+}
