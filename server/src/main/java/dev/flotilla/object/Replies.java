@@ -4,6 +4,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -12,7 +13,6 @@ import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Ends an object's requests. An answer that the output gate has released leaves once it is certain
@@ -44,8 +44,12 @@ final class Replies {
     if (dropped != null) {
       failOrDoubt(request, dropped);
     } else if (ReceiptWriter.lacksAnswer(request)) {
-      answerAfter(
-          request, database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)));
+      Completion reply = new ProvenReply(request);
+      Futures.on(
+          node.loop,
+          database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)),
+          _ -> reply.onDone(),
+          reply::onFailed);
     } else {
       confirmInTime(request);
     }
@@ -84,7 +88,10 @@ final class Replies {
   /** A leader that was deposed unawares knows neither its successor's streams nor its receipts. */
   void refuseBaton(QueryCall call) {
     Futures.on(
-        node.loop, database.shard.confirmLeadership(), _ -> call.fail(streamExpired()), call::fail);
+        node.loop,
+        Completion.futureOf(database.shard::confirmLeadership),
+        _ -> call.fail(streamExpired()),
+        call::fail);
   }
 
   /** The answer to a baton that nothing here knows. What became of its stream is not known. */
@@ -132,23 +139,30 @@ final class Replies {
       answer(request);
       return;
     }
-    answerAfter(request, database.shard.confirmLeadership());
+    database.shard.confirmLeadership(new ProvenReply(request));
   }
 
-  private void answerAfter(Request request, CompletableFuture<Void> proofOfLeadership) {
-    Futures.on(
-        node.loop,
-        proofOfLeadership,
-        _ -> {
-          if (!request.hasEnded()) {
-            answer(request);
-          }
-        },
-        failure -> {
-          if (!request.hasEnded()) {
-            failOrDoubt(request, failure);
-          }
-        });
+  /** Ends a request once it is known whether this node led. */
+  private final class ProvenReply implements Completion {
+    private final Request request;
+
+    ProvenReply(Request request) {
+      this.request = request;
+    }
+
+    @Override
+    public void onDone() {
+      if (!request.hasEnded()) {
+        answer(request);
+      }
+    }
+
+    @Override
+    public void onFailed(Failure failure) {
+      if (!request.hasEnded()) {
+        failOrDoubt(request, failure);
+      }
+    }
   }
 
   private void answer(Request request) {

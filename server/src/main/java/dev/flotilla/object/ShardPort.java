@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.resource.Restriction;
@@ -36,7 +37,7 @@ public interface ShardPort {
   boolean leadsAlone();
 
   /** Completes once no other leader can have committed anything before this call. */
-  CompletableFuture<Void> confirmLeadership();
+  void confirmLeadership(Completion outcome);
 
   /** Whether the call itself shows that no other leader had committed anything when it was sent. */
   boolean isConfirmedBy(QueryCall call);

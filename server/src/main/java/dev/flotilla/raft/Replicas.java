@@ -24,6 +24,7 @@ import dev.flotilla.raft.driver.RaftDriver;
 import dev.flotilla.raft.driver.Sightings;
 import dev.flotilla.raft.driver.StateHashes;
 import dev.flotilla.raft.driver.StateMachine;
+import dev.flotilla.raft.driver.TestimonyCodec;
 import dev.flotilla.raft.log.Entries;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.Log;
@@ -63,9 +64,7 @@ import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.raft.Sighting;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
-import dev.flotilla.wire.raft.Testimonies;
 import dev.flotilla.wire.raft.Testimony;
-import dev.flotilla.wire.raft.TestimonyRequest;
 import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -149,7 +148,12 @@ public final class Replicas {
     network.listen(PeerCalls.REPLICATE, this::receive);
     network.serve(
         PeerCalls.SNAPSHOT, (_, chunk) -> receiver.receive(member(chunk.getShard()), chunk));
-    network.serve(PeerCalls.TESTIFY, (from, request) -> completedFuture(testify(request, from)));
+    TestimonyCodec testimonies = new TestimonyCodec();
+    network.serveFlat(
+        PeerCalls.TESTIFY,
+        (from, request, replies, tag) ->
+            replies.answer(
+                tag, Network.NOBODY, testimonies.answer(request, shard -> testify(shard, from))));
     network.serve(PeerCalls.HASH, (_, point) -> hashAt(point));
     network.listen(PeerCalls.DIVERGED, (_, point) -> onDiverged(point));
     network.listen(PeerCalls.VERIFIED, (_, point) -> onVerified(point));
@@ -343,14 +347,6 @@ public final class Replicas {
     return member == null
         ? Testimony.getDefaultInstance()
         : Confirmation.testify(member.raft, leader);
-  }
-
-  private Testimonies testify(TestimonyRequest request, String leader) {
-    Testimonies.Builder answer = Testimonies.newBuilder();
-    for (int i = 0; i < request.getShardsCount(); i++) {
-      answer.addTestimonies(testify(request.getShards(i), leader));
-    }
-    return answer.build();
   }
 
   public boolean knowsLeader(int shard) {

@@ -1,12 +1,11 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.runtime.PlainSockets;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.PlainSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +19,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frames over one socket.

@@ -89,7 +89,9 @@ final class FrameWriter {
 
   private boolean waitsItsTurn(long account, int bytes) {
     return bytes > PART_BYTES
-        || (bytes > SMALL_BYTES && account != Network.NOBODY && Math.max(bytesOfTurn, backlogBytes()) > PART_BYTES);
+        || (bytes > SMALL_BYTES
+            && account != Network.NOBODY
+            && Math.max(bytesOfTurn, backlogBytes()) > PART_BYTES);
   }
 
   /** Past {@code capacityBytes} there is some more room for all but those who have filled it. */

@@ -9,6 +9,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
@@ -153,8 +154,8 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
-  public void propose(ByteString command, Outcome outcome) {
-    propose(command).thenRun(outcome::onApplied);
+  public void propose(ByteString command, Completion outcome) {
+    propose(command).thenRun(outcome::onDone);
   }
 
   @Override
@@ -171,8 +172,8 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
-  public CompletableFuture<Void> confirmLeadership() {
-    return completedFuture(null);
+  public void confirmLeadership(Completion outcome) {
+    outcome.onDone();
   }
 
   @Override

@@ -35,6 +35,7 @@ import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
@@ -413,6 +414,11 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public CompletableFuture<Void> confirmLeadership() {
     return shard.replica().confirmLeadership();
+  }
+
+  @Override
+  public void confirmLeadership(Completion outcome) {
+    shard.replica().confirmLeadership(outcome);
   }
 
   @Override

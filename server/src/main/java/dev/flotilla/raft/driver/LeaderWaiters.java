@@ -1,34 +1,31 @@
 package dev.flotilla.raft.driver;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.ByteString;
 import dev.flotilla.raft.core.Leader;
-import dev.flotilla.raft.driver.Replica.Outcome;
 import dev.flotilla.raft.log.Entry;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The callers that wait on one term of leadership. */
 final class LeaderWaiters {
   private static final class Proposal {
     final Entry entry;
-    final Outcome outcome;
+    final Completion outcome;
     boolean isUnhurried;
     long index;
 
-    Proposal(Entry entry, Outcome outcome) {
+    Proposal(Entry entry, Completion outcome) {
       this.entry = entry;
       this.outcome = outcome;
     }
   }
 
-  private record Waiter(long round, CompletableFuture<Void> result) {}
+  private record Waiter(long round, Completion outcome) {}
 
   private final Leader leader;
 
@@ -54,12 +51,12 @@ final class LeaderWaiters {
     return leader;
   }
 
-  void propose(ByteString command, Outcome outcome) {
+  void propose(ByteString command, Completion outcome) {
     held.add(new Proposal(Entry.ofCommand(term, command), outcome));
     rounds.onProposed(command.size());
   }
 
-  void proposeUnhurried(ByteString command, Outcome outcome, long now) {
+  void proposeUnhurried(ByteString command, Completion outcome, long now) {
     held.add(new Proposal(Entry.ofCommand(term, command), outcome));
     held.getLast().isUnhurried = true;
     rounds.onUnhurried(command.size(), now);
@@ -81,25 +78,25 @@ final class LeaderWaiters {
     return leader.confirmation.isConfirmed(Long.MAX_VALUE);
   }
 
-  CompletableFuture<Void> confirm() {
+  void confirm(Completion outcome) {
     if (isOwnQuorum() && reads.isEmpty()) {
-      return completedFuture(null);
+      outcome.onDone();
+    } else {
+      reads.add(new Waiter(leader.confirmation.askRound(), outcome));
     }
-    reads.add(new Waiter(leader.confirmation.askRound(), new CompletableFuture<>()));
-    return reads.getLast().result;
   }
 
   /** Acts on the rounds that a quorum has answered. */
   void confirmReads() {
     while (!reads.isEmpty() && leader.confirmation.isConfirmed(reads.getFirst().round)) {
-      reads.removeFirst().result.complete(null);
+      reads.removeFirst().outcome.onDone();
     }
   }
 
   void onApplied(long index) {
     if (!proposals.isEmpty() && proposals.getFirst().index == index) {
       rounds.onEnded(proposals.getFirst().isUnhurried ? 0 : 1);
-      proposals.removeFirst().outcome.onApplied();
+      proposals.removeFirst().outcome.onDone();
     }
   }
 
@@ -116,6 +113,6 @@ final class LeaderWaiters {
             Stream.concat(proposals.stream(), held.stream()).filter(it -> !it.isUnhurried).count());
     proposals.forEach(proposal -> proposal.outcome.onFailed(unknown));
     held.forEach(proposal -> proposal.outcome.onFailed(notLeader));
-    reads.forEach(read -> read.result.completeExceptionally(notLeader));
+    reads.forEach(read -> read.outcome.onFailed(notLeader));
   }
 }

@@ -14,12 +14,12 @@ import dev.flotilla.raft.core.NonMember;
 import dev.flotilla.raft.core.Progress;
 import dev.flotilla.raft.core.Raft;
 import dev.flotilla.raft.core.Recovering;
-import dev.flotilla.raft.driver.Replica.Outcome;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.HardState;
 import dev.flotilla.raft.log.Log;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.raft.log.Terms;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect.Advice;
@@ -165,7 +165,7 @@ public final class Member implements Replica {
   }
 
   @Override
-  public void propose(ByteString command, Outcome outcome) {
+  public void propose(ByteString command, Completion outcome) {
     LeaderWaiters current = currentWaiters();
     if (current == null) {
       outcome.onFailed(notLeader());
@@ -181,7 +181,7 @@ public final class Member implements Replica {
     if (current == null) {
       return CompletableFuture.failedFuture(notLeader());
     }
-    return Replica.futureOf(outcome -> {
+    return Completion.futureOf(outcome -> {
       current.proposeUnhurried(command, outcome, driver.now());
       driver.joinRound(this);
     });
@@ -196,14 +196,14 @@ public final class Member implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> confirmLeadership() {
+  public void confirmLeadership(Completion outcome) {
     LeaderWaiters current = currentWaiters();
     if (current == null) {
-      return failedFuture(notLeader());
+      outcome.onFailed(notLeader());
+      return;
     }
-    CompletableFuture<Void> confirmed = current.confirm();
+    current.confirm(outcome);
     requestRound();
-    return confirmed;
   }
 
   @Override

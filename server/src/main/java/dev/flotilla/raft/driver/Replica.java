@@ -1,27 +1,15 @@
 package dev.flotilla.raft.driver;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */
 public interface Replica {
-  /** Hears how a proposal ended, exactly once. */
-  interface Outcome {
-    /** The command has just been applied. */
-    void onApplied();
-
-    /**
-     * {@code NOT_LEADER} if the command never entered the log, and {@code OUTCOME_UNKNOWN} if
-     * leadership was lost after it did. It may be called from within {@link #propose}.
-     */
-    void onFailed(Failure failure);
-  }
-
   int shard();
 
   /** True from {@link StateMachine#onLeading} until {@link StateMachine#onDeposed}. */
@@ -69,29 +57,16 @@ public interface Replica {
    * caller bounds what it has in flight. The command is copied, so it may be a view of a buffer
    * that the caller uses again. One of over 1 MiB would delay the other shards' entries, so callers
    * split them.
+   *
+   * @param outcome is done just after the command has been applied. It fails with {@code
+   *     NOT_LEADER} if the command never entered the log, and with {@code OUTCOME_UNKNOWN} if
+   *     leadership was lost after it did.
    */
-  void propose(ByteString command, Outcome outcome);
+  void propose(ByteString command, Completion outcome);
 
   /** The same, with the outcome as a future. */
   default CompletableFuture<Void> propose(ByteString command) {
-    return futureOf(outcome -> propose(command, outcome));
-  }
-
-  static CompletableFuture<Void> futureOf(Consumer<Outcome> start) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    start.accept(
-        new Outcome() {
-          @Override
-          public void onApplied() {
-            result.complete(null);
-          }
-
-          @Override
-          public void onFailed(Failure failure) {
-            result.completeExceptionally(failure);
-          }
-        });
-    return result;
+    return Completion.futureOf(outcome -> propose(command, outcome));
   }
 
   /**
@@ -107,7 +82,12 @@ public interface Replica {
    * call: after a round that a quorum has answered. Call it after the read that it is to vouch for.
    * It fails with {@code NOT_LEADER}.
    */
-  CompletableFuture<Void> confirmLeadership();
+  void confirmLeadership(Completion outcome);
+
+  /** The same, with the outcome as a future. */
+  default CompletableFuture<Void> confirmLeadership() {
+    return Completion.futureOf(this::confirmLeadership);
+  }
 
   /**
    * Whether this member leads, and what {@code node} has said shows that no other member had led a

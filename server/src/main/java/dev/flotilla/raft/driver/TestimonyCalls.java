@@ -7,12 +7,10 @@ import dev.flotilla.raft.core.Progress;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network;
-import dev.flotilla.wire.raft.Testimonies;
-import dev.flotilla.wire.raft.TestimonyRequest;
+import dev.flotilla.wire.raft.Testimony;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +32,7 @@ final class TestimonyCalls {
 
   private final Loop loop;
   private final Network network;
+  private final TestimonyCodec codec = new TestimonyCodec();
   private final Runnable send = this::send;
   private final List<Member> waiting = new ArrayList<>();
   private final List<Question> unsent = new ArrayList<>();
@@ -113,20 +112,20 @@ final class TestimonyCalls {
     @Override
     public void writeRequest(Buffer out) {
       for (Round round : rounds) {
-        WireWriter.number(out, TestimonyRequest.SHARDS_FIELD_NUMBER, round.member.shard());
+        TestimonyCodec.writeQuestion(out, round.member.shard());
       }
     }
 
     @Override
     public void onAnswer(Buffer bytes) throws IOException {
-      Testimonies answer = Testimonies.parser().parseFrom(bytes.array(), 0, bytes.size());
-      if (answer.getTestimoniesCount() != rounds.size()) {
+      List<Testimony> answer = codec.readAnswer(bytes);
+      if (answer.size() != rounds.size()) {
         throw new IOException("it did not testify for each shard");
       }
       lateness.cancel();
       for (int i = 0; i < rounds.size(); i++) {
         Round round = rounds.get(i);
-        round.confirmation.onTestimony(peer, round.number, answer.getTestimonies(i));
+        round.confirmation.onTestimony(peer, round.number, answer.get(i));
         round.member.advanceReads();
       }
     }
