@@ -9,6 +9,12 @@ const TABLE = "CREATE TABLE t (x)";
 const INSERT = "INSERT INTO t VALUES (1)";
 const BLOCKED = { code: "BLOCKED" };
 
+const NO_LIMITS = {
+  requests_per_second: null,
+  request_millis: null,
+  quota: { rows_read: null, rows_written: null, cpu_ms: null, egress_bytes: null },
+};
+
 async function configure(database: Database, body: object): Promise<unknown> {
   const path = `/databases/${database.name}/configuration`;
   return ok(await database.account.call(path, { method: "PATCH", body }, 1));
@@ -60,6 +66,7 @@ describe("a database's configuration", () => {
       block_reads: false,
       block_writes: true,
       delete_protection: true,
+      ...NO_LIMITS,
     };
     assert.deepEqual(await configure(database, { block_writes: true }), expected);
     assert.deepEqual(ok(await database.account.call("/databases/app/configuration")), expected);
@@ -102,7 +109,15 @@ describe("an account's settings", () => {
     const { slug } = await cluster.newAccount(5_000_000);
     const patch = async (body: object) =>
       ok(await cluster.admin(`/organizations/${slug}`, { method: "PATCH", body }));
-    const expected = { slug, name: slug, storage_limit_bytes: 5_000_000, history_seconds: 60 };
+    const expected = {
+      slug,
+      name: slug,
+      storage_limit_bytes: 5_000_000,
+      history_seconds: 60,
+      suspended: false,
+      deleting: false,
+      ...NO_LIMITS,
+    };
     assert.deepEqual(await patch({ history_seconds: 60 }), expected);
     assert.deepEqual(await patch({ storage_limit_bytes: null }), {
       ...expected,

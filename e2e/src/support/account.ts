@@ -10,6 +10,9 @@ export interface Usage {
   writes: number;
   rows_written: number;
   rows_read: number;
+  requests: number;
+  cpu_ms: number;
+  egress_bytes: number;
   storage_bytes: number;
   history_bytes: number;
   databases: number;

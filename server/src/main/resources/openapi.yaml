@@ -167,6 +167,26 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
+    delete:
+      operationId: deleteOrganization
+      summary: Delete an organization
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - name: force
+          in: query
+          description: Delete its databases too, even those that have delete protection.
+          schema: { type: boolean }
+      responses:
+        "200":
+          description: The deletion has begun, and cannot be called off.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Organization" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
     patch:
       operationId: updateOrganization
       summary: Change its settings
@@ -184,6 +204,10 @@ paths:
                   type: [integer, "null"]
                   description: Null lifts the limit.
                 history_seconds: { type: [integer, "null"], description: Null means a day. }
+                requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+                request_millis: { $ref: "#/components/schemas/RequestMillis" }
+                quota: { $ref: "#/components/schemas/Quota" }
+                suspended: { type: boolean, description: Its queries and changes get 403. }
             example: { storage_limit_bytes: 10000000000 }
       responses:
         "200":
@@ -804,7 +828,18 @@ paths:
           in: query
           schema:
             type: string
-            enum: [name, writes, rows_written, rows_read, storage_bytes, history_bytes]
+            enum:
+              [
+                name,
+                writes,
+                rows_written,
+                rows_read,
+                requests,
+                cpu_ms,
+                egress_bytes,
+                storage_bytes,
+                history_bytes,
+              ]
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000 } }
         - { name: cursor, in: query, schema: { type: string } }
       responses:
@@ -1083,6 +1118,9 @@ paths:
                 size_limit:
                   type: [string, integer]
                   description: Bytes, or a size such as 256mb.
+                requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+                request_millis: { $ref: "#/components/schemas/RequestMillis" }
+                quota: { $ref: "#/components/schemas/Quota" }
                 expiration:
                   type: string
                   description: never, or a duration such as 7d, after which it is deleted.
@@ -1245,6 +1283,9 @@ paths:
                 block_reads: { type: boolean }
                 block_writes: { type: boolean }
                 delete_protection: { type: boolean }
+                requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+                request_millis: { $ref: "#/components/schemas/RequestMillis" }
+                quota: { $ref: "#/components/schemas/Quota" }
                 expiration: { type: string, description: "From now, or never." }
             example: { size_limit: 256mb }
       responses:
@@ -2096,6 +2137,11 @@ components:
         name: { type: string }
         storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
         history_seconds: { type: [integer, "null"], description: Null means a day. }
+        requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+        request_millis: { $ref: "#/components/schemas/RequestMillis" }
+        quota: { $ref: "#/components/schemas/Quota" }
+        suspended: { type: boolean, description: Its queries and changes get 403. }
+        deleting: { type: boolean }
     OrganizationWithToken:
       type: object
       required: [slug, name, storage_limit_bytes, history_seconds, api_token]
@@ -2104,6 +2150,11 @@ components:
         name: { type: string }
         storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
         history_seconds: { type: [integer, "null"], description: Null means a day. }
+        requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+        request_millis: { $ref: "#/components/schemas/RequestMillis" }
+        quota: { $ref: "#/components/schemas/Quota" }
+        suspended: { type: boolean, description: Its queries and changes get 403. }
+        deleting: { type: boolean }
         api_token: { type: string }
     OrganizationPage:
       type: object
@@ -2119,6 +2170,11 @@ components:
               name: { type: string }
               storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
               history_seconds: { type: [integer, "null"], description: Null means a day. }
+              requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+              request_millis: { $ref: "#/components/schemas/RequestMillis" }
+              quota: { $ref: "#/components/schemas/Quota" }
+              suspended: { type: boolean, description: Its queries and changes get 403. }
+              deleting: { type: boolean }
               usage:
                 oneOf: [{ $ref: "#/components/schemas/Usage" }, { type: "null" }]
                 description: Null while its ledger shard is out of reach.
@@ -2127,11 +2183,25 @@ components:
           description: Null at the end. A page may be short, or empty, before that.
     Usage:
       type: object
-      required: [writes, rows_written, rows_read, storage_bytes, history_bytes, databases]
+      required:
+        [
+          writes,
+          rows_written,
+          rows_read,
+          requests,
+          cpu_ms,
+          egress_bytes,
+          storage_bytes,
+          history_bytes,
+          databases,
+        ]
       properties:
         writes: { type: integer }
         rows_written: { type: integer }
         rows_read: { type: integer }
+        requests: { type: integer }
+        cpu_ms: { type: integer }
+        egress_bytes: { type: integer }
         storage_bytes: { type: integer }
         history_bytes:
           {
@@ -2147,6 +2217,22 @@ components:
         uuid: { type: string }
         primary: { type: string, description: "Its location, or empty." }
         locations: { type: array, items: { type: string } }
+    RequestsPerSecond:
+      type: [integer, "null"]
+      minimum: 1
+      description: Further requests get 429 with the code RATE_LIMITED. Null means no limit.
+    RequestMillis:
+      type: [integer, "null"]
+      minimum: 1
+      description: The longest that a request may run, unless another limit is lower. Null means no limit.
+    Quota:
+      type: [object, "null"]
+      description: For each calendar month of UTC. Once one is used up, requests get 429 with the code QUOTA_EXCEEDED. Null means no quota.
+      properties:
+        rows_read: { type: [integer, "null"] }
+        rows_written: { type: [integer, "null"], description: It refuses only writes. }
+        cpu_ms: { type: [integer, "null"] }
+        egress_bytes: { type: [integer, "null"] }
     Configuration:
       type: object
       required: [size_limit, block_reads, block_writes, delete_protection]
@@ -2155,6 +2241,9 @@ components:
         block_reads: { type: boolean }
         block_writes: { type: boolean }
         delete_protection: { type: boolean }
+        requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+        request_millis: { $ref: "#/components/schemas/RequestMillis" }
+        quota: { $ref: "#/components/schemas/Quota" }
         expires_at: { type: string, format: date-time, description: Only if it expires. }
     Parent:
       type: object
@@ -2189,6 +2278,9 @@ components:
         block_reads: { type: boolean }
         block_writes: { type: boolean }
         delete_protection: { type: boolean }
+        requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
+        request_millis: { $ref: "#/components/schemas/RequestMillis" }
+        quota: { $ref: "#/components/schemas/Quota" }
         expires_at: { type: string, format: date-time, description: Only if it expires. }
         history_from:
           type: string

@@ -51,6 +51,7 @@ final class DbCommand {
           @Nullable String time,
       @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
           @Nullable String expiration,
+      @Mixin LimitOptions limits,
       @Mixin Target target)
       throws IOException {
     checkArgument(time == null || source != null, "--at needs --from, the database to branch");
@@ -62,7 +63,8 @@ final class DbCommand {
     if (source != null) {
       body.putObject("seed").put("type", "database").put("name", source).put("timestamp", time);
     }
-    JsonNode created = target.account().at("databases").idempotent(HttpMethod.POST, body);
+    JsonNode created =
+        target.account().at("databases").idempotent(HttpMethod.POST, limits.addTo(body));
     target.print(
         created, "Created database " + name + " at " + created.at("/database/Url").asText());
   }
@@ -135,6 +137,7 @@ final class DbCommand {
           @Nullable Boolean deleteProtection,
       @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
           @Nullable String expiration,
+      @Mixin LimitOptions limits,
       @Mixin Target target)
       throws IOException {
     ObjectNode changes =
@@ -144,6 +147,7 @@ final class DbCommand {
             .put("delete_protection", deleteProtection)
             .put("expiration", expiration)
             .removeNulls();
+    limits.addTo(changes);
     if (sizeLimit != null) {
       Long bytes = Sizes.parseLimit(sizeLimit);
       changes.put("size_limit", bytes == null ? "0" : bytes.toString());
@@ -153,12 +157,14 @@ final class DbCommand {
     long limit = answer.path("size_limit").asLong();
     target.print(
         answer,
-        new Table()
-            .row("Size limit", limit == 0 ? "none" : Sizes.format(limit))
-            .row("Block reads", text(answer, "block_reads"))
-            .row("Block writes", text(answer, "block_writes"))
-            .row("Delete protection", text(answer, "delete_protection"))
-            .row("Expires", expiry(answer)));
+        LimitOptions.show(
+            answer,
+            new Table()
+                .row("Size limit", limit == 0 ? "none" : Sizes.format(limit))
+                .row("Block reads", text(answer, "block_reads"))
+                .row("Block writes", text(answer, "block_writes"))
+                .row("Delete protection", text(answer, "delete_protection"))
+                .row("Expires", expiry(answer))));
   }
 
   @Command(

@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla org create acme --storage-limit 10GB",
-      "  flotilla org update acme --storage-limit none"
+      "  flotilla org update acme --storage-limit none",
+      "  flotilla org update acme --requests-per-second 5000 --quota rows_read=1000000000"
     })
 final class OrgCommand {
   /** What an operator can set on an organization. */
@@ -92,11 +93,38 @@ final class OrgCommand {
   void update(
       @Parameters(paramLabel = "SLUG", description = "The organization.") String slug,
       @Mixin Settings settings,
+      @Mixin LimitOptions limits,
+      @Option(
+              names = "--suspended",
+              negatable = true,
+              description = "Refuse its queries and changes.")
+          @Nullable Boolean suspended,
       @Mixin Target target)
       throws IOException {
-    checkArgument(
-        !settings.toJson().isEmpty(), "name a setting to change, such as --storage-limit");
-    print(target, target.admin().at("organizations", slug).patch(settings.toJson()));
+    ObjectNode changes = limits.addTo(settings.toJson());
+    if (suspended != null) {
+      changes.put("suspended", suspended);
+    }
+    checkArgument(!changes.isEmpty(), "name a setting to change, such as --storage-limit");
+    print(target, target.admin().at("organizations", slug).patch(changes));
+  }
+
+  @Command(name = "delete", description = "Delete an organization, with its groups and tokens.")
+  void delete(
+      @Parameters(paramLabel = "SLUG", description = "The organization.") String slug,
+      @Option(
+              names = "--force",
+              description = "Delete all of its databases too, even protected ones.")
+          boolean force,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode answer =
+        target
+            .admin()
+            .at("organizations", slug)
+            .with(Map.of("force", Boolean.toString(force)))
+            .delete();
+    target.print(answer, "Organization " + slug + " is being deleted.");
   }
 
   @Command(name = "use", description = "Choose the organization that later commands act on.")
@@ -110,12 +138,15 @@ final class OrgCommand {
   }
 
   private static void print(Target target, JsonNode organization) {
-    target.print(
-        organization,
+    Table table =
         new Table()
             .row("Organization", organization.path("slug").asText())
             .row("Storage limit", Sizes.formatLimit(organization.path("storage_limit_bytes")))
-            .row("History", history(organization.path("history_seconds"))));
+            .row("History", history(organization.path("history_seconds")));
+    if (organization.path("suspended").asBoolean()) {
+      table.row("State", organization.path("deleting").asBoolean() ? "being deleted" : "suspended");
+    }
+    target.print(organization, LimitOptions.show(organization, table));
   }
 
   private static String history(JsonNode seconds) {

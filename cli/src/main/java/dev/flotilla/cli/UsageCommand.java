@@ -34,8 +34,8 @@ final class UsageCommand implements Callable<Integer> {
       names = "--top",
       paramLabel = "COUNT",
       description =
-          "List the databases with the most writes, rows_written, rows_read, storage_bytes or"
-              + " history_bytes.")
+          "List the databases with the most writes, rows_written, rows_read, requests, cpu_ms,"
+              + " egress_bytes, storage_bytes or history_bytes.")
   private @Nullable String top;
 
   @Option(names = "--slowest", description = "List the slowest statements of the last day.")
@@ -88,14 +88,27 @@ final class UsageCommand implements Callable<Integer> {
         .row("History", size(usage, "history_bytes"))
         .row("Writes", count(usage, "writes"))
         .row("Rows written", count(usage, "rows_written"))
-        .row("Rows read", count(usage, "rows_read"));
+        .row("Rows read", count(usage, "rows_read"))
+        .row("Requests", count(usage, "requests"))
+        .row("CPU", count(usage, "cpu_ms") + " ms")
+        .row("Egress", size(usage, "egress_bytes"));
     target.print(usage, table);
   }
 
   private void printTop(JsonNode databases) throws IOException {
     Table table =
         new Table()
-            .row("NAME", "GROUP", "STORAGE", "HISTORY", "WRITES", "ROWS WRITTEN", "ROWS READ");
+            .row(
+                "NAME",
+                "GROUP",
+                "STORAGE",
+                "HISTORY",
+                "WRITES",
+                "ROWS WRITTEN",
+                "ROWS READ",
+                "REQUESTS",
+                "CPU MS",
+                "EGRESS");
     for (JsonNode each : databases) {
       JsonNode usage = each.path("usage");
       table.row(
@@ -105,7 +118,10 @@ final class UsageCommand implements Callable<Integer> {
           size(usage, "history_bytes"),
           count(usage, "writes"),
           count(usage, "rows_written"),
-          count(usage, "rows_read"));
+          count(usage, "rows_read"),
+          count(usage, "requests"),
+          count(usage, "cpu_ms"),
+          size(usage, "egress_bytes"));
     }
     target.print(databases, table);
   }

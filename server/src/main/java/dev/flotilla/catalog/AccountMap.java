@@ -1,5 +1,7 @@
 package dev.flotilla.catalog;
 
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import java.util.List;
@@ -17,6 +19,13 @@ public final class AccountMap {
     this.subjects = subjects;
   }
 
+  /** Whether an account is being deleted, or has been. */
+  public static boolean isGoing(Account account) {
+    return account.getState() == AccountState.DELETING
+        || account.getState() == AccountState.DELETED;
+  }
+
+  /** The last entry about an account, which may have been deleted. */
   public @Nullable Entry account(long id) {
     return subjects.latest(CatalogKeys.account(id));
   }

@@ -8,6 +8,7 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
@@ -72,6 +73,20 @@ public final class CatalogMap {
 
   public PublishedAccounts publishedAccounts() {
     return publishedAccounts;
+  }
+
+  public boolean hasDatabases(long account) {
+    return !subjects.range(CatalogKeys.database(account, ""), Changes::isLiveDatabase, 1).isEmpty();
+  }
+
+  /** The published entries of the accounts that are being deleted. */
+  public CompletableFuture<List<Entry>> accountsBeingDeleted() {
+    return scan(
+        CatalogKeys.account(0),
+        CatalogKeys.account(Long.MAX_VALUE),
+        new TreeMap<>(Arrays::compareUnsigned),
+        it -> it.getAccount().getState() == AccountState.DELETING,
+        Integer.MAX_VALUE);
   }
 
   public boolean hasDatabases(Group group) {

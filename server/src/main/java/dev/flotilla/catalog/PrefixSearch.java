@@ -7,6 +7,8 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.search.AccountSearch;
@@ -47,7 +49,10 @@ public final class PrefixSearch {
         if (found.getAccountsCount() == search.getLimit()) {
           return found.setCursor(ByteString.copyFrom(scan.key())).build();
         }
-        found.addAccounts(Records.parse(Entry.parser(), scan.value()).getAccount());
+        Account account = Records.parse(Entry.parser(), scan.value()).getAccount();
+        if (account.getState() != AccountState.DELETED) {
+          found.addAccounts(account);
+        }
       }
     }
     return found.build();

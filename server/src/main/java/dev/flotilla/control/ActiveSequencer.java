@@ -1,6 +1,7 @@
 package dev.flotilla.control;
 
 import dev.flotilla.control.commands.AccountCommands;
+import dev.flotilla.control.commands.AccountDeletions;
 import dev.flotilla.control.commands.BirthClock;
 import dev.flotilla.control.commands.DatabaseCommands;
 import dev.flotilla.control.commands.Expiries;
@@ -31,6 +32,7 @@ final class ActiveSequencer {
   final SequencerHandover handover;
   final AccountCommands accounts;
   final DatabaseCommands databases;
+  final AccountDeletions deletions;
   final MoveCommands moves;
   final Repairs repairs;
   final Placer placer;
@@ -60,6 +62,7 @@ final class ActiveSequencer {
     this.moves = new MoveCommands(epoch, sequencer, pins);
     this.births = births;
     this.databases = new DatabaseCommands(epoch, sequencer, chooser, moves, births);
+    this.deletions = new AccountDeletions(epoch, sequencer, admission, accounts, databases);
     this.repairs = new Repairs(epoch, sequencer);
 
     this.placer =
@@ -82,6 +85,7 @@ final class ActiveSequencer {
     sequencer.shardFeeder().start(databases::deleteUnborn);
     placer.start();
     scrubber.start();
+    deletions.resume();
     new Expiries(epoch, sequencer.checkpoints(), admission, databases, onExpired).start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
   }

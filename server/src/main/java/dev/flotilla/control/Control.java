@@ -43,7 +43,6 @@ import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.Drift;
 import dev.flotilla.wire.control.RotateGroup;
-import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.placer.FleetNodes;
@@ -118,8 +117,8 @@ public final class Control {
 
   public void start() {
     serve(ControlCalls.CREATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::create);
-    serve(
-        ControlCalls.UPDATE_ACCOUNT, UpdateAccount::getAccount, active -> active.accounts::update);
+    serve(ControlCalls.UPDATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::update);
+    serve(ControlCalls.DELETE_ACCOUNT, _ -> OPERATOR, active -> active.deletions::begin, _ -> true);
     serve(ControlCalls.CREATE_GROUP, Group::getAccount, active -> active.accounts::createGroup);
     serve(
         ControlCalls.DELETE_GROUP, DeleteGroup::getAccount, active -> active.accounts::deleteGroup);

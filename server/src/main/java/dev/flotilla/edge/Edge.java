@@ -41,7 +41,8 @@ public final class Edge {
     this.context = context;
     this.settings = settings;
     this.shards = shards;
-    this.queries = new Queries(tokens, locator, accounts, new Deliveries(context, shards, port));
+    this.queries =
+        new Queries(tokens, locator, accounts, quotas, new Deliveries(context, shards, port));
     this.subscriptions = new Subscriptions(context, queries, shards, locator);
     this.management =
         new Management(

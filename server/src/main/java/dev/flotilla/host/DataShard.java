@@ -12,6 +12,7 @@ import dev.flotilla.host.state.AccountTotals;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure;
@@ -331,9 +332,9 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public void onLateReads(long sequence, long rows) {
+  public void onLateReads(long sequence, Served served) {
     if (leadership != null) {
-      leadership.billing.onLateReads(sequence, rows);
+      leadership.billing.onLateReads(sequence, served);
     }
   }
 

@@ -20,11 +20,13 @@ import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.read.ReadHost;
 import dev.flotilla.host.read.Readers;
+import dev.flotilla.host.services.HostUsageGate;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.UsageGate;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.protocol.CopyCalls;
@@ -113,6 +115,7 @@ public final class Host {
             routing,
             shardClient,
             quotas,
+            new HostUsageGate(context, shardClient, quotas),
             meter,
             new Retention(context.loop(), routing),
             new HourClock(context),
@@ -266,10 +269,7 @@ public final class Host {
         (from, report) ->
             atRest(
                 report.getDatabase().getRoute(),
-                leader -> {
-                  leader.onReadsOfCopy(from, report);
-                  return completedFuture(Empty.getDefaultInstance());
-                }));
+                leader -> completedFuture(leader.onReadsOfCopy(from, report))));
     network.serve(
         ChangeCalls.AWAIT,
         (_, asked) -> leader(asked.getRoute().getShard(), asked.getEra()).feeds.await(asked));
@@ -463,6 +463,11 @@ public final class Host {
     @Override
     public boolean admits(Grant grant, Database database) {
       return gates.admitsRead(grant, database);
+    }
+
+    @Override
+    public UsageGate usageGate() {
+      return services.usageGate();
     }
   }
 

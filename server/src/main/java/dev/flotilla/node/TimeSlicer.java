@@ -39,6 +39,7 @@ final class TimeSlicer implements TurnRunners.Pace {
   private final CpuQueue cpuQueue;
   private final LargeMessageLimiter largeMessages;
   private final Runnable onLong;
+  private final CpuMeter meter = new CpuMeter(System::nanoTime, THREADS::getCurrentThreadCpuTime);
   private Tenant tenant = Tenant.of(0);
   private long sliceStartCpuNanos;
   private long yieldsUntilNanos;
@@ -61,6 +62,7 @@ final class TimeSlicer implements TurnRunners.Pace {
 
   TimeSlicer start(Tenant tenant) {
     this.tenant = tenant;
+    meter.start();
     hasRation = false;
     sliceStartCpuNanos = NOT_READ;
     nextLookNanos = System.nanoTime() + LOOK_NANOS;
@@ -103,6 +105,11 @@ final class TimeSlicer implements TurnRunners.Pace {
       goOn();
     }
     return hasRation;
+  }
+
+  @Override
+  public long takeCpuNanos() {
+    return meter.take();
   }
 
   @Override

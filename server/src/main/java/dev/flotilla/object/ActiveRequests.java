@@ -54,10 +54,30 @@ final class ActiveRequests {
     return shares.refusal(database.tenant, FairShare.HALF);
   }
 
+  /**
+   * Why the limits that were set for the database or its account forbid a request, or null. A
+   * client may always end what it has begun, since that frees the lock.
+   */
+  @Nullable Failure refusalByLimits(QueryCall call, @Nullable Stream open) {
+    UsageGate gate = database.usageGate;
+    Failure refusal =
+        gate.refusal(database.record, database.activity, open != null && open.inTransaction);
+    if (refusal == null && open != null && open.holdsLock) {
+      refusal = gate.refusalOfWrites(database.record, database.activity);
+    }
+    if (refusal == null) {
+      gate.count(database.record);
+      return null;
+    }
+    boolean mayCommit = refusal.code() != Code.FORBIDDEN && open != null && open.inTransaction;
+    return !call.baton.isEmpty() && node.peek.onlyEnds(call.requests, mayCommit) ? null : refusal;
+  }
+
   Request newRequest(QueryCall call, @Nullable Stream stream) {
     // A request that was sent again ends before its edge gives up, or it could keep the lock.
     long patience = call.patienceMillis - Math.min(REPLY_MILLIS, call.patienceMillis / 2);
-    long runningMillis = Math.min(node.context.limits().requestMillis(), patience);
+    long limitMillis = database.usageGate.requestMillis(database.record);
+    long runningMillis = Math.min(limitMillis, patience);
     long nowNanos = node.loop.nanoTime();
     long deadlineNanos = nowNanos + MILLISECONDS.toNanos(runningMillis);
     Permit permit = new Permit(database, node.loop);
@@ -67,7 +87,7 @@ final class ActiveRequests {
       request.dependOn(stream.unshownVersion);
       return request;
     }
-    boolean isShortOfTime = runningMillis < node.context.limits().requestMillis();
+    boolean isShortOfTime = runningMillis < limitMillis;
     Mode mode = isShortOfTime ? Mode.RESTARTABLE_WHOLE : Mode.RESTARTABLE;
     Request request =
         new Request(call, node.connections.take(database), permit, mode, nowNanos, deadlineNanos);

@@ -1,28 +1,34 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.Served;
 import dev.flotilla.wire.catalog.Database;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.flotilla.wire.usage.Excess;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** What a database has answered since it was last asked. Any thread adds to it, in one step. */
+/**
+ * What a database has served since it was last asked, and how it stands against its quota. Any
+ * thread adds to it.
+ */
 public final class Activity {
-  /** Takes the counts. */
-  public interface Tally {
-    void add(Database database, long requests, long rowsRead);
-  }
-
-  /** The rows are counted above these bits, and the requests in them. */
-  private static final int REQUEST_BITS = 24;
-
   /** Reading this many rows costs about as much as all the rest of a request. */
   private static final int ROWS_PER_REQUEST = 256;
 
   /** Counts of this {@link #weight} are worth fetching at once, as the database may be hot. */
   private static final int BUSY_WEIGHT = 250;
 
-  private final Database database;
+  private static final int NANOS_PER_MICRO = 1_000;
+
   private final Consumer<Activity> onActive;
-  private final AtomicLong counts = new AtomicLong();
+  private volatile Database database;
+  private volatile @Nullable Excess excess;
+
+  // Guarded by this.
+  private boolean isActive;
+  private long requests;
+  private long rowsRead;
+  private long cpuNanos;
+  private long egressBytes;
 
   /**
    * {@code onActive} hears when the counts leave zero, and again when they turn {@link #isBusy}.
@@ -37,28 +43,59 @@ public final class Activity {
     return requests + rowsRead / ROWS_PER_REQUEST;
   }
 
-  public void onAnswer(long rowsRead) {
-    long added = rowsRead << REQUEST_BITS | 1;
-    long before = counts.getAndAdd(added);
-    if (before == 0 || (isBusy(before + added) && !isBusy(before))) {
+  public Database database() {
+    return database;
+  }
+
+  void onChanged(Database changed) {
+    database = changed;
+  }
+
+  /** Null unless the database has used up a quota of its own. */
+  public @Nullable Excess excess() {
+    return excess;
+  }
+
+  public void setExcess(Excess found) {
+    excess = found.getUntilMillis() == 0 ? null : found;
+  }
+
+  public void onAnswer(long rows, long nanos, long bytes) {
+    add(1, rows, nanos, bytes);
+  }
+
+  /** For work that may never lead to an answer. */
+  public void onWork(long nanos) {
+    add(0, 0, nanos, 0);
+  }
+
+  private void add(long answers, long rows, long nanos, long bytes) {
+    boolean isNews;
+    synchronized (this) {
+      boolean wasBusy = weight(requests, rowsRead) >= BUSY_WEIGHT;
+      requests += answers;
+      rowsRead += rows;
+      cpuNanos += nanos;
+      egressBytes += bytes;
+      isNews = !isActive || (!wasBusy && weight(requests, rowsRead) >= BUSY_WEIGHT);
+      isActive = true;
+    }
+    if (isNews) {
       onActive.accept(this);
     }
   }
 
-  public boolean isBusy() {
-    return isBusy(counts.get());
+  public synchronized boolean isBusy() {
+    return weight(requests, rowsRead) >= BUSY_WEIGHT;
   }
 
-  private static boolean isBusy(long both) {
-    return weight(requestsIn(both), both >>> REQUEST_BITS) >= BUSY_WEIGHT;
-  }
-
-  private static long requestsIn(long both) {
-    return both & ((1 << REQUEST_BITS) - 1);
-  }
-
-  public void moveTo(Tally tally) {
-    long taken = counts.getAndSet(0);
-    tally.add(database, requestsIn(taken), taken >>> REQUEST_BITS);
+  public synchronized Served take() {
+    Served taken = new Served(requests, rowsRead, cpuNanos / NANOS_PER_MICRO, egressBytes);
+    isActive = false;
+    requests = 0;
+    rowsRead = 0;
+    cpuNanos %= NANOS_PER_MICRO;
+    egressBytes = 0;
+    return taken;
   }
 }

@@ -22,6 +22,7 @@ public final class BriefPace implements TurnRunners.Pace {
   private int maxSteps;
   private int firstLookStep;
   private long firstLookNanos;
+  private long startNanos;
 
   public BriefPace(Loop clock, TurnRunners workers) {
     this.clock = clock;
@@ -35,6 +36,7 @@ public final class BriefPace implements TurnRunners.Pace {
   BriefPace start(boolean isAwaited) {
     firstLookStep = isAwaited ? STEPS_PER_LOOK_IF_AWAITED : STEPS_PER_LOOK;
     steps = 0;
+    startNanos = clock.nanoTime();
     maxSteps = workers.stepsOnLoop();
     return this;
   }
@@ -49,6 +51,14 @@ public final class BriefPace implements TurnRunners.Pace {
     } else if (steps > firstLookStep && clock.nanoTime() - firstLookNanos > BUDGET_NANOS) {
       throw NeedsWorker.INSTANCE;
     }
+  }
+
+  /**
+   * A turn on the loop waits for nothing. If it lasted far past its budget, it had lost its core.
+   */
+  @Override
+  public long takeCpuNanos() {
+    return Math.min(clock.nanoTime() - startNanos, 2 * BUDGET_NANOS);
   }
 
   @Override

@@ -73,6 +73,10 @@ public final class DatabaseObject {
     return database.record;
   }
 
+  public Activity activity() {
+    return database.activity;
+  }
+
   public Repeats repeats() {
     return new Repeats(database, requests, streams, replies);
   }
@@ -97,6 +101,7 @@ public final class DatabaseObject {
    */
   public void reconfigure(Database changed, BiConsumer<Grant, Database> checkAccess) {
     database.record = changed;
+    database.activity.onChanged(changed);
     for (Request request : requests.list()) {
       if (!request.hasEnded()) {
         try {
@@ -146,6 +151,7 @@ public final class DatabaseObject {
           open != null && !open.fitsInBaton() && !Batons.isInScope(call)
               ? Code.FORBIDDEN.because("the stream belongs to a token with other rules for tables")
               : requests.refusal(open, engine.waitingWriters());
+      refusal = refusal != null ? refusal : requests.refusalByLimits(call, open);
     }
     if (refusal != null) {
       call.fail(refusal);
@@ -157,6 +163,10 @@ public final class DatabaseObject {
       return;
     }
     Request request = requests.newRequest(call, stream);
+    if (stream == null || !stream.holdsLock) {
+      request.refusalOfWrites =
+          database.usageGate.refusalOfWrites(database.record, database.activity);
+    }
     engine.run(request);
     if (!request.hasEnded()) {
       keep(request, stream == null ? 0 : stream.storedSqlBytes);
@@ -257,7 +267,7 @@ public final class DatabaseObject {
             ("out of time; the limit on a request's running time is %s ms, and since its"
                     + " statement could not be interrupted, the request and its stream were"
                     + " dropped")
-                .formatted(node.resources.context.limits().requestMillis())));
+                .formatted(database.usageGate.requestMillis(database.record))));
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
   }
 

@@ -31,8 +31,11 @@ public interface DatabaseView extends SqlThread.Subject {
   /** False once this node knows of a delete, a move or a new leader. Ask it after the read. */
   boolean isServing();
 
-  /** Bills a read. */
-  void onAnswer(long rowsRead);
+  /** Where its reads are billed. */
+  Activity activity();
+
+  /** A read has been answered from it. */
+  default void onUsed() {}
 
   /** See {@link Backing#onSlow}. */
   void onSlow(String sql, long nanos, long rowsRead);

@@ -195,9 +195,11 @@ final class Engine {
       return;
     }
     if (progress == Progress.FINISHED) {
+      request.unbilledNanos = node.briefPace.takeCpuNanos();
       onTurnEnded(request, progress, null);
       return;
     }
+    database.activity.onWork(node.briefPace.takeCpuNanos());
     // One that its own commits have kept from the lock would meet the same fate each time.
     boolean waits = progress == Progress.NEEDS_LOCK && request.connection.commits.isEmpty();
     request.rewind();
@@ -225,7 +227,8 @@ final class Engine {
     request.worker = Thread.currentThread();
     Runnable report;
     try (TurnRunners.Pace pace =
-        new WorkerTurn(node.workers.pace(), node.loop, request, () -> offerLock(request))) {
+        new WorkerTurn(
+            node.workers.pace(), node.loop, request, database.activity, () -> offerLock(request))) {
       request.connection.runUnder(pace, /* mayWait= */ true);
       Progress progress = advance(request, SqlThread.current(), /* brief= */ false);
       report = () -> onWorkerDone(request, progress, null);
@@ -361,6 +364,11 @@ final class Engine {
 
   /** One that has left no trace is sent again, so that each statement gets its own verdict. */
   private @Nullable Failure refusal(Request request, List<Commit> unpublished) {
+    if (request.refusalOfWrites != null
+        && (request.connection.isWriting()
+            || unpublished.stream().anyMatch(it -> it.parts().getLast().isTenants()))) {
+      return request.refusalOfWrites;
+    }
     if (!unpublished.isEmpty() && unpublished.stream().anyMatch(listener::repeatsKey)) {
       return Code.BAD_REQUEST.because(
           "the transaction was rolled back, since another has committed one of its writes, with"

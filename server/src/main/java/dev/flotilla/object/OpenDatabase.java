@@ -13,6 +13,7 @@ final class OpenDatabase implements SqlThread.Subject {
   final long account;
   final Tenant tenant;
   final ShardPort shard;
+  final UsageGate usageGate;
   final WorkingCopy pages;
   final WriteLock lock;
 
@@ -34,6 +35,7 @@ final class OpenDatabase implements SqlThread.Subject {
     this.tenant = new Tenant(account, record.getRoute().getId());
     this.record = record;
     this.shard = shard;
+    this.usageGate = shard.usageGate();
     this.pages = pages;
     this.lock = lock;
     this.activity = new Activity(record, shard::onActive);

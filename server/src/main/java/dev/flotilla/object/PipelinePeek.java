@@ -19,6 +19,7 @@ public final class PipelinePeek {
 
   private static final String[] QUERIES = {"select", "with", "values"};
   private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
+  private static final String[] ENDINGS = {"commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
   private static final String[] WITH = {"with"};
   private static final int LOWER_CASE = 0x20;
@@ -120,6 +121,46 @@ public final class PipelinePeek {
         && request.enter(request).next(Stmt.SQL_FIELD_NUMBER)
         && startsWithOneOf(request, BEGIN)
         && !pipeline.next();
+  }
+
+  /** Whether it does nothing but close its stream or, if it may, end a transaction. */
+  boolean onlyEnds(Buffer requests, boolean mayEndTransaction) {
+    boolean ends = false;
+    for (pipeline.open(requests); pipeline.next() && request.enter(pipeline).next(); ) {
+      switch (request.field()) {
+        case StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER, StreamRequest.CLOSE_SQL_FIELD_NUMBER -> {}
+        case StreamRequest.CLOSE_FIELD_NUMBER -> ends = true;
+        default -> {
+          if (!mayEndTransaction || !endsTransaction()) {
+            return false;
+          }
+          ends = true;
+        }
+      }
+    }
+    return ends && !pipeline.next();
+  }
+
+  /** A step with no statement's text of its own could be anything, so it does not count. */
+  private boolean endsTransaction() {
+    if (request.field() == StreamRequest.EXECUTE_FIELD_NUMBER) {
+      return request.enter(request).next(Execute.STMT_FIELD_NUMBER) && isEnding(request);
+    }
+    if (request.field() != StreamRequest.BATCH_FIELD_NUMBER
+        || !request.enter(request).next(RunBatch.BATCH_FIELD_NUMBER)) {
+      return false;
+    }
+    for (request.enter(request); request.next(); ) {
+      if (!step.enter(request).next(Step.STMT_FIELD_NUMBER) || !isEnding(step)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isEnding(WireReader statement) {
+    return statement.enter(statement).next(Stmt.SQL_FIELD_NUMBER)
+        && startsWithOneOf(statement, ENDINGS);
   }
 
   private boolean requestReads(boolean closes) {

@@ -168,6 +168,7 @@ final class Replies {
   private void answer(Request request) {
     Finished finished = (Finished) request.state();
     Stream stream = finished.stream();
+    int resultBytes = request.connection.answer.size();
     if (stream != null) {
       WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, stream.baton);
       if (!request.hasTwin) {
@@ -180,7 +181,7 @@ final class Replies {
             new EdgeWatch(node.context, request.call, engine::waitingWriters, stream.expire);
       }
     }
-    database.activity.onAnswer(finished.rowsRead());
+    database.activity.onAnswer(finished.rowsRead(), request.unbilledNanos, resultBytes);
     requests.remove(request);
     request.succeed();
     if (!finished.keepsConnection()) {

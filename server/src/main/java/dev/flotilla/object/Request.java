@@ -97,6 +97,12 @@ final class Request {
   /** How long it has run on workers since it last started afresh. */
   volatile long workedNanos;
 
+  /** The processor time of its last turn, if that was on the loop. It is billed with its answer. */
+  long unbilledNanos;
+
+  /** Set if a quota lets it only read. */
+  @Nullable Failure refusalOfWrites;
+
   /** Whether it has waited for the lock for longer than it then had left. */
   boolean wasKeptWaiting;
 

@@ -352,6 +352,11 @@ final class SessionView implements Backing {
   }
 
   @Override
+  public long requestMillis(long ofFleet) {
+    return database.usageGate.requestMillis(database.record);
+  }
+
+  @Override
   public long sizeLimitBytes() {
     long limit = database.record.getConfiguration().getSizeLimitBytes();
     return limit > 0 ? limit : Long.MAX_VALUE;

@@ -71,6 +71,9 @@ public interface ShardPort {
 
   void releaseDisk(Object sender);
 
+  /** For any thread. */
+  UsageGate usageGate();
+
   /** The counts are no longer zero, and are to be fetched in a while. For any thread. */
   void onActive(Activity activity);
 

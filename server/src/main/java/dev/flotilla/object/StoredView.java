@@ -69,9 +69,13 @@ final class StoredView implements DatabaseView {
   }
 
   @Override
-  public void onAnswer(long rowsRead) {
+  public Activity activity() {
+    return database.activity;
+  }
+
+  @Override
+  public void onUsed() {
     database.used = true;
-    database.activity.onAnswer(rowsRead);
   }
 
   @Override

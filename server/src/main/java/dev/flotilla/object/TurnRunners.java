@@ -22,6 +22,11 @@ public interface TurnRunners {
       return false;
     }
 
+    /** The processor time that the request has used since this was last asked. */
+    default long takeCpuNanos() {
+      return 0;
+    }
+
     @Override
     default void close() {}
   }

@@ -14,22 +14,30 @@ final class WorkerTurn implements TurnRunners.Pace {
   /** The work between two reports of progress counts as this much, whatever the clock says. */
   private static final long LEAST_STEP_NANOS = 4_000;
 
+  /** A long turn is billed as it goes, so that a quota need not wait for its end. */
+  private static final long BILLING_NANOS = Duration.ofMillis(100).toNanos();
+
   private final TurnRunners.Pace pace;
+  private final Activity activity;
   private final Loop clock;
   private final Request request;
   private final Runnable offerLock;
 
   private long lastNanos;
+  private long billedNanos;
   private long unusedLockNanos;
   private boolean lockWasUnused;
 
   /** {@code offerLock} is run at each step, once the turn has had the lock in vain for long. */
-  WorkerTurn(TurnRunners.Pace pace, Loop clock, Request request, Runnable offerLock) {
+  WorkerTurn(
+      TurnRunners.Pace pace, Loop clock, Request request, Activity activity, Runnable offerLock) {
+    this.activity = activity;
     this.pace = pace;
     this.clock = clock;
     this.request = request;
     this.offerLock = offerLock;
     this.lastNanos = clock.nanoTime();
+    this.billedNanos = lastNanos;
   }
 
   @Override
@@ -51,6 +59,7 @@ final class WorkerTurn implements TurnRunners.Pace {
 
   @Override
   public void close() {
+    activity.onWork(pace.takeCpuNanos());
     pace.close();
   }
 
@@ -60,6 +69,10 @@ final class WorkerTurn implements TurnRunners.Pace {
     long nanos = Math.max(nowNanos - lastNanos, LEAST_STEP_NANOS);
     lastNanos = nowNanos;
     request.workedNanos += nanos;
+    if (nowNanos - billedNanos >= BILLING_NANOS) {
+      billedNanos = nowNanos;
+      activity.onWork(pace.takeCpuNanos());
+    }
     boolean lockIsUnused = request.connection.hasDoneWithLock();
     unusedLockNanos += lockWasUnused && lockIsUnused ? nanos : 0;
     lockWasUnused = lockIsUnused;

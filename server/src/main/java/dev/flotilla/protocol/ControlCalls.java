@@ -10,6 +10,7 @@ import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.DeleteAccount;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.DeletedDatabase;
@@ -35,6 +36,10 @@ public final class ControlCalls {
   public static final OrderMethod<DeleteDatabase, DeletedDatabase> DELETE_DATABASE =
       new OrderMethod<>(
           103, "control.delete_database", DeleteDatabase.parser(), DeletedDatabase.parser());
+
+  /** Answered once the deletion has begun. */
+  public static final OrderMethod<DeleteAccount, Account> DELETE_ACCOUNT =
+      new OrderMethod<>(110, "control.delete_account", DeleteAccount.parser(), Account.parser());
 
   /** The sequencer chooses the id. */
   public static final OrderMethod<Group, Group> CREATE_GROUP =

@@ -11,6 +11,7 @@ import dev.flotilla.wire.read.ReadPlan;
 import dev.flotilla.wire.read.ReadReport;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.usage.Excess;
 import java.time.Duration;
 
 /** The calls that spread a hot database's reads. */
@@ -30,8 +31,8 @@ public final class ReadCalls {
       new Method<>(372, "read.fetch", Lane.BULK, Fetch.parser(), Pages.parser());
 
   /** To a leader, which bills it. It must not be repeated. */
-  public static final Method<ReadReport, Empty> REPORT =
-      new Method<>(373, "read.report", Lane.REQUEST, ReadReport.parser(), Empty.parser());
+  public static final Method<ReadReport, Excess> REPORT =
+      new Method<>(373, "read.report", Lane.REQUEST, ReadReport.parser(), Excess.parser());
 
   /** One-way, from a leader to an edge. */
   public static final Method<ReadPlan, Empty> PLAN =

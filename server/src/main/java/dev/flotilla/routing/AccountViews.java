@@ -6,6 +6,7 @@ import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Hints;
 import dev.flotilla.catalog.PublishedAccounts;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountIds;
@@ -114,7 +115,9 @@ final class AccountViews {
               ? hints.account(entry, query.getId())
               : hints.account(entry, query.getSlug());
     }
-    if (entry == null) {
+    // By its id a deleted account is still shown, so that edges learn that its tokens are revoked.
+    if (entry == null
+        || (!query.hasId() && entry.getAccount().getState() == AccountState.DELETED)) {
       return null;
     }
     long id = entry.getAccount().getId();

@@ -27,6 +27,8 @@ public final class Failure extends RuntimeException {
     TOO_LARGE(8, 413),
     TOO_SLOW(15, 408),
     OVERLOADED(9, 429),
+    RATE_LIMITED(30, 429),
+    QUOTA_EXCEEDED(31, 429),
     UNAVAILABLE(10, 503),
     /** The request never left this node, so another node may be tried. */
     UNREACHABLE(11, 503),

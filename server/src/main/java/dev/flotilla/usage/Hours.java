@@ -99,6 +99,16 @@ public final class Hours {
     changes.put(hour, change, batch);
   }
 
+  /** The sum of at most a month's hours, both ends included. For the loop. */
+  Usage changeIn(long account, int firstHour, int lastHour) {
+    Usage sum = Usages.NONE;
+    for (int hour = firstHour; hour <= lastHour; hour++) {
+      Usage change = changes.get(new OfAccount(account, hour));
+      sum = change == null ? sum : Usages.sum(sum, change);
+    }
+    return sum;
+  }
+
   /** See {@link CachedRecords#store}. */
   boolean store(int limit, Batch batch) {
     return changes.store(limit, batch);

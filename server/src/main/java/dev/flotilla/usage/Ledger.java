@@ -38,6 +38,8 @@ public final class Ledger {
     network.serve(
         LedgerCalls.SEARCH_AUDIT, (_, query) -> shards.apply(query.getLedgerShard()).search(query));
     network.serve(
+        LedgerCalls.DEMANDS, (_, demands) -> shards.apply(demands.getLedgerShard()).sum(demands));
+    network.serve(
         LedgerCalls.QUOTAS,
         (_, query) -> shards.apply(query.getLedgerShard()).quotas(query.getVersion()));
   }

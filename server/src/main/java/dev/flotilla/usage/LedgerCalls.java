@@ -11,6 +11,8 @@ import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Counted;
 import dev.flotilla.wire.usage.CountedQuery;
+import dev.flotilla.wire.usage.DemandSums;
+import dev.flotilla.wire.usage.Demands;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
@@ -52,6 +54,9 @@ public final class LedgerCalls {
   /** A deposed leader may answer too, with an older version. */
   static final Method<QuotaQuery, QuotaUpdate> QUOTAS =
       new Method<>(602, "ledger.quotas", Lane.REQUEST, QuotaQuery.parser(), QuotaUpdate.parser());
+
+  static final Method<Demands, DemandSums> DEMANDS =
+      new Method<>(640, "ledger.demands", Lane.REQUEST, Demands.parser(), DemandSums.parser());
 
   private LedgerCalls() {}
 }

@@ -33,6 +33,8 @@ import dev.flotilla.wire.usage.Balance;
 import dev.flotilla.wire.usage.Correction;
 import dev.flotilla.wire.usage.Counted;
 import dev.flotilla.wire.usage.CountedQuery;
+import dev.flotilla.wire.usage.DemandSums;
+import dev.flotilla.wire.usage.Demands;
 import dev.flotilla.wire.usage.PeriodQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.Report;
@@ -85,6 +87,8 @@ public final class LedgerShard extends Shard {
   private final CachedRecords<Source, Total> totals;
   private final OverLimitSet overLimit;
   private final Hours hours;
+  private final AccountLimits limits;
+  private final DemandBook demands;
   private final SizeAudit audit;
   private final AuditBlocks auditBlocks;
   private final JobChanges jobChanges;
@@ -108,6 +112,8 @@ public final class LedgerShard extends Shard {
         new CachedRecords<>(context.store(), this::totalKey, Total.parser(), CACHED_TOTALS);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
+    this.limits = new AccountLimits(hours);
+    this.demands = new DemandBook(context.loop());
     this.auditBlocks = new AuditBlocks(context.store(), replica.shard());
     this.jobChanges = new JobChanges(new StoredJobs(context.store(), replica.shard()));
     this.audit =
@@ -292,6 +298,12 @@ public final class LedgerShard extends Shard {
     return completedFuture(update.setEra(replica.era()).build());
   }
 
+  CompletableFuture<DemandSums> sum(Demands heard) {
+    return replica.isLeading()
+        ? completedFuture(demands.sum(heard))
+        : failedFuture(replica.notLeader());
+  }
+
   /** Whether it leads after an override or a restore, and still waits for the totals. */
   public boolean isRecounting() {
     return !recounted.isDone();
@@ -328,6 +340,7 @@ public final class LedgerShard extends Shard {
       if (account.hasStorageLimitBytes()) {
         balance.setStorageLimitBytes(account.getStorageLimitBytes());
       }
+      limits.onChanged(account, balance);
       settle(index, account.getId(), balance.build(), batch);
     }
   }
@@ -384,6 +397,7 @@ public final class LedgerShard extends Shard {
     changed.forEach((account, balance) -> {
       if (timeMillis != 0) {
         hours.file(account, timeMillis, balance(account).getUsage(), balance, batch);
+        limits.onCounted(account, timeMillis, balance(account).getUsage(), balance);
       }
       settle(index, account, balance.build(), batch);
     });
@@ -425,6 +439,7 @@ public final class LedgerShard extends Shard {
         balance.hasStorageLimitBytes()
             && balance.getUsage().getStorageBytes() > balance.getStorageLimitBytes();
     overLimit.set(index, account, over, batch);
+    overLimit.set(index, account, AccountLimits.standing(replica.shard(), balance), batch);
   }
 
   private boolean hasTotals() {

@@ -3,16 +3,24 @@ package dev.flotilla.usage;
 import com.google.common.primitives.Longs;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.usage.QuotaUpdate;
+import dev.flotilla.wire.usage.Standing;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A ledger shard's own {@link QuotaSet}, which is part of its replicated state. */
 final class OverLimitSet {
   /** Then the account. The value is the account too. */
   private static final char MEMBER = 'o';
+
+  /** Then the account. The value is its {@link Standing}. */
+  private static final char STANDING = 'S';
 
   private static final char VERSION = 'v';
 
@@ -28,8 +36,17 @@ final class OverLimitSet {
         accounts.add(Longs.fromByteArray(scan.value()));
       }
     }
+    Map<Long, Standing> standings = new LinkedHashMap<>();
+    byte[] prefix = Shard.key(shard, STANDING).bytes();
+    try (View.Scan scan = store.scanPrefix(Space.STATE, prefix)) {
+      while (scan.next()) {
+        standings.put(
+            ByteBuffer.wrap(scan.key()).getLong(prefix.length),
+            Records.parse(Standing.parser(), scan.value()));
+      }
+    }
     byte[] version = store.get(Space.STATE, Shard.key(shard, VERSION).bytes());
-    set.reset(version == null ? 0 : Longs.fromByteArray(version), accounts);
+    set.reset(version == null ? 0 : Longs.fromByteArray(version), accounts, standings);
   }
 
   /** Part of applying the log entry at {@code index}. */
@@ -37,10 +54,7 @@ final class OverLimitSet {
     if (set.contains(account) == over) {
       return;
     }
-    // After an override, versions are ahead of the log's indexes.
-    long version = set.version() > index ? set.version() + 1 : index;
-    set.change(version, account, over);
-    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(version));
+    set.change(nextVersion(index, batch), account, over);
     byte[] key = Shard.key(shard, MEMBER).int64(account).bytes();
     if (over) {
       batch.put(Space.STATE, key, Longs.toByteArray(account));
@@ -49,9 +63,31 @@ final class OverLimitSet {
     }
   }
 
+  /** Likewise. */
+  void set(long index, long account, Standing standing, Batch batch) {
+    if (set.standing(account).equals(standing)) {
+      return;
+    }
+    set.change(nextVersion(index, batch), account, standing);
+    byte[] key = Shard.key(shard, STANDING).int64(account).bytes();
+    if (standing.equals(Standing.getDefaultInstance())) {
+      batch.delete(Space.STATE, key);
+    } else {
+      batch.put(Space.STATE, key, standing.toByteArray());
+    }
+  }
+
+  private long nextVersion(long index, Batch batch) {
+    // After an override, versions are ahead of the log's indexes.
+    long version = set.version() > index ? set.version() + 1 : index;
+    batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(version));
+    return version;
+  }
+
   /** Makes every copy take the whole set again. */
   void startAnew(long version, Batch batch) {
-    set.reset(version, set.since(0).getOverList());
+    QuotaUpdate whole = set.since(0);
+    set.reset(version, whole.getOverList(), whole.getStandingsMap());
     batch.put(Space.STATE, Shard.key(shard, VERSION).bytes(), Longs.toByteArray(version));
   }
 

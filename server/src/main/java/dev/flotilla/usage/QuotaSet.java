@@ -1,24 +1,29 @@
 package dev.flotilla.usage;
 
 import dev.flotilla.wire.usage.QuotaUpdate;
+import dev.flotilla.wire.usage.Standing;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * One ledger shard's accounts that are over their limits, with its latest changes. The version
- * comes from that shard's log, so every copy gives the same set for the same version.
+ * One ledger shard's accounts that are over their storage limits, and the {@link Standing} of each
+ * that has one, with its latest changes. The version comes from that shard's log, so every copy
+ * gives the same set for the same version.
  */
 final class QuotaSet {
   /** A node that has missed more changes than this is sent the whole set. */
   static final int RECENT_CHANGES = 4_096;
 
-  private record Change(long version, long account) {}
+  private record Change(long version, long account, boolean ofStanding) {}
 
   private final int ledgerShard;
   private final Set<Long> accounts = new LinkedHashSet<>();
+  private final Map<Long, Standing> standings = new LinkedHashMap<>();
   private long version;
 
   /** Every change after the version {@link #recentSince}, oldest first. */
@@ -38,7 +43,13 @@ final class QuotaSet {
     return accounts.contains(account);
   }
 
-  void reset(long newVersion, Collection<Long> over) {
+  Standing standing(long account) {
+    return standings.getOrDefault(account, Standing.getDefaultInstance());
+  }
+
+  void reset(long newVersion, Collection<Long> over, Map<Long, Standing> all) {
+    standings.clear();
+    standings.putAll(all);
     version = newVersion;
     recentSince = newVersion;
     recent.clear();
@@ -47,13 +58,26 @@ final class QuotaSet {
   }
 
   void change(long newVersion, long account, boolean over) {
-    version = newVersion;
     if (over) {
       accounts.add(account);
     } else {
       accounts.remove(account);
     }
-    recent.add(new Change(newVersion, account));
+    note(new Change(newVersion, account, /* ofStanding= */ false));
+  }
+
+  void change(long newVersion, long account, Standing standing) {
+    if (standing.equals(Standing.getDefaultInstance())) {
+      standings.remove(account);
+    } else {
+      standings.put(account, standing);
+    }
+    note(new Change(newVersion, account, /* ofStanding= */ true));
+  }
+
+  private void note(Change change) {
+    version = change.version();
+    recent.add(change);
     if (recent.size() > RECENT_CHANGES) {
       recentSince = recent.remove().version();
     }
@@ -69,8 +93,11 @@ final class QuotaSet {
       return;
     }
     if (update.getWhole()) {
-      reset(update.getVersion(), update.getOverList());
+      reset(update.getVersion(), update.getOverList(), update.getStandingsMap());
     } else {
+      update
+          .getStandingsMap()
+          .forEach((account, standing) -> change(update.getVersion(), account, standing));
       update.getOverList().forEach(account -> change(update.getVersion(), account, true));
       update.getNoLongerOverList().forEach(account -> change(update.getVersion(), account, false));
     }
@@ -80,13 +107,15 @@ final class QuotaSet {
     QuotaUpdate.Builder update =
         QuotaUpdate.newBuilder().setLedgerShard(ledgerShard).setVersion(version);
     if (known == 0 || known < recentSince) {
-      return update.setWhole(true).addAllOver(accounts).build();
+      return update.setWhole(true).addAllOver(accounts).putAllStandings(standings).build();
     }
     for (Change change : recent.reversed()) {
       if (change.version() <= known) {
         break;
       }
-      if (accounts.contains(change.account())) {
+      if (change.ofStanding()) {
+        update.putStandings(change.account(), standing(change.account()));
+      } else if (accounts.contains(change.account())) {
         update.addOver(change.account());
       } else {
         update.addNoLongerOver(change.account());

@@ -4,18 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.usage.QuotaNews;
 import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import dev.flotilla.wire.usage.QuotaVersions;
+import dev.flotilla.wire.usage.Standing;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of the accounts that are over their limits, which it takes from a {@link Relay}.
@@ -36,6 +42,7 @@ import java.util.function.IntConsumer;
  * <pre>
  * Q ledger-shard   the version of that shard's set
  * B account        its ledger shard, while the account is over its limit
+ * S account        its Standing, if it has one
  * </pre>
  */
 public final class QuotaWatcher implements Quotas {
@@ -53,6 +60,7 @@ public final class QuotaWatcher implements Quotas {
 
   private static final char VERSION = 'Q';
   private static final char BLOCKED = 'B';
+  private static final char STANDING = 'S';
 
   private final NodeContext context;
   private final ShardClient shards;
@@ -67,6 +75,9 @@ public final class QuotaWatcher implements Quotas {
   /** Each account that is over its limit, with its ledger shard. Only the loop writes it. */
   private final Map<Long, Integer> overLimit = new ConcurrentHashMap<>();
 
+  /** By account. Every query reads it, so it is replaced and never changed. */
+  private volatile LongObjectMap<Standing> standings;
+
   private final Map<Integer, Long> eras = new HashMap<>();
   private IntConsumer onNewEra = _ -> {};
 
@@ -76,6 +87,13 @@ public final class QuotaWatcher implements Quotas {
     this.relays = new RelayClient(context);
     load(VERSION, (shard, version) -> known.putVersions(shard.getInt(), version.getLong()));
     load(BLOCKED, (account, shard) -> overLimit.put(account.getLong(), shard.getInt()));
+    LongObjectMap<Standing> stored = new LongObjectHashMap<>();
+    load(
+        STANDING,
+        (account, value) ->
+            stored.put(
+                account.getLong(), Records.parse(Standing.parser(), ByteString.copyFrom(value))));
+    this.standings = stored;
     context.metrics().gauge("flotilla.usage.accounts.blocked", overLimit, Map::size);
   }
 
@@ -91,6 +109,11 @@ public final class QuotaWatcher implements Quotas {
   @Override
   public boolean isOverLimit(long account) {
     return overLimit.containsKey(account);
+  }
+
+  @Override
+  public @Nullable Standing standing(long account) {
+    return standings.get(account);
   }
 
   /** A node that has just started or been paused asks the ledger itself. */
@@ -187,8 +210,34 @@ public final class QuotaWatcher implements Quotas {
       overLimit.remove(account);
       batch.delete(Space.ROUTING, blockedKey(account));
     }
+    applyStandings(update, batch);
     context.store().write(batch);
     context.store().sync();
+  }
+
+  private void applyStandings(QuotaUpdate update, Batch batch) {
+    LongObjectMap<Standing> next = new LongObjectHashMap<>();
+    standings.forEach((account, standing) -> {
+      if (update.containsStandings(account)
+          || (update.getWhole() && standing.getLedgerShard() == update.getLedgerShard())) {
+        batch.delete(Space.ROUTING, standingKey(account));
+      } else {
+        next.put(account, standing);
+      }
+    });
+    update
+        .getStandingsMap()
+        .forEach((account, standing) -> {
+          if (!standing.equals(Standing.getDefaultInstance())) {
+            next.put(account, standing);
+            batch.put(Space.ROUTING, standingKey(account), standing.toByteArray());
+          }
+        });
+    standings = next;
+  }
+
+  private static byte[] standingKey(long account) {
+    return new Key().tag(STANDING).int64(account).bytes();
   }
 
   private List<Long> freedBy(QuotaUpdate update) {

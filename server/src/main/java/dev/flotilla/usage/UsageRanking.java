@@ -147,6 +147,9 @@ public final class UsageRanking {
       case WRITES -> usage.getWrites();
       case ROWS_WRITTEN -> usage.getRowsWritten();
       case ROWS_READ -> usage.getRowsRead();
+      case REQUESTS -> usage.getRequests();
+      case CPU -> usage.getCpuMicros();
+      case EGRESS_BYTES -> usage.getEgressBytes();
       case STORAGE_BYTES -> usage.getStorageBytes();
       case HISTORY_BYTES -> usage.getHistoryBytes();
     };

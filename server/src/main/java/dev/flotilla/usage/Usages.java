@@ -13,20 +13,23 @@ public final class Usages {
   }
 
   /** By how much each count of one exceeds the other's, or else 0, with no sizes. */
-  static Usage countsBeyond(Usage one, Usage other) {
+  public static Usage countsBeyond(Usage one, Usage other) {
     return Usage.newBuilder()
         .setWrites(Math.max(0, one.getWrites() - other.getWrites()))
         .setRowsWritten(Math.max(0, one.getRowsWritten() - other.getRowsWritten()))
         .setRowsRead(Math.max(0, one.getRowsRead() - other.getRowsRead()))
+        .setRequests(Math.max(0, one.getRequests() - other.getRequests()))
+        .setCpuMicros(Math.max(0, one.getCpuMicros() - other.getCpuMicros()))
+        .setEgressBytes(Math.max(0, one.getEgressBytes() - other.getEgressBytes()))
         .build();
   }
 
   /** The counts of one, with the sizes of the other. */
   public static Usage withSizes(Usage counts, Usage sizes) {
-    return sizes.toBuilder()
-        .setWrites(counts.getWrites())
-        .setRowsWritten(counts.getRowsWritten())
-        .setRowsRead(counts.getRowsRead())
+    return counts.toBuilder()
+        .setStorageBytes(sizes.getStorageBytes())
+        .setHistoryBytes(sizes.getHistoryBytes())
+        .setDatabases(sizes.getDatabases())
         .build();
   }
 
@@ -36,6 +39,9 @@ public final class Usages {
         .setWrites(sum.getWrites() - old.getWrites() + now.getWrites())
         .setRowsWritten(sum.getRowsWritten() - old.getRowsWritten() + now.getRowsWritten())
         .setRowsRead(sum.getRowsRead() - old.getRowsRead() + now.getRowsRead())
+        .setRequests(sum.getRequests() - old.getRequests() + now.getRequests())
+        .setCpuMicros(sum.getCpuMicros() - old.getCpuMicros() + now.getCpuMicros())
+        .setEgressBytes(sum.getEgressBytes() - old.getEgressBytes() + now.getEgressBytes())
         .setStorageBytes(sum.getStorageBytes() - old.getStorageBytes() + now.getStorageBytes())
         .setHistoryBytes(sum.getHistoryBytes() - old.getHistoryBytes() + now.getHistoryBytes())
         .setDatabases(sum.getDatabases() - old.getDatabases() + now.getDatabases())

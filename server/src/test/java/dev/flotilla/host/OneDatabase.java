@@ -7,6 +7,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Members;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,5 +64,16 @@ public abstract class OneDatabase {
       world.network().cut("a", follower);
       world.network().cut(follower, "a");
     }
+  }
+
+  /** A host's clock follows a jump only slowly, so the hosts are down meanwhile. */
+  public void passHours(int hours) {
+    world.runFor(Duration.ofSeconds(3));
+    for (String host : HostRig.HOSTS) {
+      world.machine(host).crash();
+      world.machine(host).jumpWallClock(Duration.ofHours(hours));
+    }
+    HostRig.HOSTS.forEach(host -> world.machine(host).restart());
+    world.runFor(Duration.ofSeconds(15));
   }
 }

@@ -97,6 +97,10 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     if (bytes != null) {
       changed.setStorageLimitBytes(bytes);
     }
+    change(changed);
+  }
+
+  void change(Account.Builder changed) {
     Entry.Builder entry = Entry.newBuilder().setShard(SHARD).setAccount(changed);
     entry.setPreviousInShard(ledger.cursor()).setSequence(ledger.cursor() + 1);
     world.await(ledger.follow(List.of(entry.build())));

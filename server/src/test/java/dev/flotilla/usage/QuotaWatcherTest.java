@@ -12,6 +12,10 @@ import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.UsageLimits;
+import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.Total;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +44,45 @@ class QuotaWatcherTest {
     rig.report(total(1000, 7, 2, 2, 100));
     world.runFor(ofMillis(820));
     assertThat(watcher.isOverLimit(7)).isFalse();
+  }
+
+  @Test
+  void aQuotaCountsItsWholeMonthAndNoOther() {
+    rig.report(rowsRead(2, 60));
+    Account.Builder account =
+        Account.newBuilder()
+            .setId(8)
+            .setLimitedAtMillis(rig.host.loop().wallMillis())
+            .setLimits(UsageLimits.newBuilder().setRowsRead(100));
+    rig.change(account);
+    assertThat(usedUpQuota()).isEmpty();
+
+    rig.report(rowsRead(3, 100));
+    rig.checkpoint();
+    rig.crashAndRestart();
+    assertThat(usedUpQuota()).isEqualTo("rows_read");
+    assertThat(watcherOn(rig.host).standing(8)).as("from disk").isEqualTo(watcher.standing(8));
+
+    world.machine("ledger").jumpWallClock(Duration.ofDays(31));
+    rig.report(rowsRead(4, 199));
+    assertThat(usedUpQuota()).isEmpty();
+    rig.report(rowsRead(5, 200));
+    assertThat(usedUpQuota()).isEqualTo("rows_read");
+
+    rig.change(account.clearLimits());
+    world.runFor(ofMillis(820));
+    assertThat(watcher.standing(8)).isNull();
+  }
+
+  private static Total rowsRead(long version, long rows) {
+    return total(1000, 8, version, 0, 0).toBuilder()
+        .setUsage(Usage.newBuilder().setRowsRead(rows))
+        .build();
+  }
+
+  private String usedUpQuota() {
+    world.runFor(ofMillis(3_000));
+    return watcher.standing(8).getExcess().getQuota();
   }
 
   /** The ledger's site is a round trip of 1.2 s from all others, so a commit takes as long. */

@@ -147,11 +147,12 @@ public record CatalogHistory(Archive archive) {
     return Code.NOT_FOUND.because("the backup has no " + what + when + why);
   }
 
+  /** The last account to have had the slug, so that none is given the data of an earlier one. */
   private Optional<Long> account(Chain chain, String slug) {
     return entries(chain)
         .filter(entry -> entry.hasAccount() && entry.getAccount().getSlug().equals(slug))
-        .findFirst()
-        .map(entry -> entry.getAccount().getId());
+        .map(entry -> entry.getAccount().getId())
+        .max(Long::compare);
   }
 
   /** A branch that could not be made is no database, and a repeated delete may come at any time. */

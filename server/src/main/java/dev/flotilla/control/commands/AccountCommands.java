@@ -16,6 +16,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
@@ -57,7 +58,7 @@ public final class AccountCommands {
   public void create(AdmittedCall<Account> request, CreateAccount create) {
     String slug = create.getSlug();
     Entry existing = accounts.account(slug);
-    if (existing != null) {
+    if (existing != null && existing.getAccount().getState() != AccountState.DELETED) {
       request.refuse(
           existing, Code.CONFLICT.because("an organization named " + slug + " already exists"));
       return;
@@ -78,9 +79,9 @@ public final class AccountCommands {
   }
 
   public void update(AdmittedCall<Account> request, UpdateAccount update) {
-    Entry existing = accounts.account(update.getAccount());
+    Entry existing = live(update.getAccount());
     if (existing == null) {
-      request.refuse(null, noSuchAccount());
+      request.refuse(accounts.account(update.getAccount()), noSuchAccount());
       return;
     }
     Account.Builder account = existing.getAccount().toBuilder();
@@ -92,6 +93,14 @@ public final class AccountCommands {
     if (update.hasHistorySeconds()) {
       account.setHistorySeconds(update.getHistorySeconds());
     }
+    if (update.hasSuspended()) {
+      account.setState(update.getSuspended() ? AccountState.SUSPENDED : AccountState.OPEN);
+    }
+    LimitChanges.apply(update.getLimits(), account.getLimits())
+        .ifPresentOrElse(
+            limits ->
+                account.setLimits(limits).setLimitedAtMillis(epoch.context.loop().wallMillis()),
+            account::clearLimits);
     save(request, account.build(), existing);
   }
 
@@ -131,9 +140,9 @@ public final class AccountCommands {
   /** {@code change} refuses by throwing. */
   private void changeTokens(
       AdmittedCall<Account> request, long id, UnaryOperator<ApiTokens> change) {
-    Entry existing = accounts.account(id);
+    Entry existing = live(id);
     if (existing == null) {
-      request.refuse(null, noSuchAccount());
+      request.refuse(accounts.account(id), noSuchAccount());
       return;
     }
     Account.Builder account = existing.getAccount().toBuilder();
@@ -146,8 +155,13 @@ public final class AccountCommands {
     save(request, account.build(), existing);
   }
 
-  private static void save(
-      AdmittedCall<Account> request, Account account, @Nullable Entry earlier) {
+  /** The last entry about an account that can still be changed. */
+  private @Nullable Entry live(long id) {
+    Entry entry = accounts.account(id);
+    return entry == null || AccountMap.isGoing(entry.getAccount()) ? null : entry;
+  }
+
+  static void save(AdmittedCall<Account> request, Account account, @Nullable Entry earlier) {
     request.carryOut(
         Sequencer.replacing(earlier).setAccount(account).setShard(account.getLedgerShard()),
         account);
@@ -160,8 +174,8 @@ public final class AccountCommands {
       throw Code.BAD_REQUEST.because("the location must be one of " + String.join(", ", sites));
     }
     Entry latest = accounts.groupEntry(wanted.getAccount(), name);
-    if (accounts.account(wanted.getAccount()) == null) {
-      request.refuse(null, noSuchAccount());
+    if (live(wanted.getAccount()) == null) {
+      request.refuse(accounts.account(wanted.getAccount()), noSuchAccount());
     } else if (accounts.group(wanted.getAccount(), name) != null) {
       request.refuse(latest, Code.CONFLICT.because("a group named " + name + " already exists"));
     } else if (accounts.groups(wanted.getAccount()).size() >= MAX_GROUPS) {
@@ -180,7 +194,7 @@ public final class AccountCommands {
   public void rotateGroup(AdmittedCall<Group> request, RotateGroup rotate) {
     Entry latest = accounts.groupEntry(rotate.getAccount(), rotate.getName());
     Group group = accounts.group(rotate.getAccount(), rotate.getName());
-    if (group == null || accounts.account(rotate.getAccount()) == null) {
+    if (group == null || live(rotate.getAccount()) == null) {
       request.refuse(latest, noSuchGroup(rotate.getName()));
     } else {
       Group rotated =

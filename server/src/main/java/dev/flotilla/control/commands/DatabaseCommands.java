@@ -48,7 +48,7 @@ public final class DatabaseCommands {
   private final BirthClock births;
   private final KeptRefusals refusals;
 
-  /** By account. An account is never deleted and keeps its ledger shard, so none goes stale. */
+  /** By account. An account keeps its ledger shard, so only its deletion makes one stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
       Caches.bounded(CACHED_ACCOUNTS).build();
 
@@ -117,7 +117,7 @@ public final class DatabaseCommands {
     String groupName = create.getGroup().isEmpty() ? unnamedGroup(create) : create.getGroup();
     Group group = group(create.getAccount(), groupName);
     if (ledgerShard == null) {
-      request.refuse(null, AccountCommands.noSuchAccount());
+      request.refuse(map.accounts().account(create.getAccount()), AccountCommands.noSuchAccount());
     } else if (group == null) {
       refuse(
           request,
@@ -166,7 +166,13 @@ public final class DatabaseCommands {
 
   private @Nullable Integer ledgerShardOf(long account) {
     Entry entry = map.accounts().account(account);
-    return entry == null ? null : entry.getAccount().getLedgerShard();
+    return entry == null || AccountMap.isGoing(entry.getAccount())
+        ? null
+        : entry.getAccount().getLedgerShard();
+  }
+
+  void onAccountGoing(long account) {
+    ledgerShards.invalidate(account);
   }
 
   private Database newDatabase(CreateDatabase create, int ledgerShard, Group group) {
@@ -252,7 +258,8 @@ public final class DatabaseCommands {
       request.decideAfter(sequencer.settling(latest), () -> delete(request, delete));
     } else if (delete.getOnlyIfExpired() && !hasExpired(Changes.database(latest))) {
       refuse.accept(Code.CONFLICT.because(name + " has not expired"));
-    } else if (Changes.database(latest).getConfiguration().getDeleteProtection()) {
+    } else if (Changes.database(latest).getConfiguration().getDeleteProtection()
+        && !delete.getDespiteProtection()) {
       refuse.accept(Code.FORBIDDEN.because(name + " has delete protection on"));
     } else if (MoveCommands.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
@@ -337,6 +344,8 @@ public final class DatabaseCommands {
     if (change.hasDeleteProtection()) {
       configuration.setDeleteProtection(change.getDeleteProtection());
     }
+    LimitChanges.apply(change.getLimits(), configuration.getLimits())
+        .ifPresentOrElse(configuration::setLimits, configuration::clearLimits);
     Database.Builder after = before.toBuilder();
     if (change.hasLifetimeSeconds() && (before.hasExpiry() || change.getLifetimeSeconds() != 0)) {
       after.setExpiry(expiryAfter(change.getLifetimeSeconds()));

@@ -117,7 +117,9 @@ public final class Response {
     Code code = failure.code().forClients();
     Response response = error(code.httpStatus(), code.name(), failure.getMessage());
     return switch (code) {
-      case OVERLOADED, UNAVAILABLE -> response.with(HttpHeaderNames.RETRY_AFTER, "1");
+      // A quota can be raised at any time, so the client is not told to wait for the next month.
+      case QUOTA_EXCEEDED -> response.with(HttpHeaderNames.RETRY_AFTER, "60");
+      case OVERLOADED, RATE_LIMITED, UNAVAILABLE -> response.with(HttpHeaderNames.RETRY_AFTER, "1");
       case UNAUTHORIZED -> response.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       default -> response;
     };

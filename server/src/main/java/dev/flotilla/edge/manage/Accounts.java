@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.control.CreateAccount;
+import dev.flotilla.wire.control.DeleteAccount;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
@@ -55,9 +56,26 @@ public final class Accounts {
     return sequencer.call(ControlCalls.UPDATE_ACCOUNT, change, deadline);
   }
 
+  public CompletableFuture<Account> delete(Claims.Api account, boolean force, Deadline deadline) {
+    DeleteAccount request =
+        DeleteAccount.newBuilder().setAccount(account.account()).setForce(force).build();
+    return sequencer.call(ControlCalls.DELETE_ACCOUNT, request, deadline);
+  }
+
   /** The account with every acknowledged change. */
   public CompletableFuture<Account> get(String slug) {
     return find(slug, true);
+  }
+
+  /** The same for a token's account, and never for a later one that has taken its slug. */
+  public CompletableFuture<Account> get(Claims.Api account) {
+    return get(account.slug())
+        .thenApply(found -> {
+          if (found.getId() != account.account()) {
+            throw Code.UNAUTHORIZED.because("the token's organization has been deleted");
+          }
+          return found;
+        });
   }
 
   /** The parts of an account that never change. It needs no round unless the account is new. */
@@ -83,7 +101,7 @@ public final class Accounts {
     return reads.fromRouting(RoutingCalls.ACCOUNT, query).thenApply(AccountView::getAccount);
   }
 
-  private static Claims.Api claims(Account account) {
+  static Claims.Api claims(Account account) {
     return new Claims.Api(account.getId(), account.getSlug(), account.getLedgerShard());
   }
 }

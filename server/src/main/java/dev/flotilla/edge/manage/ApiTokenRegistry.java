@@ -66,7 +66,7 @@ public final class ApiTokenRegistry {
   }
 
   public CompletableFuture<List<ApiToken>> list(Claims.Api account) {
-    return accounts.get(account.slug()).thenApply(found -> found.getApiTokens().getLiveList());
+    return accounts.get(account).thenApply(found -> found.getApiTokens().getLiveList());
   }
 
   public CompletableFuture<Minted> create(Claims.Api account, String name, Deadline deadline) {
@@ -89,7 +89,7 @@ public final class ApiTokenRegistry {
             change(ControlCalls.CREATE_API_TOKEN, account.getId(), name, deadline)
                 .exceptionallyCompose(thrown ->
                     Failure.of(thrown).code() == Code.CONFLICT
-                        ? accounts.get(account.getSlug())
+                        ? accounts.get(Accounts.claims(account))
                         : failedFuture(thrown))
                 .thenCompose(changed -> forOperator(changed, deadline)));
   }

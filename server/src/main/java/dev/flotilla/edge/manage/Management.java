@@ -7,6 +7,7 @@ import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Quotas;
 
@@ -26,6 +27,7 @@ public final class Management {
   private final RegionRestores regionRestores;
   private final Finder finder;
   private final Bills bills;
+  private final Quotas quotas;
 
   public Management(
       NodeContext context,
@@ -38,6 +40,7 @@ public final class Management {
     SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
     this.adminToken = adminToken;
     this.tokens = tokens;
+    this.quotas = quotas;
     this.fleet = new Fleet(context, reads, sequencer);
     this.regionRestores = new RegionRestores(context, reads, sequencer);
     this.bills = new Bills(reads);
@@ -71,6 +74,13 @@ public final class Management {
     }
     throw Code.FORBIDDEN.because(
         "this call needs the organization's API token, not a database or group token");
+  }
+
+  public void checkNotSuspended(Claims.Api account) {
+    Failure suspension = quotas.suspension(account.account());
+    if (suspension != null) {
+      throw suspension;
+    }
   }
 
   public RestoreCalls restores() {

@@ -16,6 +16,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.hrana.Nothing;
@@ -76,8 +77,11 @@ public final class Queries {
   private final Tokens tokens;
   private final Locator locator;
   private final AccountCache accounts;
+  private final Quotas quotas;
 
-  public Queries(Tokens tokens, Locator locator, AccountCache accounts, Deliveries deliveries) {
+  public Queries(
+      Tokens tokens, Locator locator, AccountCache accounts, Quotas quotas, Deliveries deliveries) {
+    this.quotas = quotas;
     this.tokens = tokens;
     this.locator = locator;
     this.accounts = accounts;
@@ -225,6 +229,10 @@ public final class Queries {
       return failedFuture(expired);
     }
     Grant grant = access.grant();
+    Failure suspension = quotas.suspension(grant.getAccount());
+    if (suspension != null) {
+      return failedFuture(suspension);
+    }
     if (!grant.hasGroup()) {
       return completedFuture(null);
     }

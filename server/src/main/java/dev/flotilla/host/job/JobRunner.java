@@ -173,7 +173,8 @@ public final class JobRunner {
         return inState(target, TargetState.DONE);
       }
       return switch (failure.code()) {
-        case BAD_REQUEST, BLOCKED, FORBIDDEN, TOO_LARGE, INTERNAL -> failed(target, failure);
+        case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL ->
+            failed(target, failure);
         default -> target;
       };
     }

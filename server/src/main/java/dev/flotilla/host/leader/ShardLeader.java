@@ -2,6 +2,7 @@ package dev.flotilla.host.leader;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.limits.Served;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.wire.catalog.Route;
@@ -92,7 +93,7 @@ public interface ShardLeader {
   void setHoldingHistory(Set<Long> accounts);
 
   /** The rows that this leader has read of a database, and not logged. */
-  long unloggedRowsRead(long sequence);
+  Served unlogged(long sequence);
 
   /** Whether a file, or a restore, is being written to the database. */
   boolean isBeingCopiedTo(long sequence);

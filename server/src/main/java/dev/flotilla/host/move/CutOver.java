@@ -122,7 +122,7 @@ final class CutOver {
     if (idle.isEmpty()) {
       return completedFuture(TIED);
     }
-    Depart.Builder freeze = depart.toBuilder().setRowsRead(leader.unloggedRowsRead(sequence));
+    Depart.Builder freeze = depart.toBuilder().setServed(leader.unlogged(sequence).toUsage());
     freeze.getDepartureBuilder().setStage(Stage.FROZEN);
     return leader
         .propose(DataCommand.newBuilder().setDepart(freeze))

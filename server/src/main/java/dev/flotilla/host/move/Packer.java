@@ -5,6 +5,7 @@ import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -83,7 +84,8 @@ final class Packer {
               .addAllJobs(record.getJobsList())
               .setWrites(record.getWrites())
               .setRowsWritten(record.getRowsWritten())
-              .setRowsRead(record.getRowsRead()));
+              .setServed(Served.in(ObjectRecords.usage(record)).toUsage())
+              .setMonthStart(record.getMonthStart()));
     }
     parcel.setNext(Progress.newBuilder().setAfter(at.getThrough()).setLastBacklog(at.getBacklog()));
   }

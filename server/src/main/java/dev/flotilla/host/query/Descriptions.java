@@ -23,9 +23,7 @@ public record Descriptions(String node, ShardLeader leader, HotDatabases hot) {
   private ObjectInfo info(ObjectRecord record) {
     return ObjectInfo.newBuilder()
         .setDatabase(record.getDatabase())
-        .setUsage(
-            ObjectRecords.usage(record).toBuilder()
-                .setRowsRead(record.getRowsRead() + leader.unloggedRowsRead(sequenceOf(record))))
+        .setUsage(leader.unlogged(sequenceOf(record)).addedTo(ObjectRecords.usage(record)))
         .setLeader(node)
         .putAllReadsByCopy(hot.readsByCopy(sequenceOf(record)))
         .addAllReplicas(leader.replicas())

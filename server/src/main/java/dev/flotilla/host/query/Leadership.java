@@ -26,10 +26,12 @@ import dev.flotilla.host.usage.Billing;
 import dev.flotilla.host.usage.LoadMeter;
 import dev.flotilla.host.usage.SlowStatements;
 import dev.flotilla.host.usage.TotalReports;
+import dev.flotilla.limits.Served;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.RequestShares;
 import dev.flotilla.object.ShardPort;
+import dev.flotilla.object.UsageGate;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DamagedPageException;
@@ -57,6 +59,7 @@ import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.read.ReadReport;
 import dev.flotilla.wire.routing.EntriesQuery;
+import dev.flotilla.wire.usage.Excess;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
@@ -255,8 +258,11 @@ public final class Leadership implements ShardPort, ShardLeader {
     feeds.stop();
   }
 
-  /** Counts a copy's reads like this leader's own. Their database may have been deleted since. */
-  public void onReadsOfCopy(String copy, ReadReport report) {
+  /**
+   * Counts a copy's reads like this leader's own. Their database may have been deleted since. Gives
+   * how it stands against its quota.
+   */
+  public Excess onReadsOfCopy(String copy, ReadReport report) {
     Database database = report.getDatabase();
     Route route = database.getRoute();
     Optional<Route> destination =
@@ -273,10 +279,11 @@ public final class Leadership implements ShardPort, ShardLeader {
     report
         .getArrivedMap()
         .forEach((edge, count) -> load.origins.onQueries(route.getSequence(), edge, count));
-    billing.countOfCopy(database, report.getAnswered(), report.getRowsRead());
+    billing.countOfCopy(database, Served.in(report.getServed()));
     for (ReadReport.Slow slow : report.getSlowList()) {
       onSlow(database, slow.getSql(), slow.getNanos(), slow.getRowsRead());
     }
+    return state.records.find(route).map(billing.quotas::of).orElse(Excess.getDefaultInstance());
   }
 
   /** Takes up the idle streams of the last leader. */
@@ -302,6 +309,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     DatabaseObject object = awake.get(database.getRoute().getSequence());
     if (object != null) {
       object.reconfigure(database, Grants::checkRead);
+      billing.quotas.judge(object.activity());
     }
   }
 
@@ -468,6 +476,11 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public UsageGate usageGate() {
+    return services.usageGate();
+  }
+
+  @Override
   public void onActive(Activity activity) {
     billing.onActive(activity);
   }
@@ -478,8 +491,8 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public long unloggedRowsRead(long sequence) {
-    return billing.unloggedRowsRead(sequence);
+  public Served unlogged(long sequence) {
+    return billing.unlogged(sequence);
   }
 
   @Override
@@ -569,6 +582,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     DatabaseObject object =
         services.awake().wake(this, record.getDatabase(), reader, volume.getHead(), this::forget);
     awake.put(sequence, object);
+    billing.quotas.judge(object.activity());
     return object;
   }
 

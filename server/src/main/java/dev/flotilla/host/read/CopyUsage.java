@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.Empty;
+import dev.flotilla.limits.Served;
 import dev.flotilla.object.Activity;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure;
@@ -15,6 +15,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.ReadReport;
+import dev.flotilla.wire.usage.Excess;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -55,21 +56,21 @@ final class CopyUsage {
 
   /** It never fails. */
   CompletableFuture<?> report() {
-    ReadReport.Builder report = ReadReport.newBuilder();
-    activity.moveTo((database, answered, rowsRead) ->
-        report.setDatabase(database).setAnswered(answered).setRowsRead(rowsRead));
-    if (report.getAnswered() == 0 && arrived.isEmpty()) {
+    Served served = activity.take();
+    if (served.isNone() && arrived.isEmpty()) {
       return completedFuture(null);
     }
+    ReadReport.Builder report =
+        ReadReport.newBuilder().setDatabase(activity.database()).setServed(served.toUsage());
     arrived.forEachEntry(report::putArrived);
     arrived.clear();
     for (ReadReport.Slow each; (each = slow.poll()) != null; ) {
       report.addSlow(each);
     }
-    return send(report).exceptionally(_ -> Empty.getDefaultInstance());
+    return send(report).thenAccept(activity::setExcess).handle((_, _) -> true);
   }
 
-  private CompletableFuture<Empty> send(ReadReport.Builder report) {
+  private CompletableFuture<Excess> send(ReadReport.Builder report) {
     Route route = report.getDatabase().getRoute();
     return shards
         .call(route.getShard(), ReadCalls.REPORT, report.build(), TIMEOUT)

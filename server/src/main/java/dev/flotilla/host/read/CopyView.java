@@ -2,6 +2,7 @@ package dev.flotilla.host.read;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -102,8 +103,8 @@ final class CopyView implements DatabaseView {
   }
 
   @Override
-  public void onAnswer(long rowsRead) {
-    usage.activity.onAnswer(rowsRead);
+  public Activity activity() {
+    return usage.activity;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.flotilla.host.read;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
@@ -10,6 +12,7 @@ import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.usage.Excess;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +111,7 @@ final class HotDatabase {
             ? commits.between(question.getVersion(), view.version())
             : null;
     return News.newBuilder()
+        .setExcess(requireNonNullElse(view.activity().excess(), Excess.getDefaultInstance()))
         .setDatabase(view.record())
         .setLineage(lineage)
         .setVersion(view.version())

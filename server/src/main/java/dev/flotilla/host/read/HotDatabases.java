@@ -113,7 +113,7 @@ public final class HotDatabases {
   public void onReport(String copy, ReadReport report) {
     HotDatabase database = watch(report.getDatabase().getRoute());
     report.getArrivedMap().forEach(database::onReads);
-    database.heat.byCopy.add(copy, report.getAnswered());
+    database.heat.byCopy.add(copy, report.getServed().getRequests());
     database.planner.onHeardFrom(copy);
   }
 

@@ -96,7 +96,8 @@ final class LongReads {
 
     CompletableFuture<@Nullable ViewSession> start() {
       Loop loop = context.loop();
-      Duration limit = Comparators.min(LIMIT, Duration.ofMillis(context.limits().requestMillis()));
+      Duration limit =
+          Comparators.min(LIMIT, Duration.ofMillis(host.usageGate().requestMillis(view.record())));
       long deadlineNanos = loop.nanoTime() + limit.toNanos();
       Loop.Timer timer = loop.schedule(limit.multipliedBy(2), this::abandon);
       workers

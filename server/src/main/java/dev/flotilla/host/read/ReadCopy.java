@@ -164,6 +164,7 @@ final class ReadCopy implements ReadSource {
     if (usage == null) {
       usage = new CopyUsage(node.shards, news.getDatabase());
     }
+    usage.activity.setExcess(news.getExcess());
     pages.update(news);
     publish();
     List<Consumer<ReadSource>> confirmed = requireNonNull(asked);

@@ -11,6 +11,7 @@ import dev.flotilla.object.BriefPace;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.UsageGate;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Failure;
@@ -165,6 +166,10 @@ final class ReadEngine implements QueryCall.Reader {
     if (!node.host.admits(call.grant, view.record())) {
       return Outcome.NEEDS_LEADER;
     }
+    UsageGate gate = node.host.usageGate();
+    if (gate.refusal(view.record(), view.activity(), /* inTransaction= */ false) != null) {
+      return Outcome.NEEDS_LEADER;
+    }
     if (!view.schema().isKnown()) {
       // Loading a schema takes long.
       return Outcome.NEEDS_WORKER;
@@ -198,7 +203,9 @@ final class ReadEngine implements QueryCall.Reader {
   }
 
   private void answer(QueryCall call, DatabaseView view, ViewSession answered) {
-    view.onAnswer(answered.rowsRead());
+    view.onUsed();
+    view.activity().onAnswer(answered.rowsRead(), /* nanos= */ 0, answered.answer.size());
+    node.host.usageGate().count(view.record());
     (view instanceof CopyView ? servedAsCopy : servedAsLeader).increment();
     call.succeed(answered.answer);
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.host.read;
 
+import dev.flotilla.object.UsageGate;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Grant;
@@ -15,4 +16,6 @@ public interface ReadHost {
 
   /** Whether a grant may read a database now. For any thread. */
   boolean admits(Grant grant, Database database);
+
+  UsageGate usageGate();
 }

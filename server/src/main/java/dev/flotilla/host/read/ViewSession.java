@@ -88,6 +88,7 @@ final class ViewSession implements Backing {
         session.reset();
       }
       thread.leave();
+      on.activity().onWork(itsPace.takeCpuNanos());
       view = null;
     }
   }

@@ -7,6 +7,7 @@ import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
+import dev.flotilla.object.UsageGate;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Meter;
@@ -27,6 +28,7 @@ public record Services(
     RoutingClient routing,
     ShardClient shards,
     Quotas quotas,
+    UsageGate usageGate,
     Meter meter,
     Retention retention,
     HourClock hourClock,

@@ -2,6 +2,7 @@ package dev.flotilla.host.state;
 
 import static dev.flotilla.storage.Space.STATE;
 
+import dev.flotilla.limits.Served;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
@@ -21,7 +22,7 @@ public final class AccountTotals {
   public final class Running extends WriteBackCache.Value {
     long writes;
     long rowsWritten;
-    long rowsRead;
+    Served served;
     long storageBytes;
     long historyBytes;
     long databases;
@@ -44,7 +45,7 @@ public final class AccountTotals {
       this.beforeEra = total.getBeforeEra();
       this.writes = usage.getWrites();
       this.rowsWritten = usage.getRowsWritten();
-      this.rowsRead = usage.getRowsRead();
+      this.served = Served.in(usage);
       this.storageBytes = usage.getStorageBytes();
       this.historyBytes = usage.getHistoryBytes();
       this.databases = usage.getDatabases();
@@ -64,7 +65,10 @@ public final class AccountTotals {
               Usage.newBuilder()
                   .setWrites(writes)
                   .setRowsWritten(rowsWritten)
-                  .setRowsRead(rowsRead)
+                  .setRowsRead(served.rowsRead())
+                  .setRequests(served.requests())
+                  .setCpuMicros(served.cpuMicros())
+                  .setEgressBytes(served.egressBytes())
                   .setStorageBytes(storageBytes)
                   .setHistoryBytes(historyBytes)
                   .setDatabases(databases))
@@ -73,15 +77,10 @@ public final class AccountTotals {
 
     /** Adds what the ledger had counted before this era and the shard has lost, and gives that. */
     Usage takeOver(Usage counted) {
-      Usage lost =
-          Usage.newBuilder()
-              .setWrites(Math.max(0, counted.getWrites() - beforeEra.getWrites()))
-              .setRowsWritten(Math.max(0, counted.getRowsWritten() - beforeEra.getRowsWritten()))
-              .setRowsRead(Math.max(0, counted.getRowsRead() - beforeEra.getRowsRead()))
-              .build();
+      Usage lost = Usages.countsBeyond(counted, beforeEra);
       writes += lost.getWrites();
       rowsWritten += lost.getRowsWritten();
-      rowsRead += lost.getRowsRead();
+      served = served.plus(Served.in(lost));
       beforeEra = Usages.sum(beforeEra, lost);
       return lost;
     }

@@ -6,6 +6,7 @@ import static dev.flotilla.storage.Space.STATE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.shard.Shard;
@@ -82,8 +83,11 @@ public record MoveState(View store, int shard, ShardState state) {
           .setVolume(handover.getVolume())
           .addAllJobs(handover.getJobsList())
           .setWrites(handover.getWrites())
-          .setRowsWritten(handover.getRowsWritten())
-          .setRowsRead(handover.getRowsRead());
+          .setRowsWritten(handover.getRowsWritten());
+      ObjectRecords.addServed(after, Served.in(handover.getServed(), handover.getRowsRead()));
+      if (handover.getMonthStart().getMonth() != 0) {
+        after.setMonthStart(handover.getMonthStart());
+      }
       count(index, before.getDatabase(), handover.getVolume(), 1);
       beginStay(index, after);
     } else {
@@ -98,11 +102,11 @@ public record MoveState(View store, int shard, ShardState state) {
     if (before == null || !mayFollow(before, depart.getDeparture())) {
       return;
     }
-    ObjectRecord after =
+    ObjectRecord.Builder departing =
         requireNonNull(state.marked(depart.getSource().getSequence(), batch)).toBuilder()
-            .setDeparture(depart.getDeparture())
-            .setRowsRead(before.getRowsRead() + depart.getRowsRead())
-            .build();
+            .setDeparture(depart.getDeparture());
+    ObjectRecords.addServed(departing, Served.in(depart.getServed(), depart.getRowsRead()));
+    ObjectRecord after = departing.build();
     if (isFrozen(after)) {
       count(index, before.getDatabase(), before.getVolume(), -1);
     }

@@ -4,6 +4,7 @@ import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.History;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
@@ -11,6 +12,7 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.View;
 import dev.flotilla.storage.WriteBackCache;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -168,11 +170,30 @@ public final class ObjectRecords {
     cache.remove(sequenceOf(record));
   }
 
+  /** The counts that have been logged for a database in the shard's present month. */
+  public Usage usedIn(int month, long sequence) {
+    ObjectState object = state(sequence);
+    return object == null || object.month < month
+        ? Usages.NONE
+        : Usages.countsBeyond(object.counts(), object.beforeMonth);
+  }
+
+  static void addServed(ObjectRecord.Builder record, Served served) {
+    record
+        .setRequests(record.getRequests() + served.requests())
+        .setRowsRead(record.getRowsRead() + served.rowsRead())
+        .setCpuMicros(record.getCpuMicros() + served.cpuMicros())
+        .setEgressBytes(record.getEgressBytes() + served.egressBytes());
+  }
+
   public static Usage usage(ObjectRecord record) {
     return Usage.newBuilder()
         .setWrites(record.getWrites())
         .setRowsWritten(record.getRowsWritten())
         .setRowsRead(record.getRowsRead())
+        .setRequests(record.getRequests())
+        .setCpuMicros(record.getCpuMicros())
+        .setEgressBytes(record.getEgressBytes())
         .setStorageBytes(ShardState.storageBytes(record.getVolume()))
         .setHistoryBytes(History.bytes(record.getVolume()))
         .setDatabases(1)

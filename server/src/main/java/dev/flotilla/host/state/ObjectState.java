@@ -3,11 +3,14 @@ package dev.flotilla.host.state;
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Bytes;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.VolumeState;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.WriteBackCache;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.shard.MonthStart;
+import dev.flotilla.wire.shard.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,12 @@ final class ObjectState extends WriteBackCache.Value {
 
   long writes;
   long rowsWritten;
-  long rowsRead;
+  Served served;
+
+  /** See {@link MonthStart}. */
+  int month;
+
+  Usage beforeMonth;
 
   /** See {@link Stays}. */
   int lastHour;
@@ -47,7 +55,14 @@ final class ObjectState extends WriteBackCache.Value {
     this.volume = record.hasVolume() ? new VolumeState(record.getVolume()) : null;
     this.writes = record.getWrites();
     this.rowsWritten = record.getRowsWritten();
-    this.rowsRead = record.getRowsRead();
+    this.served =
+        new Served(
+            record.getRequests(),
+            record.getRowsRead(),
+            record.getCpuMicros(),
+            record.getEgressBytes());
+    this.month = record.getMonthStart().getMonth();
+    this.beforeMonth = record.getMonthStart().getBefore();
     this.firstHour = record.getFirstHour();
     this.lastHour = record.getLastHour();
     this.database =
@@ -59,10 +74,19 @@ final class ObjectState extends WriteBackCache.Value {
             .clearWrites()
             .clearRowsWritten()
             .clearRowsRead()
+            .clearRequests()
+            .clearCpuMicros()
+            .clearEgressBytes()
+            .clearMonthStart()
             .clearFirstHour()
             .clearLastHour()
             .build();
     this.rest = others.getSerializedSize() == 0 ? ObjectRecord.getDefaultInstance() : others;
+  }
+
+  /** Those that a quota can limit. */
+  Usage counts() {
+    return served.addedTo(Usage.newBuilder().setRowsWritten(rowsWritten).build());
   }
 
   boolean isFrozen() {
@@ -82,8 +106,11 @@ final class ObjectState extends WriteBackCache.Value {
   }
 
   private ObjectRecord.Builder withoutDatabase() {
-    ObjectRecord.Builder record =
-        rest.toBuilder().setWrites(writes).setRowsWritten(rowsWritten).setRowsRead(rowsRead);
+    ObjectRecord.Builder record = rest.toBuilder().setWrites(writes).setRowsWritten(rowsWritten);
+    ObjectRecords.addServed(record, served);
+    if (month != 0) {
+      record.setMonthStart(MonthStart.newBuilder().setMonth(month).setBefore(beforeMonth));
+    }
     record.setFirstHour(firstHour).setLastHour(lastHour);
     return volume == null ? record : record.setVolume(volume.toVolume());
   }

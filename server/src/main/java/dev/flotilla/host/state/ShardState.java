@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.job.JobKeys;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.History;
@@ -53,8 +54,8 @@ public final class ShardState {
 
     default void onDeleted(ObjectRecord last) {}
 
-    /** Rows that were read of a database have been logged after its record went. */
-    default void onLateReads(long sequence, long rows) {}
+    /** What was served of a database has been logged after its record went. */
+    default void onLateReads(long sequence, Served served) {}
 
     /** A move is about to take a step, such as freezing the database here. */
     default void onDeparting(long sequence) {}
@@ -410,19 +411,25 @@ public final class ShardState {
     for (RowsRead.OfAccount account : read.getAccountsList()) {
       AccountTotals.Running total =
           totals.change(index, account.getAccount(), account.getLedgerShard());
-      total.rowsRead += account.getRows();
+      total.served = total.served.plus(Served.in(account.getServed(), account.getRows()));
       listener.onTotal(total);
     }
-    for (Map.Entry<Long, Long> rows : read.getDatabasesMap().entrySet()) {
-      ObjectState object = records.state(rows.getKey());
-      if (object == null) {
-        listener.onLateReads(rows.getKey(), rows.getValue());
-      } else if (!object.isFrozen()) {
-        // A freeze has taken along the rows that were not logged.
-        stays.mark(object, batch);
-        object.rowsRead += rows.getValue();
-        records.markChanged(object);
-      }
+    read.getDatabasesMap()
+        .forEach((sequence, rows) -> addServed(sequence, Served.in(Usages.NONE, rows), batch));
+    for (RowsRead.OfDatabase database : read.getServedList()) {
+      addServed(database.getSequence(), Served.in(database.getServed()), batch);
+    }
+  }
+
+  private void addServed(long sequence, Served served, Batch batch) {
+    ObjectState object = records.state(sequence);
+    if (object == null) {
+      listener.onLateReads(sequence, served);
+    } else if (!object.isFrozen()) {
+      // A freeze has taken along the counts that were not logged.
+      stays.mark(object, batch);
+      object.served = object.served.plus(served);
+      records.markChanged(object);
     }
   }
 

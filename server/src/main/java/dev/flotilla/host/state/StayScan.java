@@ -2,6 +2,7 @@ package dev.flotilla.host.state;
 
 import static dev.flotilla.storage.Space.STATE;
 
+import dev.flotilla.limits.Served;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Records;
@@ -35,14 +36,14 @@ public final class StayScan {
   /** The records that are newer than the snapshot's, by sequence number. */
   private final Map<Long, ObjectRecord> unstored;
 
-  private final Map<Long, Long> unloggedReads;
+  private final Map<Long, Served> unloggedReads;
   private final Set<String> apart;
   private final UsageRanking ranking;
   private final List<DatabaseUsage> moved = new ArrayList<>();
 
-  /** {@code unloggedReads} are rows that belong to the period, by sequence number. */
+  /** {@code unloggedReads} are counts that belong to the period, by sequence number. */
   public StayScan(
-      BreakdownQuery query, Store store, ShardState state, Map<Long, Long> unloggedReads) {
+      BreakdownQuery query, Store store, ShardState state, Map<Long, Served> unloggedReads) {
     this.query = query;
     this.period = query.getPeriod();
     this.hour = state.summary().getHour();
@@ -73,7 +74,7 @@ public final class StayScan {
       while (ended.next()) {
         Stay stay = Records.parse(Stay.parser(), ended.value());
         if (reachesPeriod(stay)) {
-          add(stay, !stay.getDatabase().getDeleted(), 0, marks);
+          add(stay, !stay.getDatabase().getDeleted(), Served.NONE, marks);
         }
       }
       if (query.getName().isEmpty() && query.getGroup().isEmpty()) {
@@ -102,10 +103,10 @@ public final class StayScan {
   }
 
   /** A freeze has logged them. */
-  private long unlogged(ObjectRecord record) {
+  private Served unlogged(ObjectRecord record) {
     return ObjectRecords.isFrozen(record)
-        ? 0
-        : unloggedReads.getOrDefault(ObjectRecords.sequenceOf(record), 0L);
+        ? Served.NONE
+        : unloggedReads.getOrDefault(ObjectRecords.sequenceOf(record), Served.NONE);
   }
 
   /** For a stay that is over. Shards sweep at different times, and must not differ by that. */
@@ -113,7 +114,7 @@ public final class StayScan {
     return stay.getLastHour() >= Math.max(period.getFromHour(), hour - Hours.KEPT_HOURS);
   }
 
-  private void add(Stay stay, boolean hasLeft, long unlogged, View.Scan marks) {
+  private void add(Stay stay, boolean hasLeft, Served unlogged, View.Scan marks) {
     DatabaseUsage database = stay.getDatabase();
     boolean inGroup = query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup());
     boolean cameLater = stay.getFirstHour() >= period.getToHour();
@@ -127,8 +128,7 @@ public final class StayScan {
     Usage atEnd = usageBefore(period.getToHour(), stay, marks);
     Usage during =
         Usages.replace(atEnd, usageBefore(period.getFromHour(), stay, marks), Usages.NONE);
-    Usage.Builder usage = Usages.withSizes(during, atEnd).toBuilder();
-    usage.setRowsRead(usage.getRowsRead() + unlogged);
+    Usage usage = unlogged.addedTo(Usages.withSizes(during, atEnd));
     DatabaseUsage inPeriod = database.toBuilder().setUsage(usage).build();
     if (stay.getMoved() || apart.contains(database.getId())) {
       moved.add(

@@ -3,12 +3,14 @@ package dev.flotilla.host.state;
 import static dev.flotilla.storage.Space.STATE;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.flotilla.limits.Served;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.Months;
 import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.Fold;
@@ -45,6 +47,9 @@ public final class Stays {
   /** From this format on, a deleted database's stay can be folded. */
   public static final int FORMAT_WITH_FOLDS = 4;
 
+  /** From this format on, a record has the counts with which its database began the month. */
+  private static final int FORMAT_WITH_MONTHS = 4;
+
   static final char MARK = 'u';
   static final char ENDED = 'f';
   private static final char LOST = 'L';
@@ -53,6 +58,10 @@ public final class Stays {
   private final int shard;
   private final ObjectRecords records;
   private final SummaryOrBuilder summary;
+
+  // Every commit needs the month, so it is worked out once an hour.
+  private int hourOfMonth;
+  private int month;
 
   Stays(View store, int shard, ObjectRecords records, SummaryOrBuilder summary) {
     this.store = store;
@@ -69,6 +78,11 @@ public final class Stays {
   /** Call it before anything changes the database's usage. After a freeze, nothing does. */
   void mark(ObjectState object, Batch batch) {
     int hour = summary.getHour();
+    if (object.month < month() && summary.getFormat() >= FORMAT_WITH_MONTHS && !object.isFrozen()) {
+      object.month = month();
+      object.beforeMonth = object.counts();
+      records.markChanged(object);
+    }
     if (object.lastHour < hour
         && !object.isFrozen()
         && !ObjectRecords.isTemplate(object.sequence)) {
@@ -101,17 +115,25 @@ public final class Stays {
     }
   }
 
+  private int month() {
+    if (hourOfMonth != summary.getHour()) {
+      hourOfMonth = summary.getHour();
+      month = Months.ofHour(hourOfMonth);
+    }
+    return month;
+  }
+
   void addLastReads(LastReads reads, Batch batch) {
+    Usage late = Served.in(reads.getServed(), reads.getRows()).toUsage();
     byte[] key = endedKey(reads.getDatabase());
     Stay stored = Records.get(store, STATE, key, Stay.parser());
     if (stored != null) {
       Stay.Builder stay = stored.toBuilder();
-      Usage.Builder usage = stay.getDatabaseBuilder().getUsageBuilder();
-      usage.setRowsRead(usage.getRowsRead() + reads.getRows());
+      stay.getDatabaseBuilder().setUsage(Usages.sum(stored.getDatabase().getUsage(), late));
       batch.put(STATE, key, stay.build().toByteArray());
     } else if (summary.getFormat() >= FORMAT_WITH_FOLDS) {
       Database database = reads.getDatabase();
-      Usage late = Usage.newBuilder().setRowsRead(reads.getRows()).build();
+
       FoldedUsage folded = new FoldedUsage(store, shard);
       folded.add(database.getAccount(), database.getGroup(), summary.getHour(), late);
       folded.store(batch);

@@ -14,6 +14,7 @@ import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
+import dev.flotilla.limits.Served;
 import dev.flotilla.object.Activity;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.ScanTurns;
@@ -54,6 +55,7 @@ public final class Billing {
   private final LoadMeter load;
   private final HotDatabases hot;
   private final ReadTally reads;
+  public final DatabaseQuotas quotas;
   private final Queue<Activity> active = new ConcurrentLinkedQueue<>();
   private final ScanTurns turns;
 
@@ -79,6 +81,7 @@ public final class Billing {
             MAX_SCANS,
             "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
     this.reads = new ReadTally(leader::proposeUnhurried);
+    this.quotas = new DatabaseQuotas(leader, reads);
     this.justDeleted =
         Caches.bounded(REMEMBERED_DELETES)
             .expireAfterWrite(REMEMBERED_FOR)
@@ -107,14 +110,14 @@ public final class Billing {
   public void onActive(Activity activity) {
     active.add(activity);
     if (activity.isBusy()) {
-      context.loop().execute(() -> activity.moveTo(this::count));
+      context.loop().execute(() -> count(activity));
     }
   }
 
   /** Those of a database that is leaving may go into its freeze. */
-  public long unloggedRowsRead(long sequence) {
+  public Served unlogged(long sequence) {
     gatherActivity();
-    if (reads.unflushed(sequence) > 0
+    if (!reads.unflushed(sequence).isNone()
         && leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isPresent()) {
       reads.flushAccounts();
     }
@@ -137,10 +140,10 @@ public final class Billing {
     onLateReads(sequence, reads.take(sequence));
   }
 
-  public void onLateReads(long sequence, long rows) {
+  public void onLateReads(long sequence, Served served) {
     Database database = justDeleted.getIfPresent(sequence);
-    if (rows > 0 && database != null) {
-      var command = LastReads.newBuilder().setDatabase(database).setRows(rows);
+    if (!served.isNone() && database != null) {
+      var command = LastReads.newBuilder().setDatabase(database).setServed(served.toUsage());
       context
           .loop()
           .execute(() -> {
@@ -204,7 +207,7 @@ public final class Billing {
         .thenCompose(_ -> context.offload(scan.get()));
   }
 
-  private Map<Long, Long> unlogged(BreakdownQuery query) {
+  private Map<Long, Served> unlogged(BreakdownQuery query) {
     gatherActivity();
     PeriodQuery period = query.getPeriod();
     boolean open = period.getFromHour() <= hour() && hour() < period.getToHour();
@@ -239,20 +242,23 @@ public final class Billing {
 
   private void gatherActivity() {
     for (int left = active.size(); left > 0; left--) {
-      active.remove().moveTo(this::count);
+      count(active.remove());
     }
   }
 
   /** A copy's reads are no load on this host, so the placer is not told of them. */
-  public void countOfCopy(Database database, long requests, long rowsRead) {
-    hot.onAnswers(database.getRoute(), requests, rowsRead);
-    load.origins.onAnswers(database.getRoute().getSequence(), requests);
-    reads.add(database, rowsRead);
+  public void countOfCopy(Database database, Served served) {
+    hot.onAnswers(database.getRoute(), served.requests(), served.rowsRead());
+    load.origins.onAnswers(database.getRoute().getSequence(), served.requests());
+    reads.add(database, served);
   }
 
-  private void count(Database database, long requests, long rowsRead) {
-    hot.onAnswers(database.getRoute(), requests, rowsRead);
-    load.onRequests(database.getRoute().getSequence(), requests);
-    reads.add(database, rowsRead);
+  private void count(Activity activity) {
+    Database database = activity.database();
+    Served served = activity.take();
+    hot.onAnswers(database.getRoute(), served.requests(), served.rowsRead());
+    load.onRequests(database.getRoute().getSequence(), served.requests());
+    reads.add(database, served);
+    quotas.onUsed(database);
   }
 }

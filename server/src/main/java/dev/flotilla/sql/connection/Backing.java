@@ -124,6 +124,13 @@ public interface Backing extends DiskUser {
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();
 
+  /**
+   * The limit on a request's running time, which may be lower than the fleet's. It is for messages.
+   */
+  default long requestMillis(long ofFleet) {
+    return ofFleet;
+  }
+
   /** The most bytes in use that the database's configuration lets it grow to. */
   long sizeLimitBytes();
 

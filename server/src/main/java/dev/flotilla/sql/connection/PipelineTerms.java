@@ -202,7 +202,7 @@ public final class PipelineTerms {
           ? lockedOut()
           : SQLITE_INTERRUPT.because(
               "interrupted: out of time; the limit on a request's running time is %s ms"
-                  .formatted(requestMillis));
+                  .formatted(backing.requestMillis(requestMillis)));
     }
   }
 
@@ -231,7 +231,7 @@ public final class PipelineTerms {
         throw SQLITE_INTERRUPT.because(
             ("interrupted: out of time behind the account's other large answers; the limit on a"
                     + " request's running time is %s ms")
-                .formatted(requestMillis));
+                .formatted(backing.requestMillis(requestMillis)));
       }
       checkInterrupt();
     }

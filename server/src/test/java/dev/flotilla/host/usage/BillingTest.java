@@ -63,8 +63,15 @@ class BillingTest extends OneDatabase {
 
     DatabaseUsage gone = ask(query(first + 1, NEVER)).getFirst(0);
     assertThat(gone.getDeleted()).isTrue();
-    assertThat(gone.getUsage())
-        .isEqualTo(Usage.newBuilder().setWrites(1).setRowsWritten(1).setRowsRead(11).build());
+    assertThat(gone.getUsage().getEgressBytes()).isPositive();
+    assertThat(gone.getUsage().toBuilder().clearEgressBytes().build())
+        .isEqualTo(
+            Usage.newBuilder()
+                .setWrites(1)
+                .setRowsWritten(1)
+                .setRowsRead(11)
+                .setRequests(1)
+                .build());
     assertThat(sum(first, first + 1).getDatabases()).isOne();
     assertThat(ask(query(first + 2, NEVER)).getFirstList()).isEmpty();
     assertThat(ask(query(0, NEVER).setName("db")).getFirstList()).isEmpty();
@@ -119,7 +126,8 @@ class BillingTest extends OneDatabase {
     assertThat(UsageRanking.join(query, List.of(source), Set.of()).getSum())
         .isEqualTo(rig.describe(away).getUsage());
     rig.delete(away);
-    assertThat(sum(0, NEVER)).isEqualTo(Usage.newBuilder().setWrites(1).build());
+    assertThat(sum(0, NEVER))
+        .isEqualTo(Usage.newBuilder().setWrites(1).setRequests(1).setEgressBytes(16).build());
   }
 
   /** A restore or an override can make the source forget the freeze. */
@@ -297,17 +305,6 @@ class BillingTest extends OneDatabase {
       }
     }
     return sums;
-  }
-
-  /** A host's clock follows a jump only slowly, so the hosts are down meanwhile. */
-  private void passHours(int hours) {
-    world.runFor(Duration.ofSeconds(3));
-    for (String host : HOSTS) {
-      world.machine(host).crash();
-      world.machine(host).jumpWallClock(Duration.ofHours(hours));
-    }
-    HOSTS.forEach(host -> world.machine(host).restart());
-    world.runFor(Duration.ofSeconds(15));
   }
 
   private int hour() {

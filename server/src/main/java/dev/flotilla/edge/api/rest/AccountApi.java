@@ -65,14 +65,14 @@ public final class AccountApi {
   private CompletableFuture<?> listOwn(Claims.Api account) {
     return management
         .accounts()
-        .get(account.slug())
+        .get(account)
         .thenApply(own -> ApiJson.object("organizations", List.of(Views.account(own))));
   }
 
   private CompletableFuture<?> get(Claims.Api account) {
     return management
         .accounts()
-        .get(account.slug())
+        .get(account)
         .thenApply(own -> ApiJson.object("organization", Views.account(own)));
   }
 

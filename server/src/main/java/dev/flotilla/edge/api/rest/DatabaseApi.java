@@ -5,6 +5,7 @@ import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.flotilla.auth.Claims;
@@ -29,6 +30,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.LimitsChange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -50,6 +52,9 @@ public final class DatabaseApi {
       Fields.@Nullable Size sizeLimit,
       @Nullable String expiration,
       @Nullable Seed seed,
+      Fields.@Nullable Setting requestsPerSecond,
+      Fields.@Nullable Setting requestMillis,
+      @JsonDeserialize(using = LimitFields.QuotaReader.class) LimitFields.@Nullable Quota quota,
       Fields.@Nullable Unused schema,
       Fields.@Nullable Unused isSchema,
       Fields.@Nullable Unused groupId,
@@ -71,6 +76,9 @@ public final class DatabaseApi {
       @Nullable Boolean blockReads,
       @Nullable Boolean blockWrites,
       @Nullable Boolean deleteProtection,
+      Fields.@Nullable Setting requestsPerSecond,
+      Fields.@Nullable Setting requestMillis,
+      @JsonDeserialize(using = LimitFields.QuotaReader.class) LimitFields.@Nullable Quota quota,
       @Nullable String expiration,
       Fields.@Nullable Unused allowAttach,
       Fields.@Nullable Unused allowedIps,
@@ -115,9 +123,7 @@ public final class DatabaseApi {
             body.name(),
             Optional.ofNullable(body.group()),
             call.request().idempotencyKey(),
-            Configuration.newBuilder()
-                .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes())
-                .build(),
+            firstConfiguration(body),
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
     return checkLocation(
@@ -133,6 +139,15 @@ public final class DatabaseApi {
               ? answer.put("jwt", databases.token(account, database, TokenTerms.FULL))
               : answer;
         });
+  }
+
+  private static Configuration firstConfiguration(Create body) {
+    Configuration.Builder configuration =
+        Configuration.newBuilder()
+            .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes());
+    LimitsChange limits =
+        LimitFields.change(body.requestsPerSecond(), body.requestMillis(), body.quota());
+    return (limits.hasSet() ? configuration.setLimits(limits.getSet()) : configuration).build();
   }
 
   /** Turso's CLI repeats the group's location. */
@@ -274,7 +289,10 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<?> configure(Claims.Api account, ApiCall call, Settings body) {
-    ChangeDatabase.Builder change = ChangeDatabase.newBuilder();
+    ChangeDatabase.Builder change =
+        ChangeDatabase.newBuilder()
+            .setLimits(
+                LimitFields.change(body.requestsPerSecond(), body.requestMillis(), body.quota()));
     Optional.ofNullable(body.sizeLimit()).ifPresent(size -> change.setSizeLimitBytes(size.bytes()));
     Optional.ofNullable(body.blockReads()).ifPresent(change::setBlockReads);
     Optional.ofNullable(body.blockWrites()).ifPresent(change::setBlockWrites);

@@ -2,6 +2,7 @@ package dev.flotilla.edge.api.rest;
 
 import static dev.flotilla.edge.api.route.Routes.ADMIN;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
@@ -15,9 +16,11 @@ import dev.flotilla.edge.manage.Accounts;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.control.LimitsChange;
 import dev.flotilla.wire.control.UpdateAccount;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +36,12 @@ public final class OperatorApi {
 
   /** Here a null is not the same as an absent field: it brings the default back. */
   record AccountChange(
-      Fields.@Nullable Setting storageLimitBytes, Fields.@Nullable Setting historySeconds) {}
+      Fields.@Nullable Setting storageLimitBytes,
+      Fields.@Nullable Setting historySeconds,
+      Fields.@Nullable Setting requestsPerSecond,
+      Fields.@Nullable Setting requestMillis,
+      @JsonDeserialize(using = LimitFields.QuotaReader.class) LimitFields.@Nullable Quota quota,
+      @Nullable Boolean suspended) {}
 
   record Consent(@Nullable Boolean acceptDataLoss, @Nullable Boolean discardBackup) {}
 
@@ -58,6 +66,7 @@ public final class OperatorApi {
     routes.forOperator(Endpoint.post(ADMIN + "/organizations"), NewAccount.class, this::create);
     routes.forOperator(Endpoint.get(ACCOUNT), this::get);
     routes.forOperator(Endpoint.patch(ACCOUNT), AccountChange.class, this::update);
+    routes.forOperator(Endpoint.delete(ACCOUNT).taking("force"), this::delete);
     routes.forOperator(Endpoint.post(ACCOUNT + "/auth/tokens").with(Trait.HARMLESS), this::mint);
     routes.forOperator(Endpoint.get(ACCOUNT + "/databases/{name}"), this::locate);
     routes.forOperator(
@@ -95,11 +104,19 @@ public final class OperatorApi {
   private CompletableFuture<?> update(ApiCall call, AccountChange body) {
     Fields.Setting limit = body.storageLimitBytes();
     Fields.Setting history = body.historySeconds();
-    if (limit == null && history == null) {
+    LimitsChange limits =
+        LimitFields.change(body.requestsPerSecond(), body.requestMillis(), body.quota());
+    if (limit == null
+        && history == null
+        && body.suspended() == null
+        && limits.equals(LimitsChange.getDefaultInstance())) {
       throw Code.BAD_REQUEST.because(
-          "the body needs \"storage_limit_bytes\" or \"history_seconds\"");
+          "the body needs \"storage_limit_bytes\" or \"history_seconds\", a limit on use, or"
+              + " \"suspended\"");
     }
-    UpdateAccount.Builder change = UpdateAccount.newBuilder().setKeepStorageLimit(limit == null);
+    UpdateAccount.Builder change =
+        UpdateAccount.newBuilder().setKeepStorageLimit(limit == null).setLimits(limits);
+    Optional.ofNullable(body.suspended()).ifPresent(change::setSuspended);
     if (limit != null) {
       limit.value().ifPresent(change::setStorageLimitBytes);
     }
@@ -110,6 +127,17 @@ public final class OperatorApi {
         .identify(call.get("org"))
         .thenCompose(account ->
             accounts.update(change.setAccount(account.account()).build(), call.deadline()))
+        .thenApply(Views::account);
+  }
+
+  private CompletableFuture<?> delete(ApiCall call) {
+    String force = call.parameter("force", "false");
+    if (!List.of("true", "false").contains(force)) {
+      throw Code.BAD_REQUEST.because("force must be true or false");
+    }
+    return accounts
+        .identify(call.get("org"))
+        .thenCompose(account -> accounts.delete(account, force.equals("true"), call.deadline()))
         .thenApply(Views::account);
   }
 

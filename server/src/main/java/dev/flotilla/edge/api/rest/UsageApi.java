@@ -158,12 +158,15 @@ public final class UsageApi {
       case "writes" -> Order.WRITES;
       case "rows_written" -> Order.ROWS_WRITTEN;
       case "rows_read" -> Order.ROWS_READ;
+      case "requests" -> Order.REQUESTS;
+      case "cpu_ms" -> Order.CPU;
+      case "egress_bytes" -> Order.EGRESS_BYTES;
       case "storage_bytes" -> Order.STORAGE_BYTES;
       case "history_bytes" -> Order.HISTORY_BYTES;
       default ->
           throw Code.BAD_REQUEST.because(
-              "order must be name, writes, rows_written, rows_read, storage_bytes or"
-                  + " history_bytes");
+              "order must be name, writes, rows_written, rows_read, requests, cpu_ms,"
+                  + " egress_bytes, storage_bytes or history_bytes");
     };
   }
 

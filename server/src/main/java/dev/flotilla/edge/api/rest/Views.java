@@ -1,10 +1,14 @@
 package dev.flotilla.edge.api.rest;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.edge.api.route.Urls;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
@@ -26,7 +30,10 @@ final class Views {
             account.hasStorageLimitBytes() ? Long.valueOf(account.getStorageLimitBytes()) : null)
         .put(
             "history_seconds",
-            account.hasHistorySeconds() ? Long.valueOf(account.getHistorySeconds()) : null);
+            account.hasHistorySeconds() ? Long.valueOf(account.getHistorySeconds()) : null)
+        .put("suspended", account.getState() != AccountState.OPEN)
+        .put("deleting", AccountMap.isGoing(account))
+        .setAll(LimitFields.view(account.getLimits()));
   }
 
   static ObjectNode group(Group group) {
@@ -47,7 +54,8 @@ final class Views {
         .put("group", database.getGroup())
         .put("created_at", time(database.getCreatedAtMillis()))
         .putPOJO("parent", database.hasSeed() ? parent(database.getSeed()) : null)
-        .setAll(configuration(database));
+        .setAll(
+            database.getConfiguration().hasLimits() ? configuration(database) : settings(database));
   }
 
   static ObjectNode forOperator(Database database) {
@@ -61,6 +69,10 @@ final class Views {
   }
 
   static ObjectNode configuration(Database database) {
+    return settings(database).setAll(LimitFields.view(database.getConfiguration().getLimits()));
+  }
+
+  private static ObjectNode settings(Database database) {
     Configuration configuration = database.getConfiguration();
     ObjectNode view =
         ApiJson.object()
@@ -77,6 +89,9 @@ final class Views {
         .put("writes", usage.getWrites())
         .put("rows_written", usage.getRowsWritten())
         .put("rows_read", usage.getRowsRead())
+        .put("requests", usage.getRequests())
+        .put("cpu_ms", MICROSECONDS.toMillis(usage.getCpuMicros()))
+        .put("egress_bytes", usage.getEgressBytes())
         .put("storage_bytes", usage.getStorageBytes())
         .put("history_bytes", usage.getHistoryBytes())
         .put("databases", usage.getDatabases());

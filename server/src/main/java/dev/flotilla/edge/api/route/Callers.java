@@ -30,7 +30,7 @@ public final class Callers {
    * Takes the account's API token, or the admin token, with which an operator acts in their own
    * name. The rest of the check is for the node's loop.
    */
-  Supplier<CompletableFuture<Claims.Api>> admitToAccount(ApiCall call) {
+  Supplier<CompletableFuture<Claims.Api>> admitToAccount(ApiCall call, boolean changes) {
     Optional<String> named =
         Optional.ofNullable(call.placeholders().get("org")).or(() -> call.parameter(ORGANIZATION));
     if (management.isOperator(call.token())) {
@@ -52,6 +52,9 @@ public final class Callers {
             .checkLive(account)
             .thenApply(name -> {
               call.audit().setCaller(Caller.ACCOUNT).getApiTokenBuilder().setName(name);
+              if (changes) {
+                management.checkNotSuspended(account);
+              }
               return account;
             });
   }

@@ -83,7 +83,8 @@ public final class Routes {
     add(
         endpoint.pattern().contains("{org}") ? endpoint : endpoint.taking(Callers.ORGANIZATION),
         call -> {
-          Supplier<CompletableFuture<Claims.Api>> caller = callers.admitToAccount(call);
+          Supplier<CompletableFuture<Claims.Api>> caller =
+              callers.admitToAccount(call, /* changes= */ !endpoint.method().equals("GET"));
           return bytes ->
               caller
                   .get()
