@@ -7,6 +7,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.raft.CopyQuery;
@@ -51,7 +52,11 @@ final class Operator {
   private final Map<Integer, List<String>> holders = new TreeMap<>();
 
   private long version;
-  private boolean mayBeOverriding;
+
+  /** Until then an order or a survey may still lead to an override. */
+  private long undecidedUntilNanos;
+
+  private boolean isOverrideOpen;
 
   Operator(Fleet fleet, Consumer<Boolean> holdCreates) {
     this.fleet = fleet;
@@ -97,9 +102,8 @@ final class Operator {
 
   /** An override needs the centre until it is finished, so a storm lasts until then. */
   void awaitOverrides() {
-    if (mayBeOverriding) {
-      mayBeOverriding = false;
-      fleet.world().runFor(ORDER_LIFE);
+    fleet.world().runUntil(() -> isOverrideOpen || fleet.world().nanos() >= undecidedUntilNanos);
+    if (isOverrideOpen) {
       fleet.awaitHealth();
     }
     holdCreates.accept(false);
@@ -109,13 +113,18 @@ final class Operator {
     if (message.body() instanceof Placements placements && placements.getVersion() >= version) {
       version = placements.getVersion();
       placements.getShardsList().forEach(it -> holders.put(it.getShard(), Shards.holders(it)));
+      isOverrideOpen = placements.getShardsList().stream().anyMatch(Placement::hasPending);
     } else if (message.body() instanceof CopyQuery) {
-      mayBeOverriding = true; // The sequencer may be healing a shard.
+      expectDecision(); // The sequencer may be healing a shard.
     } else if (message.body() instanceof Append append) {
       Records.parse(Stretch.parser(), append.getStretch()).getEntriesList().stream()
           .filter(Entry::hasDatabaseCreated)
           .forEach(entry -> lastCreates.merge(entry.getShard(), entry.getSequence(), Math::max));
     }
+  }
+
+  private void expectDecision() {
+    undecidedUntilNanos = fleet.world().nanos() + ORDER_LIFE.toNanos();
   }
 
   /** With {@code needsAll}, the override is called off unless every member takes part. */
@@ -124,7 +133,7 @@ final class Operator {
     if (!machine.isUp()) {
       return;
     }
-    mayBeOverriding = true;
+    expectDecision();
     Loop loop = machine.context().loop();
     var api = fleet.edge(machine).management().fleet();
     List<String> expected = needsAll ? holders.getOrDefault(shard, List.of()) : List.of();
