@@ -60,3 +60,9 @@ when it returned. Moving them back counted as balance: two shards at a time for 
 
 The same wait covers a host whose neighbour in its own site is only restarting. Reading also showed that a lost leader's successor was taken from the home site
 even if a follower was already there.
+
+## Moves that waited behind routine scrubs
+
+In two of 13,000 seeds the placer had not come to rest after three minutes. A replay showed moves that stood still for 40 to 70 s.
+Each waited for the scrub that must compare a shard's copies before its last independent one is dropped, and every node had five routine scrubs in its queue before that one.
+The leader now says that a scrub is awaited, and each voter hashes that shard first, at the same pace. With only that change, both seeds pass at the commits where they failed: 7213 at b15ce812, and 9247 at b1c5a238.

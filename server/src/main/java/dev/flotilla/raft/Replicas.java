@@ -502,6 +502,9 @@ public final class Replicas {
 
   private CompletableFuture<StateHash> hashAt(ScrubPoint point) {
     Member member = member(point.getShard());
+    if (point.getAwaited()) {
+      hashes.hurry(point.getShard());
+    }
     List<String> sources = member.raft.sources();
     return member
         .hashAt(point.getIndex())

@@ -27,6 +27,7 @@ public final class StateHashes {
     final Hasher hasher = Hashing.murmur3_128().newHasher();
     final Set<ByteString> damaged = new HashSet<>();
     ByteString hash = ByteString.EMPTY;
+    boolean isAwaited;
 
     Job(Member member, long index) {
       this.member = member;
@@ -63,6 +64,14 @@ public final class StateHashes {
     latest.remove(shard);
   }
 
+  /** Lets a shard whose move waits for its hash go before the routine ones. */
+  public void hurry(int shard) {
+    Job job = latest.get(shard);
+    if (job != null) {
+      job.isAwaited = true;
+    }
+  }
+
   /** The hash, which has no bytes until it is done; or nothing, if none was started there. */
   public Optional<ByteString> at(int shard, long index) {
     return Optional.ofNullable(latest.get(shard))
@@ -86,13 +95,14 @@ public final class StateHashes {
   }
 
   private void step() {
-    Job job = queue.getFirst();
+    Job job = queue.stream().filter(it -> it.isAwaited).findFirst().orElse(queue.getFirst());
     Futures.on(
         context.loop(),
         job.reader.step(chunkBytes, job::add),
         step -> {
           if (latest.get(job.member.shard()) != job || isEndedBy(job, step)) {
-            queue.removeFirst().reader.close();
+            queue.remove(job);
+            job.reader.close();
           }
           if (!queue.isEmpty()) {
             context.loop().schedule(PAUSE, this::step);

@@ -136,9 +136,10 @@ public final class Scrubber {
     /** Asks the voters in turn, each until it has its hash. */
     void collect() {
       String voter = voters.get(hashes.size());
+      ScrubPoint question = point.toBuilder().setAwaited(leader.awaitsScrub()).build();
       Futures.on(
           context.loop(),
-          context.network().call(voter, PeerCalls.HASH, point, TIMEOUT),
+          context.network().call(voter, PeerCalls.HASH, question, TIMEOUT),
           answer -> onHash(voter, answer),
           _ -> end());
     }
