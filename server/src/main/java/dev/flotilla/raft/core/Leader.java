@@ -1,5 +1,6 @@
 package dev.flotilla.raft.core;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.raft.log.Entry;
@@ -67,6 +68,10 @@ public final class Leader implements RaftRole {
   }
 
   static void takeOffice(Raft raft) {
+    checkState(
+        raft.hardState.hasVotedFor(raft.node.name()) && raft.log.last().getTerm() < raft.term(),
+        "shard %s would have a second leader in one term",
+        raft.shard);
     Leader leader = new Leader(raft);
     raft.become(leader);
     raft.onElected();

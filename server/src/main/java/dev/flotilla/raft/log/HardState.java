@@ -81,6 +81,7 @@ public final class HardState {
   }
 
   private void setTerm(long next) {
+    checkState(next >= term, "the term would go back");
     if (era(next) > era(term)) {
       halt = null;
     }
@@ -88,10 +89,14 @@ public final class HardState {
   }
 
   public void enterTerm(long next) {
-    checkState(next > term, "the term would go back");
+    checkState(next != term, "the term's vote would be forgotten");
     setTerm(next);
     vote = "";
     unsaved = true;
+  }
+
+  public boolean hasVotedFor(String candidate) {
+    return vote.equals(candidate);
   }
 
   public boolean tryVote(String candidate) {

@@ -193,11 +193,13 @@ public final class Log {
   }
 
   public void commitTo(long index) {
+    checkState(index <= lastIndex(), "shard %s would commit an entry that it lacks", shard);
     commit = Math.max(commit, index);
   }
 
   /** Records, in the batch that holds its changes, that the next entry has been applied. */
   public void markApplied(Batch batch) {
+    checkState(applied < commit, "shard %s would apply an entry that is not committed", shard);
     batch.put(Space.LOG, appliedKey, Longs.toByteArray(++applied));
   }
 
@@ -322,6 +324,7 @@ public final class Log {
 
   private void note(long index, Entry entry) {
     if (entry.term != termAt(index)) {
+      checkState(entry.term > termAt(index), "the terms in the log of shard %s would fall", shard);
       terms.put(index, entry.term);
     }
     if (entry.isMembership()) {
