@@ -58,7 +58,7 @@ final class Checkpointer {
     if (preparing) {
       return;
     }
-    if (overlay.openBytes() >= parts.sizes().checkpointBytes() || isFlushDue()) {
+    if (overlay.isFull(parts.sizes().checkpointBytes()) || isFlushDue()) {
       preparing = true;
       parts.loop().execute(() -> prepare(MAX_SLICES));
     } else if (timer == null) {

@@ -1,41 +1,29 @@
 package dev.flotilla.storage;
 
+import static dev.flotilla.storage.SortedKeys.NONE;
 import static java.util.Arrays.compareUnsigned;
 
 import com.google.common.collect.ImmutableList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The changes between two checkpoints, in memory. Each has a sequence number, and a reader ignores
- * those after its own, so one thread can write while any read.
+ * those after its own, so one thread can write while any read. Within the layer, a change is known
+ * by its place in the {@link ChangeList}.
  */
 final class Layer {
-  /** What a change costs beyond its bytes. */
+  /** What a change costs beyond its bytes, in arrays that may be half empty. */
   private static final int OVERHEAD_BYTES = 112;
 
-  /** A key's value from one sequence number on. It has none if it was deleted. */
-  static final class Version {
-    final long sequence;
-    final byte @Nullable [] value;
-    private @Nullable Version older;
+  /** A deleted range's weight bounds how many lie in the layers that wait for the tables. */
+  private static final int TOMBSTONE_BYTES = 21 << 10;
 
-    Version(long sequence, byte @Nullable [] value) {
-      this.sequence = sequence;
-      this.value = value;
-    }
+  /** Every read checks the deleted ranges one by one, so this many bring on a checkpoint. */
+  private static final int MANY_TOMBSTONES = 144;
 
-    private static Version chain(Version older, Version newer) {
-      newer.older = older;
-      return newer;
-    }
-  }
-
-  record Tombstone(long sequence, Batch.DeleteRange range) {
+  record Tombstone(int change, Batch.DeleteRange range) {
     boolean covers(Space space, byte[] key) {
       return range.space() == space
           && compareUnsigned(range.from(), key) <= 0
@@ -49,14 +37,16 @@ final class Layer {
     }
   }
 
-  private final List<NavigableMap<byte[], Version>> spaces = new ArrayList<>();
+  private final long sequenceBefore;
+  private final ChangeList changes = new ChangeList();
+  private final SortedKeys[] spaces =
+      Stream.of(Space.values()).map(_ -> new SortedKeys()).toArray(SortedKeys[]::new);
+
   private volatile ImmutableList<Tombstone> tombstones = ImmutableList.of();
   private long bytes;
 
-  Layer() {
-    for (Space _ : Space.values()) {
-      spaces.add(new ConcurrentSkipListMap<>(Arrays::compareUnsigned));
-    }
+  Layer(long sequenceBefore) {
+    this.sequenceBefore = sequenceBefore;
   }
 
   /** The memory that it takes. For the writer. */
@@ -64,9 +54,13 @@ final class Layer {
     return bytes;
   }
 
-  /** Each key's newest version. */
-  NavigableMap<byte[], Version> keys(Space space) {
-    return spaces.get(space.code());
+  boolean isFull(long maxBytes) {
+    return bytes >= maxBytes || tombstones.size() >= MANY_TOMBSTONES;
+  }
+
+  /** Each key's number is its newest change. */
+  SortedKeys keys(Space space) {
+    return spaces[space.code()];
   }
 
   /** The deleted ranges, oldest first. */
@@ -74,43 +68,49 @@ final class Layer {
     return tombstones;
   }
 
-  void add(long sequence, Batch.Change change) {
+  /** It takes the next sequence number. */
+  void add(Batch.Change change) {
     switch (change) {
-      case Batch.Put put -> add(put.space(), put.key(), new Version(sequence, put.value()));
-      case Batch.Delete delete -> add(delete.space(), delete.key(), new Version(sequence, null));
+      case Batch.Put put -> add(put.space(), put.key(), put.value());
+      case Batch.Delete delete -> add(delete.space(), delete.key(), null);
       case Batch.DeleteRange range -> {
-        // Every read checks them one by one, so many of them bring on a checkpoint.
-        bytes += 192L * OVERHEAD_BYTES;
+        bytes += TOMBSTONE_BYTES;
         tombstones =
             ImmutableList.<Tombstone>builder()
                 .addAll(tombstones)
-                .add(new Tombstone(sequence, range))
+                .add(new Tombstone(changes.add(null, NONE), range))
                 .build();
       }
     }
   }
 
+  boolean isVisible(int change, long sequence) {
+    return change <= sequence - sequenceBefore;
+  }
+
   /**
-   * What the layer says of a key at {@code sequence}, or null if nothing.
+   * The change that decides a key at {@code sequence}, or {@link SortedKeys#NONE}.
    *
-   * @param newest the key's entry in {@link #keys}, if it has one
+   * @param newest the key's number in {@link #keys}
    */
-  @Nullable Version resolve(Space space, byte[] key, @Nullable Version newest, long sequence) {
-    Version version = newest;
-    while (version != null && version.sequence > sequence) {
-      version = version.older;
+  int resolve(Space space, byte[] key, int newest, long sequence) {
+    int change = newest;
+    while (change != NONE && !isVisible(change, sequence)) {
+      change = changes.older(change);
     }
     List<Tombstone> ranges = tombstones;
-    for (int i = ranges.size() - 1; i >= 0; i--) {
+    for (int i = ranges.size() - 1; i >= 0 && ranges.get(i).change > change; i--) {
       Tombstone tombstone = ranges.get(i);
-      if (version != null && tombstone.sequence < version.sequence) {
-        break;
-      }
-      if (tombstone.sequence <= sequence && tombstone.covers(space, key)) {
-        return new Version(tombstone.sequence, null);
+      if (isVisible(tombstone.change, sequence) && tombstone.covers(space, key)) {
+        return tombstone.change;
       }
     }
-    return version;
+    return change;
+  }
+
+  /** A copy of the value that a change put, or null if it deleted the key. */
+  byte @Nullable [] value(int change) {
+    return changes.value(change);
   }
 
   /** The layer's net effect, in order of keys and with one change for each. */
@@ -118,23 +118,28 @@ final class Layer {
     Batch batch = new Batch();
     tombstones.forEach(tombstone -> batch.changes().add(tombstone.range));
     for (Space space : Space.values()) {
-      keys(space)
-          .forEach((key, newest) -> {
-            if (resolve(space, key, newest, Long.MAX_VALUE) != newest) {
-              return;
-            }
-            if (newest.value == null) {
-              batch.delete(space, key);
-            } else {
-              batch.put(space, key, newest.value);
-            }
-          });
+      SortedKeys keys = keys(space);
+      for (int node = keys.ceiling(new byte[0]); node != NONE; node = keys.next(node)) {
+        addIfLast(space, keys.key(node), keys.number(node), batch);
+      }
     }
     return batch;
   }
 
-  private void add(Space space, byte[] key, Version version) {
-    bytes += OVERHEAD_BYTES + key.length + (version.value == null ? 0 : version.value.length);
-    keys(space).merge(key, version, Version::chain);
+  private void addIfLast(Space space, byte[] key, int change, Batch batch) {
+    if (resolve(space, key, change, Long.MAX_VALUE) != change) {
+      return;
+    }
+    byte[] value = value(change);
+    if (value == null) {
+      batch.delete(space, key);
+    } else {
+      batch.put(space, key, value);
+    }
+  }
+
+  private void add(Space space, byte[] key, byte @Nullable [] value) {
+    bytes += OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    keys(space).update(key, older -> changes.add(value, older));
   }
 }

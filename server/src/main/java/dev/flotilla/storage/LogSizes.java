@@ -13,8 +13,7 @@ import java.util.random.RandomGenerator;
  * @param segmentBytes one file of the log
  * @param flushLogBytes the tables are flushed, and the log is cut, after this much log
  * @param flushRecordBytes or after this much in records, which bounds what a restart applies again
- * @param checkpointBytes changes are passed to the tables once they take this much memory. The
- *     collector copies them until then, so its pauses grow with it. But each checkpoint also stores
+ * @param checkpointBytes changes are passed to the tables once they take this much memory. Each checkpoint also stores
  *     every record that has been in use since the last. See journal/cost-of-a-write.md.
  * @param checkpointPeriod or once they are this old
  * @param backlogBytes syncs wait while the tables are this far behind, which bounds that memory
@@ -38,7 +37,7 @@ public record LogSizes(
   static LogSizes forDisk(long capacityBytes, RandomGenerator random) {
     long logBytes = Math.min(random.nextLong(96 * MIB, 128 * MIB), capacityBytes / 24);
     return new LogSizes(
-        4096, 4 * MIB, logBytes, logBytes / 3, 3 * MIB, Duration.ofSeconds(5), 48 * MIB);
+        4096, 4 * MIB, logBytes, logBytes / 3, 10 * MIB, Duration.ofSeconds(5), 48 * MIB);
   }
 
   long wholeBlocks(long bytes) {

@@ -1,13 +1,12 @@
 package dev.flotilla.storage;
 
+import static dev.flotilla.storage.SortedKeys.NONE;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Arrays.compareUnsigned;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A scan of the tables, and of the layers over them as they were at one sequence number. */
@@ -15,25 +14,36 @@ final class MergedScan implements View.Scan {
   /** A place in one layer. */
   private final class Cursor {
     final Layer layer;
-    Iterator<Map.Entry<byte[], Layer.Version>> rest =
-        List.<Map.Entry<byte[], Layer.Version>>of().iterator();
-    Map.@Nullable Entry<byte[], Layer.Version> entry;
+    final SortedKeys keys;
+    int node;
+
+    /** Null at the end. */
+    byte @Nullable [] key;
 
     Cursor(Layer layer) {
       this.layer = layer;
+      this.keys = layer.keys(space);
     }
 
     void seek(byte[] target) {
-      rest = layer.keys(space).tailMap(target, true).entrySet().iterator();
-      advance();
+      moveTo(keys.ceiling(target));
     }
 
     void advance() {
-      entry = rest.hasNext() ? rest.next() : null;
+      moveTo(keys.next(node));
     }
 
-    Layer.@Nullable Version versionOf(byte[] wanted) {
-      return entry != null && Arrays.equals(entry.getKey(), wanted) ? entry.getValue() : null;
+    private void moveTo(int next) {
+      node = next;
+      key = next == NONE ? null : keys.key(next);
+    }
+
+    boolean isAt(byte[] wanted) {
+      return Arrays.equals(key, wanted);
+    }
+
+    int resolve(byte[] wanted) {
+      return layer.resolve(space, wanted, isAt(wanted) ? keys.number(node) : NONE, sequence);
     }
   }
 
@@ -72,8 +82,8 @@ final class MergedScan implements View.Scan {
   }
 
   private static boolean touches(Layer layer, Space space, byte[] from, byte[] until) {
-    byte[] first = layer.keys(space).ceilingKey(from);
-    if (first != null && compareUnsigned(first, until) < 0) {
+    int first = layer.keys(space).ceiling(from);
+    if (first != NONE && layer.keys(space).compare(first, until) < 0) {
       return true;
     }
     for (Layer.Tombstone tombstone : layer.tombstones()) {
@@ -124,9 +134,7 @@ final class MergedScan implements View.Scan {
 
   private boolean findVisible() {
     for (key = leastKey(); key != null; key = leastKey()) {
-      Layer.Version version = resolve(key);
-      value = version == null ? null : version.value;
-      if (version == null ? Arrays.equals(key, baseKey) : value != null) {
+      if (resolve(key)) {
         return true;
       }
       skip(key);
@@ -137,28 +145,29 @@ final class MergedScan implements View.Scan {
   private byte @Nullable [] leastKey() {
     byte[] least = baseKey;
     for (Cursor cursor : cursors) {
-      if (cursor.entry != null
-          && compareUnsigned(cursor.entry.getKey(), least == null ? until : least) < 0) {
-        least = cursor.entry.getKey();
+      if (cursor.key != null && compareUnsigned(cursor.key, least == null ? until : least) < 0) {
+        least = cursor.key;
       }
     }
     return least;
   }
 
-  private Layer.@Nullable Version resolve(byte[] wanted) {
+  /** Sets {@link #value}, and says whether the key exists. */
+  private boolean resolve(byte[] wanted) {
     for (Cursor cursor : cursors) {
-      Layer.Version version =
-          cursor.layer.resolve(space, wanted, cursor.versionOf(wanted), sequence);
-      if (version != null) {
-        return version;
+      int change = cursor.resolve(wanted);
+      if (change != NONE) {
+        value = cursor.layer.value(change);
+        return value != null;
       }
     }
-    return null;
+    value = null;
+    return Arrays.equals(wanted, baseKey);
   }
 
   private void skip(byte[] passed) {
     for (Cursor cursor : cursors) {
-      if (cursor.versionOf(passed) != null) {
+      if (cursor.isAt(passed)) {
         cursor.advance();
       }
     }
@@ -182,7 +191,7 @@ final class MergedScan implements View.Scan {
   private byte @Nullable [] endOfDeletedRange(byte[] inside) {
     for (Cursor cursor : cursors) {
       for (Layer.Tombstone tombstone : cursor.layer.tombstones()) {
-        if (tombstone.sequence() <= sequence && tombstone.covers(space, inside)) {
+        if (cursor.layer.isVisible(tombstone.change(), sequence) && tombstone.covers(space, inside)) {
           return tombstone.range().until();
         }
       }

@@ -15,7 +15,7 @@ final class Overlay implements View {
   private final Tables tables;
 
   /** Newest first. The first takes writes, and the others are on their way to the tables. */
-  private volatile ImmutableList<Layer> layers = ImmutableList.of(new Layer());
+  private volatile ImmutableList<Layer> layers = ImmutableList.of(new Layer(0));
 
   /** The last change of the last whole batch. */
   private volatile long visible;
@@ -24,25 +24,25 @@ final class Overlay implements View {
     this.tables = tables;
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
   void write(Batch batch) {
     Layer layer = layers.getFirst();
-    long sequence = visible;
     List<Batch.Change> changes = batch.changes();
     for (int i = 0; i < changes.size(); i++) {
-      layer.add(++sequence, changes.get(i));
+      layer.add(changes.get(i));
     }
-    visible = sequence;
+    visible += changes.size();
   }
 
-  /** The memory of the changes since the last {@link #freeze}. */
-  long openBytes() {
-    return layers.getFirst().bytes();
+  /** Whether the changes since the last {@link #freeze} call for another. */
+  boolean isFull(long maxBytes) {
+    return layers.getFirst().isFull(maxBytes);
   }
 
   /** Starts a new layer, and returns the one before it. */
   Layer freeze() {
     Layer frozen = layers.getFirst();
-    layers = ImmutableList.<Layer>builder().add(new Layer()).addAll(layers).build();
+    layers = ImmutableList.<Layer>builder().add(new Layer(visible)).addAll(layers).build();
     return frozen;
   }
 
@@ -99,9 +99,9 @@ final class Overlay implements View {
       List<Layer> layers, long sequence, View base, Space space, byte[] key) {
     for (int i = 0; i < layers.size(); i++) {
       Layer layer = layers.get(i);
-      Layer.Version version = layer.resolve(space, key, layer.keys(space).get(key), sequence);
-      if (version != null) {
-        return version.value == null ? null : version.value.clone();
+      int change = layer.resolve(space, key, layer.keys(space).get(key), sequence);
+      if (change != SortedKeys.NONE) {
+        return layer.value(change);
       }
     }
     return base.get(space, key);
