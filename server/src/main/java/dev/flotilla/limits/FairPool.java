@@ -5,6 +5,7 @@ public final class FairPool {
   private final long capacity;
   private final FairShare share;
   private final Holdings drawn = new Holdings();
+  private volatile Runnable onChange = () -> {};
 
   /** A pool of bytes. */
   public FairPool(long bytes) {
@@ -49,6 +50,7 @@ public final class FairPool {
   /** Draws for work that has begun, and so cannot be refused. */
   public void overdraw(Tenant tenant, long amount) {
     drawn.add(tenant, amount);
+    onChange.run();
   }
 
   public void overdraw(long account, long amount) {
@@ -57,6 +59,7 @@ public final class FairPool {
 
   public void giveBack(Tenant tenant, long amount) {
     drawn.add(tenant, -amount);
+    onChange.run();
   }
 
   public void giveBack(long account, long amount) {
@@ -67,7 +70,11 @@ public final class FairPool {
     return drawn.total();
   }
 
-  private long free() {
+  void watch(Runnable onChange) {
+    this.onChange = onChange;
+  }
+
+  long free() {
     return capacity - drawn.total();
   }
 }

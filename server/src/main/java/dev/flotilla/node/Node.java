@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.limits.Loan;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -242,6 +243,8 @@ public final class Node {
     String catalogUrl = fleet.effectiveCatalogUrl(fleetPath.toAbsolutePath().resolveSibling(""));
     Scratch scratch = Scratch.in(tempDir);
     Gauge.builder("flotilla.objects.scratch.bytes", scratch::heldBytes).register(metrics);
+    Loan.Lender spareMemory =
+        fleet.objectMemoryBytes() == null ? Loan.from(sqlMemory, loop) : Loan.Lender.NONE;
     return new Roles.Services(
         () ->
             new Sessions(
@@ -252,6 +255,7 @@ public final class Node {
                     scratch,
                     ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
                     sqlMemory)
+                .borrowingFrom(spareMemory, context.background())
                 .measuredBy(metrics),
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import java.util.stream.IntStream;
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Pages come and go too quickly for the heap, where the collector would copy each one several
  * times with the node stopped. So they live in native memory, in {@link PageRing}s that each have a
  * lock. Neighbouring pages go to the same ring, so a small database lies in one place.
+ *
+ * <p>The rings' first slabs lie side by side as a <em>tier</em>, and so do their second ones. The
+ * cache grows and shrinks by whole tiers as it borrows memory.
  */
 final class PageCache {
   /** The first this many pages of an owner are in one ring, and so are each further as many. */
@@ -19,20 +23,56 @@ final class PageCache {
 
   private static final int MAX_RINGS = 64;
   private static final int LEAST_RING_PAGES = 256;
+  private static final int LEAST_TIERS = 8;
+
+  /** With what it borrows, it is at most this many times its own size. */
+  private static final int MAX_GROWTH = 3;
 
   private final AtomicLong names = new AtomicLong();
   private final AtomicLong loads = new AtomicLong();
   private final PageRing[] rings;
   private final int capacity;
+  private final long tierBytes;
+  private final int ownTiers;
+  private final PageMemory memory;
+  private int tiers;
 
   PageCache(long bytes) {
     this.capacity = Math.clamp(bytes / PageSlab.MAX_RECORD_BYTES, NEIGHBOURS, Integer.MAX_VALUE);
     int count = Math.clamp(capacity / LEAST_RING_PAGES, 1, MAX_RINGS);
+    int slabPages = Math.clamp(capacity / count / LEAST_TIERS, 1, PageRing.MAX_SLAB_PAGES);
+    int slabBytes = slabPages * PageSlab.MAX_RECORD_BYTES;
+    this.tierBytes = (long) count * slabBytes;
+    this.ownTiers = capacity / count / slabPages;
+    this.tiers = ownTiers;
+    this.memory = new PageMemory(tierBytes * ownTiers * MAX_GROWTH);
     this.rings =
-        Stream.generate(() -> new PageRing(capacity / count)).limit(count).toArray(PageRing[]::new);
+        IntStream.range(0, count).mapToObj(it -> newRing(it, slabBytes)).toArray(PageRing[]::new);
   }
 
-  /** How many full pages it can hold. */
+  private PageRing newRing(long number, int slabBytes) {
+    return new PageRing(
+        ownTiers,
+        ownTiers * MAX_GROWTH,
+        tier -> memory.slice(tier * tierBytes + number * slabBytes, slabBytes));
+  }
+
+  /** Sets the memory that it may hold beyond its own, and gives back any more than that. */
+  synchronized void borrow(long bytes) {
+    int wanted = Math.clamp(ownTiers + bytes / tierBytes, ownTiers, ownTiers * MAX_GROWTH);
+    if (wanted != tiers) {
+      tiers = wanted;
+      Stream.of(rings).forEach(ring -> ring.resize(wanted));
+      memory.releaseAfter(wanted * tierBytes);
+    }
+  }
+
+  /** Whether this page's neighbours would push no others out. */
+  boolean hasRoomNear(long owner, int number) {
+    return ringOf(owner, number).hasRoom();
+  }
+
+  /** How many full pages it can hold in its own memory. */
   int capacity() {
     return capacity;
   }
@@ -47,8 +87,8 @@ final class PageCache {
    *
    * @param used how many pages, from this one on, then count as used; all must be neighbours
    */
-  boolean copy(long owner, int number, long version, int used, MemorySegment memory, long offset) {
-    return ringOf(owner, number).copy(owner, number, version, used, memory, offset);
+  boolean copy(long owner, int number, long version, int used, MemorySegment into, long offset) {
+    return ringOf(owner, number).copy(owner, number, version, used, into, offset);
   }
 
   /**

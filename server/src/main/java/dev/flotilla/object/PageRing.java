@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import java.util.function.IntFunction;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.object.PageIndex.MISSING;
 
@@ -14,25 +15,45 @@ import org.jspecify.annotations.Nullable;
  * front and the others are dropped. So a page that is read often outlasts those of a scan.
  */
 final class PageRing {
-  private static final int MAX_SLAB_PAGES = 32;
-  private static final int LEAST_SLABS = 8;
+  static final int MAX_SLAB_PAGES = 32;
 
   /** A record's place is its slab's number, and then its line within that. */
   private static final int LINE_BITS = 12;
 
   private final PageIndex index = new PageIndex();
-  private final int slabBytes;
+  private final IntFunction<MemorySegment> memoryOfSlab;
 
   /** Each is made when it is first needed. */
   private final PageSlab[] slabs;
 
+  /** How many of them it may use now. */
+  private int usable;
+
   private int filling;
 
-  PageRing(int fullPages) {
-    int slabPages = Math.clamp(fullPages / LEAST_SLABS, 1, MAX_SLAB_PAGES);
-    this.slabBytes = slabPages * PageSlab.MAX_RECORD_BYTES;
-    this.slabs = new PageSlab[fullPages / slabPages];
-    checkArgument(slabs.length <= PageIndex.MAX_PLACES >> LINE_BITS, "the page cache is too large");
+  PageRing(int usableSlabs, int maxSlabs, IntFunction<MemorySegment> memoryOfSlab) {
+    checkArgument(maxSlabs <= PageIndex.MAX_PLACES >> LINE_BITS, "the page cache is too large");
+    this.memoryOfSlab = memoryOfSlab;
+    this.slabs = new PageSlab[maxSlabs];
+    this.usable = usableSlabs;
+  }
+
+  /** The pages in any further slabs are dropped. */
+  synchronized void resize(int usableSlabs) {
+    for (int number = usableSlabs; number < usable; number++) {
+      sweep(number, /* keepsUsed= */ false);
+    }
+    usable = usableSlabs;
+    filling = filling < usable ? filling : 0;
+  }
+
+  /** Whether it has room that no page has used. */
+  synchronized boolean hasRoom() {
+    return isEmpty(usable - 1);
+  }
+
+  private boolean isEmpty(int slab) {
+    return slabs[slab] == null || slabs[slab].end() == 0;
   }
 
   synchronized boolean copy(
@@ -85,15 +106,13 @@ final class PageRing {
   /** A record that the index no longer leads to stays until its slab is swept. */
   private int append(int hash, long owner, int number, int recordBytes) {
     while (slabs[filling] != null && !slabs[filling].hasRoomFor(recordBytes)) {
-      filling = (filling + 1) % slabs.length;
-      if (slabs[filling] != null) {
-        sweep(slabs[filling]);
-      }
+      filling = (filling + 1) % usable;
+      sweep(filling, /* keepsUsed= */ true);
     }
     if (slabs[filling] == null) {
-      slabs[filling] = new PageSlab(slabBytes);
+      slabs[filling] = new PageSlab(memoryOfSlab.apply(filling));
     }
-    int place = placeOf(slabs[filling].append(owner, number, recordBytes));
+    int place = placeOf(filling, slabs[filling].append(owner, number, recordBytes));
     int slot = index.find(hash);
     if (slot == MISSING) {
       index.add(hash, place);
@@ -103,26 +122,29 @@ final class PageRing {
     return place;
   }
 
-  private void sweep(PageSlab slab) {
+  private void sweep(int number, boolean keepsUsed) {
+    if (isEmpty(number)) {
+      return;
+    }
+    PageSlab slab = slabs[number];
     int end = slab.end();
     slab.rewind();
     for (int at = 0, next; at < end; at = next) {
       next = at + slab.recordBytes(at);
       int slot = index.find(PageIndex.hash(slab.owner(at), slab.number(at)));
-      if (slot == MISSING || index.place(slot) != placeOf(at)) {
+      if (slot == MISSING || index.place(slot) != placeOf(number, at)) {
         continue;
       }
-      if (index.spendUse(slot)) {
-        index.move(slot, placeOf(slab.keep(at)));
+      if (keepsUsed && index.spendUse(slot)) {
+        index.move(slot, placeOf(number, slab.keep(at)));
       } else {
         index.remove(slot);
       }
     }
   }
 
-  /** For an offset in the slab that is being filled. */
-  private int placeOf(int offset) {
-    return (filling << LINE_BITS) | (offset / PageSlab.LINE_BYTES);
+  private static int placeOf(int slab, int offset) {
+    return (slab << LINE_BITS) | (offset / PageSlab.LINE_BYTES);
   }
 
   private PageSlab slabOf(int place) {

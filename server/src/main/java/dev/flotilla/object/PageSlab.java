@@ -7,7 +7,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.flotilla.pages.Page;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -62,8 +61,8 @@ final class PageSlab {
   private final MemorySegment memory;
   private int end;
 
-  PageSlab(int bytes) {
-    this.memory = Arena.ofAuto().allocate(bytes, LINE_BYTES);
+  PageSlab(MemorySegment memory) {
+    this.memory = memory;
   }
 
   /** Where the next record goes. */

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.limits.Loan;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
@@ -32,6 +33,7 @@ final class Resources {
     this.connections = new SessionViews(sessions, workers, context);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
+    sessions.spareMemory().lendTo(Loan.Borrower.PAGES, cache::borrow);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");
     FunctionCounter.builder("flotilla.objects.page.loads", cache, PageCache::loads)
         .register(context.metrics());

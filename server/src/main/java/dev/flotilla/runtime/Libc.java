@@ -16,8 +16,12 @@ public final class Libc {
 
   /** Calls a function that returns an {@code int}. It boxes, so it is not for hot paths. */
   public static int call(MethodHandle function, Object... arguments) {
+    return (int) callForLong(function, arguments);
+  }
+
+  public static long callForLong(MethodHandle function, Object... arguments) {
     try {
-      return (int) function.invokeWithArguments(arguments);
+      return ((Number) function.invokeWithArguments(arguments)).longValue();
     } catch (Throwable thrown) {
       throw new IllegalStateException(thrown);
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.pages.Page;
@@ -47,6 +48,40 @@ class PageCacheTest {
     assertThat(cache.copy(owner, 3, 7, 1, MemorySegment.ofArray(copy), 0)).isFalse();
     assertThat(cache.copy(owner, 2, 7, 1, MemorySegment.ofArray(copy), 0)).isTrue();
     assertThat(copy).isEqualTo(page.bytes());
+  }
+
+  @Test
+  void holdsMorePagesForAsLongAsItBorrows() {
+    PageCache large = new PageCache(4 << 20);
+    List<Page> pages = Stream.generate(() -> page(1)).limit(8 * large.capacity()).toList();
+    int own = fillAndCount(large, pages);
+
+    for (int round = 0; round < 2; round++) {
+      large.borrow(4 << 20);
+      assertThat(fillAndCount(large, pages)).isGreaterThan(own * 3 / 2);
+
+      large.borrow(0);
+      assertThat(countIntact(large, pages)).isBetween(own / 2, own * 5 / 4);
+    }
+  }
+
+  private static int fillAndCount(PageCache cache, List<Page> pages) {
+    for (int index = 0; index < pages.size(); index++) {
+      cache.put(1, 1 + index, pages.get(index));
+    }
+    return countIntact(cache, pages);
+  }
+
+  private static int countIntact(PageCache cache, List<Page> pages) {
+    int count = 0;
+    for (int index = 0; index < pages.size(); index++) {
+      Page found = cache.get(1, 1 + index, 1, new byte[Page.BYTES]);
+      if (found != null) {
+        assertThat(found.bytes()).isEqualTo(pages.get(index).bytes());
+        count++;
+      }
+    }
+    return count;
   }
 
   @Test

@@ -104,7 +104,8 @@ public final class ConnectionPool {
 
   private record BucketKey(long account, HashCode schema) {}
 
-  private final long limitBytes;
+  private final long ownBytes;
+  private volatile long limitBytes;
 
   // Each lasts while a database or a connection refers to it.
   private final Map<FamilyKey, Family> families = new MapMaker().weakValues().makeMap();
@@ -118,7 +119,14 @@ public final class ConnectionPool {
   private volatile long bytes;
 
   public ConnectionPool(long limitBytes) {
+    this.ownBytes = limitBytes;
     this.limitBytes = limitBytes;
+  }
+
+  /** Sets the memory that it may hold beyond its own. Closing what is over that can take long. */
+  public void borrow(long borrowedBytes) {
+    shrinkTo(ownBytes + borrowedBytes); // First, or the next stream to end would have to do it.
+    limitBytes = ownBytes + borrowedBytes;
   }
 
   /** A schema that is not plain gets a bucket of its own. */
@@ -192,7 +200,11 @@ public final class ConnectionPool {
     if (!bucket.family.equals(entry.family) || !bucket.offer(runner)) {
       close(runner);
     }
-    for (Runner victim; bytes > limitBytes && (victim = evict()) != null; ) {
+    shrinkTo(limitBytes);
+  }
+
+  private void shrinkTo(long maxBytes) {
+    for (Runner victim; bytes > maxBytes && (victim = evict()) != null; ) {
       close(victim);
     }
   }
@@ -205,7 +217,7 @@ public final class ConnectionPool {
 
   /** Whether idle connections may keep more than a few cached pages. */
   boolean hasRoom() {
-    return bytes < limitBytes / 2;
+    return bytes < ownBytes / 2;
   }
 
   public long bytes() {

@@ -1,5 +1,6 @@
 package dev.flotilla.sql.pipeline;
 
+import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sqlite.WriterMark;
@@ -23,6 +24,11 @@ public interface Session extends AutoCloseable {
 
     /** That of the SQLite that they run on. */
     WriterMark writerMark();
+
+    /** What its large statements are not using. */
+    default Loan.Lender spareMemory() {
+      return Loan.Lender.NONE;
+    }
   }
 
   /** Where a call of {@link #advance} stopped. */

@@ -1,5 +1,8 @@
 package dev.flotilla.sql.pipeline;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.Executor;
+import dev.flotilla.limits.Loan;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_NOMEM;
 
@@ -29,6 +32,7 @@ public final class Sessions implements Session.Factory {
   private static final long STAGED_BYTES = 256 * MIB;
 
   private final SessionResources shared;
+  private Loan.Lender spareMemory = Loan.Lender.NONE;
 
   public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
     this(library, limits, nanoClock, tempDir, DEFAULT_IDLE_BYTES);
@@ -118,7 +122,24 @@ public final class Sessions implements Session.Factory {
     FunctionCounter.builder("flotilla.sql.schema.loads", this, Sessions::schemaLoads)
         .register(metrics);
     FunctionCounter.builder("flotilla.sql.opens", this, Sessions::opens).register(metrics);
+    metrics.gauge("flotilla.sql.idle.bytes", this, Sessions::idleBytes);
     return this;
+  }
+
+  /** Call it before the first session. */
+  public Sessions borrowingFrom(Loan.Lender lender, Executor background) {
+    spareMemory = lender;
+    // The thread that wants the memory is inside SQLite, where it cannot close other connections.
+    Executor inOrder = MoreExecutors.newSequentialExecutor(background);
+    lender.lendTo(
+        Loan.Borrower.CONNECTIONS,
+        bytes -> inOrder.execute(() -> shared.connections().borrow(bytes)));
+    return this;
+  }
+
+  @Override
+  public Loan.Lender spareMemory() {
+    return spareMemory;
   }
 
   public void closeIdle() {
