@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the pages that one turn of a worker misses, and reads ahead: all of a small database at
- * once, and ever longer runs for a scan. A scan that goes on becomes a {@link LongScan}.
+ * once, a page's neighbours while the cache is filling, and ever longer runs for a scan. A scan that goes on becomes a {@link LongScan}.
  */
 final class PageLoader {
   private static final int LONGEST_RUN = 128;
@@ -44,15 +44,17 @@ final class PageLoader {
       scan = new LongScan(pages.reader, version, number);
       return scan.read(number, pace);
     }
-    if (WorkingCopy.isSmall(version) && version.number <= pages.stored().number) {
-      run = pages.load(version, 1, version.pageCount);
-      first = 1;
-      if (number <= run.length) {
-        return run[number - 1];
+    boolean warms = isAwaited && version.pageCount <= WARMED_DATABASE_PAGES;
+    if ((WorkingCopy.isSmall(version) && version.number <= pages.stored().number)
+        || (!follows && !warms && pages.hasRoomNear(version, number))) {
+      int start = number - (number - 1) % PageCache.NEIGHBOURS;
+      run = pages.load(version, start, PageCache.NEIGHBOURS);
+      first = start;
+      if (number - first < run.length) {
+        return run[number - first];
       }
     }
     int wanted = follows ? Math.min(LONGEST_RUN, 2 * run.length) : 1;
-    boolean warms = isAwaited && version.pageCount <= WARMED_DATABASE_PAGES;
     run = pages.load(version, number, warms ? LONGEST_RUN : wanted);
     first = number;
     return run[0];

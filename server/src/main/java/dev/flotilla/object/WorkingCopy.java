@@ -152,6 +152,13 @@ final class WorkingCopy {
     return version.number <= stored.number && version.pageCount > cache.capacity() / 2;
   }
 
+  /** Whether the cache has free room for a page's neighbours, and could hold the whole database. */
+  boolean hasRoomNear(Version version, int number) {
+    return version.number <= stored.number
+        && !isStreamed(version)
+        && cache.hasRoomNear(cacheOwner, number);
+  }
+
   private synchronized void offer(Version readAt, int first, Page[] pages) {
     for (int i = 0; i < pages.length && readAt == stored; i++) {
       cache.put(cacheOwner, first + i, pages[i]);
