@@ -1,6 +1,5 @@
 package dev.flotilla.node;
 
-import dev.flotilla.limits.Loan;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,6 +19,7 @@ import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Loan;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.raft.core.Tuning;

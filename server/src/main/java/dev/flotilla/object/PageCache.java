@@ -1,9 +1,9 @@
 package dev.flotilla.object;
 
-import java.util.stream.IntStream;
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the pages that one turn of a worker misses, and reads ahead: all of a small database at
- * once, a page's neighbours while the cache is filling, and ever longer runs for a scan. A scan that goes on becomes a {@link LongScan}.
+ * once, a page's neighbours while the cache is filling, and ever longer runs for a scan. A scan
+ * that goes on becomes a {@link LongScan}.
  */
 final class PageLoader {
   private static final int LONGEST_RUN = 128;

@@ -1,12 +1,12 @@
 package dev.flotilla.object;
 
-import java.util.function.IntFunction;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.object.PageIndex.MISSING;
 
 import dev.flotilla.object.PageSlab.Gap;
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.flotilla.object;
 
-import dev.flotilla.limits.Loan;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session;

@@ -13,8 +13,9 @@ import java.util.random.RandomGenerator;
  * @param segmentBytes one file of the log
  * @param flushLogBytes the tables are flushed, and the log is cut, after this much log
  * @param flushRecordBytes or after this much in records, which bounds what a restart applies again
- * @param checkpointBytes changes are passed to the tables once they take this much memory. Each checkpoint also stores
- *     every record that has been in use since the last. See journal/cost-of-a-write.md.
+ * @param checkpointBytes changes are passed to the tables once they take this much memory. Each
+ *     checkpoint also stores every record that has been in use since the last. See
+ *     journal/cost-of-a-write.md.
  * @param checkpointPeriod or once they are this old
  * @param backlogBytes syncs wait while the tables are this far behind, which bounds that memory
  */

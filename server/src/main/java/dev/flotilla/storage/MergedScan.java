@@ -1,7 +1,7 @@
 package dev.flotilla.storage;
 
-import static dev.flotilla.storage.SortedKeys.NONE;
 import static com.google.common.base.Preconditions.checkState;
+import static dev.flotilla.storage.SortedKeys.NONE;
 import static java.util.Arrays.compareUnsigned;
 
 import java.util.ArrayList;
@@ -191,7 +191,8 @@ final class MergedScan implements View.Scan {
   private byte @Nullable [] endOfDeletedRange(byte[] inside) {
     for (Cursor cursor : cursors) {
       for (Layer.Tombstone tombstone : cursor.layer.tombstones()) {
-        if (cursor.layer.isVisible(tombstone.change(), sequence) && tombstone.covers(space, inside)) {
+        if (cursor.layer.isVisible(tombstone.change(), sequence)
+            && tombstone.covers(space, inside)) {
           return tombstone.range().until();
         }
       }

@@ -1,11 +1,11 @@
 package dev.flotilla.storage;
 
-import java.util.function.IntUnaryOperator;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Keys in order, each with a number. One thread writes while any read.

@@ -1,13 +1,12 @@
 package dev.flotilla.sql.pipeline;
 
-import com.google.common.util.concurrent.MoreExecutors;
-import java.util.concurrent.Executor;
-import dev.flotilla.limits.Loan;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_NOMEM;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Loan;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.ConnectionPool;
 import dev.flotilla.sql.connection.SessionResources;
@@ -18,6 +17,7 @@ import dev.flotilla.sqlite.WriterMark;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
