@@ -1740,6 +1740,98 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /db/{org}/{name}/info:
+    get:
+      operationId: replicaInfo
+      summary: Begin an embedded replica
+      description: For libSQL's `syncUrl`. Each answer has a new `current_generation`, which is that replica's own.
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { application/json: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/export/{generation}:
+    get:
+      operationId: replicaExport
+      summary: An embedded replica's first file
+      description: The database as it was when this was first asked for the generation.
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - name: generation
+          in: path
+          description: What `info` gave the replica, or a later one that it was sent on to.
+          schema: { type: integer }
+          required: true
+          example: 1
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { application/vnd.sqlite3: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/sync/{generation}/{from}/{until}:
+    get:
+      operationId: replicaFrames
+      summary: The frames that an embedded replica lacks
+      description: One whole transaction of WAL frames, however many that takes. With none to send, the answer is 400 with the `generation` to ask next.
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - name: generation
+          in: path
+          description: What `info` gave the replica, or a later one that it was sent on to.
+          schema: { type: integer }
+          required: true
+          example: 2
+        - name: from
+          in: path
+          description: The first frame, counted from 1.
+          schema: { type: integer }
+          required: true
+          example: 1
+        - name: until
+          in: path
+          description: It must be above `from`.
+          schema: { type: integer }
+          required: true
+          example: 129
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { application/octet-stream: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/pull-updates:
+    post:
+      operationId: pullUpdates
+      summary: The pages that a replica of @tursodatabase/sync lacks
+      description: The request and the answer are Turso's protobuf messages. An empty request asks for every page.
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200": { description: Done., content: { application/protobuf: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /db/{org}/{name}/v2:
     get:
       operationId: probeV2

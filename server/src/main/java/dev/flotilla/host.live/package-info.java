@@ -1,2 +1,2 @@
-/** A leader's part in live updates and embedded replicas. */
+/** A leader's part in live updates. */
 package dev.flotilla.host.live;

@@ -35,6 +35,7 @@ import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.protocol.SyncCalls;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.raft.driver.Replica;
@@ -273,6 +274,12 @@ public final class Host {
     network.serve(
         ChangeCalls.AWAIT,
         (_, asked) -> leader(asked.getRoute().getShard(), asked.getEra()).feeds.await(asked));
+    network.serve(
+        SyncCalls.PLAN,
+        (_, asked) -> {
+          replicas.enterEra(asked.getRoute().getShard(), asked.getEra());
+          return atRest(asked.getRoute(), leader -> leader.syncs.plan(asked));
+        });
     network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,

@@ -52,7 +52,10 @@ final class ClientLoops {
       ClientLoop clientLoop = clientLoops.get(i);
       Service service =
           new TransferApi(
-              new LiveApi(api.at(clientLoop), edge, clientLoop), edge, clientLoop, transfers);
+              new LiveApi(api.at(clientLoop), edge, clientLoop, transfers),
+              edge,
+              clientLoop,
+              transfers);
       servers.put(loops.get(i), new HttpServer(clientLoop.context(), service, connectionLimit));
     }
     this.acceptor = loops.getFirst();

@@ -47,6 +47,10 @@ public final class Header {
     ByteBuffer.wrap(page).putInt(WRITER_VERSION, version);
   }
 
+  public static void setSchemaCookie(byte[] page, int cookie) {
+    ByteBuffer.wrap(page).putInt(SCHEMA_COOKIE, cookie);
+  }
+
   public static int textEncoding(byte[] page) {
     return ByteBuffer.wrap(page).getInt(TEXT_ENCODING);
   }

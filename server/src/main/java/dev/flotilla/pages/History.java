@@ -140,7 +140,7 @@ public final class History {
    * The pages that were written after one version and up to another. Empty unless each commit in
    * between is still here with its list: a move drops the lists, and history can expire meanwhile.
    */
-  Optional<BitSet> pagesWritten(long after, long through) {
+  public Optional<BitSet> pagesWritten(long after, long through) {
     BitSet pages = new BitSet();
     BitSet listed = new BitSet();
     if (after < volume.getFloor().getVersion() || through - after > Integer.MAX_VALUE) {

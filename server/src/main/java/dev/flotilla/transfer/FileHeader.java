@@ -58,6 +58,10 @@ public final class FileHeader {
     }
   }
 
+  public static void enterWalMode(byte[] firstPage) {
+    Arrays.fill(firstPage, FORMAT_VERSIONS, FORMAT_VERSIONS + 2, WAL_FORMAT);
+  }
+
   /** A file with no log beside it differs in nothing else between the two modes. */
   static void leaveWalMode(DiskFile file) throws IOException {
     if (Arrays.equals(file.read(FORMAT_VERSIONS, 2), new byte[] {WAL_FORMAT, WAL_FORMAT})) {

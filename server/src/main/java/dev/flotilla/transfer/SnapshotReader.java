@@ -8,15 +8,20 @@ import dev.flotilla.runtime.Window;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** A snapshot's pages in order, which is a SQLite file. */
+/** A snapshot's pages in order, which is a SQLite file, or some of them. */
 final class SnapshotReader implements Pieces {
   private final PatientCalls leaders;
   private final Whereabouts database;
   private final Snapshot snapshot;
   private final SnapshotLease lease;
+
+  /** The pages to give. Empty stands for all. */
+  private final List<Integer> numbers;
+
   private final int pageCount;
   private final Window window;
 
@@ -26,13 +31,19 @@ final class SnapshotReader implements Pieces {
   private int pagesRead;
 
   SnapshotReader(
-      PatientCalls leaders, Window window, Whereabouts database, Snapshot snapshot, long id) {
+      PatientCalls leaders,
+      Window window,
+      Whereabouts database,
+      Snapshot snapshot,
+      List<Integer> numbers,
+      long id) {
     this.leaders = leaders;
     this.window = window;
     this.database = database;
     this.snapshot = snapshot;
     this.lease = new SnapshotLease(leaders, database, snapshot, id);
-    this.pageCount = snapshot.getRevision().getPageCount();
+    this.numbers = numbers;
+    this.pageCount = numbers.isEmpty() ? snapshot.getRevision().getPageCount() : numbers.size();
   }
 
   @Override
@@ -55,12 +66,15 @@ final class SnapshotReader implements Pieces {
     return ahead.remove().whenComplete((_, _) -> window.release(1));
   }
 
-  /** Any run of pages, until it is closed. */
+  /** Any run of its pages, until it is closed. */
   CompletableFuture<byte[]> read(int first, int count) {
     if (count < pageCount) {
       lease.start();
     }
-    ReadPages.Builder request = ReadPages.newBuilder().setFirst(first).setCount(count);
+    ReadPages.Builder request =
+        numbers.isEmpty()
+            ? ReadPages.newBuilder().setFirst(first).setCount(count)
+            : ReadPages.newBuilder().addAllNumbers(numbers.subList(first - 1, first - 1 + count));
     return database
         .call(route ->
             leaders.read(

@@ -90,8 +90,13 @@ public final class Transfers {
   }
 
   public Pieces file(Snapshot snapshot, Whereabouts database) {
+    return pages(snapshot, List.of(), database);
+  }
+
+  /** The pages with these rising numbers, or all if there are none. */
+  public Pieces pages(Snapshot snapshot, List<Integer> numbers, Whereabouts database) {
     return new SnapshotReader(
-        leaders, exportWindows.open(), database, snapshot, context.random().nextLong());
+        leaders, exportWindows.open(), database, snapshot, numbers, context.random().nextLong());
   }
 
   /**
@@ -103,7 +108,12 @@ public final class Transfers {
     Job job = startJob(snapshot.getRoute(), name, grant);
     SnapshotReader pages =
         new SnapshotReader(
-            leaders, exportWindows.open(), database, snapshot, context.random().nextLong());
+            leaders,
+            exportWindows.open(),
+            database,
+            snapshot,
+            List.of(),
+            context.random().nextLong());
     AtomicBoolean fits = new AtomicBoolean(true);
     return Futures.whileTrue(
             () -> fits.get() && pages.hasNext(),

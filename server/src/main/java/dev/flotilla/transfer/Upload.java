@@ -16,6 +16,7 @@ import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.shard.Grant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -103,7 +104,8 @@ public final class Upload {
         .thenCompose(snapshot -> {
           requireSame(snapshot.getRevision().getPageCount() == checked.pageCount());
           Pieces stored =
-              new SnapshotReader(leaders, windows.open(), database, snapshot, random.nextLong());
+              new SnapshotReader(
+                  leaders, windows.open(), database, snapshot, List.of(), random.nextLong());
           AtomicLong offset = new AtomicLong();
           return Futures.whileTrue(
                   stored::hasNext,

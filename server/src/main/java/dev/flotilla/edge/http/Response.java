@@ -139,6 +139,11 @@ public final class Response {
     return this;
   }
 
+  public Response withStatus(int status) {
+    head.setStatus(HttpResponseStatus.valueOf(status));
+    return this;
+  }
+
   Response mapRest(UnaryOperator<Pieces> change) {
     rest = rest == null ? null : change.apply(rest);
     return this;

@@ -17,6 +17,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.transfer.Whereabouts;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.hrana.Nothing;
@@ -190,6 +191,16 @@ public final class Queries {
   public <T> CompletableFuture<T> onObject(
       Access access, Function<Route, CompletableFuture<T>> attempt) {
     return checkToken(access).thenCompose(_ -> locate(access, attempt));
+  }
+
+  /** The same, for each of a transfer's calls. */
+  public Whereabouts whereabouts(Access pinned) {
+    return new Whereabouts() {
+      @Override
+      public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
+        return onObject(pinned, attempt);
+      }
+    };
   }
 
   /** For an answer that is handed out over time. It fails if a query would now be turned away. */

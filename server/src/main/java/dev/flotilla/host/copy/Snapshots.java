@@ -110,7 +110,8 @@ public final class Snapshots {
         .exceptionallyCompose(leader::refuse);
   }
 
-  Snapshot hold(Route route, Revision revision) {
+  /** Hands a revision out, and keeps it for a while. */
+  public Snapshot hold(Route route, Revision revision) {
     pin(route.getSequence(), revision).holders++;
     return Snapshot.newBuilder().setRoute(route).setRevision(revision).build();
   }

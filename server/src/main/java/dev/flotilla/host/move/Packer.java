@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.limits.Served;
+import dev.flotilla.host.state.SyncSteps;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -27,11 +28,13 @@ final class Packer {
   private final Parcel.Builder parcel = Parcel.newBuilder();
   private final Progress.Builder at;
   private final LayerCopy copy;
+  private final SyncSteps syncSteps;
 
   Packer(View store, ShardState state, ObjectRecord record, Progress from, Backlog backlog) {
     long layer = sequenceOf(record);
     Volume volume = record.getVolume();
     this.record = record;
+    this.syncSteps = state.syncSteps;
     this.changed = backlog.changedIn(from);
     this.firstReceiptFrom = state.receipts.inOrderOfKey(layer);
     this.at = parcel.setNext(from).getNextBuilder();
@@ -82,6 +85,7 @@ final class Packer {
                       .clearStagedHistoryBytes()
                       .clearRecent())
               .addAllJobs(record.getJobsList())
+              .addAllSyncSteps(syncSteps.toMove(sequenceOf(record)))
               .setWrites(record.getWrites())
               .setRowsWritten(record.getRowsWritten())
               .setServed(Served.in(ObjectRecords.usage(record)).toUsage())

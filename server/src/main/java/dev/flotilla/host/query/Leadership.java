@@ -22,6 +22,7 @@ import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.host.sync.SyncPlanner;
 import dev.flotilla.host.usage.Billing;
 import dev.flotilla.host.usage.LoadMeter;
 import dev.flotilla.host.usage.SlowStatements;
@@ -96,6 +97,7 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   public final HotDatabases hot;
   public final CommitFeeds feeds;
+  public final SyncPlanner syncs;
 
   private final Services services;
   private final Shard shard;
@@ -147,6 +149,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     this.hot =
         new HotDatabases(services.context(), this, this::openObject, services.hotReadsPerSecond());
     this.feeds = new CommitFeeds(services.context().loop(), this);
+    this.syncs = new SyncPlanner(this, snapshots);
     this.descriptions = new Descriptions(services.context().name(), this, hot);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake, moves);

@@ -81,6 +81,7 @@ public record MoveState(View store, int shard, ShardState state) {
       after
           .clearArrival()
           .setVolume(handover.getVolume())
+          .setHasSyncSteps(handover.getSyncStepsCount() > 0)
           .addAllJobs(handover.getJobsList())
           .setWrites(handover.getWrites())
           .setRowsWritten(handover.getRowsWritten());
@@ -88,6 +89,8 @@ public record MoveState(View store, int shard, ShardState state) {
       if (handover.getMonthStart().getMonth() != 0) {
         after.setMonthStart(handover.getMonthStart());
       }
+          
+      state.syncSteps.adopt(layer, handover.getSyncStepsList(), batch);
       count(index, before.getDatabase(), handover.getVolume(), 1);
       beginStay(index, after);
     } else {

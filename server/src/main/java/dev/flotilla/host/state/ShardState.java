@@ -91,6 +91,7 @@ public final class ShardState {
   final ShardSums sums;
   final Stays stays;
   public final Receipts receipts;
+  public final SyncSteps syncSteps;
   public final MoveState moves;
   private final Listener listener;
 
@@ -102,6 +103,7 @@ public final class ShardState {
     this.totals = new AccountTotals(store, shard, sums.get(), capacity);
     this.stays = new Stays(store, shard, records, sums.get());
     this.receipts = new Receipts(store, shard);
+    this.syncSteps = new SyncSteps(store, shard, records);
     this.moves = new MoveState(store, shard, this);
     this.listener = listener;
   }
@@ -313,6 +315,7 @@ public final class ShardState {
       case LEASED -> setLeased(command.getLeased(), true, batch);
       case UNLEASED -> setLeased(command.getUnleased(), false, batch);
       case UNSTAGE -> unstage(command.getUnstage(), batch);
+      case ADD_SYNC_STEP -> syncSteps.add(command.getAddSyncStep(), batch);
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
@@ -403,6 +406,7 @@ public final class ShardState {
 
   private void drop(long index, ObjectRecord record, Batch batch) {
     records.remove(record, batch);
+    syncSteps.drop(record, batch);
     volumes.drop(index, ObjectRecords.sequenceOf(record), record.getVolume(), batch);
     listener.onGarbage();
   }

@@ -17,6 +17,7 @@ import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.CheckedPieces;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Failure.Code;
@@ -25,7 +26,6 @@ import dev.flotilla.runtime.Pieces;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transfer.Upload;
 import dev.flotilla.transfer.Whereabouts;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Snapshot;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
@@ -127,13 +127,7 @@ public final class TransferApi implements Service {
 
   /** Keeps to the database of the snapshot, even if its name passes to another. */
   private Whereabouts whereabouts(Access access, Snapshot snapshot) {
-    Access pinned = access.pinnedTo(snapshot.getRoute());
-    return new Whereabouts() {
-      @Override
-      public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
-        return queries.onObject(pinned, attempt);
-      }
-    };
+    return queries.whereabouts(access.pinnedTo(snapshot.getRoute()));
   }
 
   private Handler upload(Access access) {

@@ -8,6 +8,8 @@ import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.edge.sync.Syncs;
+import dev.flotilla.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the URLs by which clients follow a database to the rest, for one client loop. */
@@ -15,10 +17,11 @@ public final class LiveApi implements Service {
   private final Service rest;
   private final DatabaseRoutes routes;
 
-  public LiveApi(Service rest, Edge edge, ClientLoop clientLoop) {
+  public LiveApi(Service rest, Edge edge, ClientLoop clientLoop, Transfers transfers) {
     this.rest = rest;
     this.routes = new DatabaseRoutes(edge);
     new ChangesApi(edge.subscriptions(), clientLoop.bridge()).addTo(routes);
+    new SyncApi(edge.context(), new Syncs(edge, transfers), clientLoop).addTo(routes);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Address;
+import dev.flotilla.edge.query.CheckedPieces;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;

@@ -1,4 +1,4 @@
-package dev.flotilla.edge.api.hrana;
+package dev.flotilla.edge.query;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A download that breaks off soon after its client's access has ended, however slowly it goes. */
-final class CheckedPieces implements Pieces {
+public final class CheckedPieces implements Pieces {
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Loop clock;
@@ -18,7 +18,7 @@ final class CheckedPieces implements Pieces {
   private boolean closed;
 
   /** Access was last checked at {@code checkedNanos}. */
-  CheckedPieces(
+  public CheckedPieces(
       Loop clock,
       Pieces download,
       long checkedNanos,

@@ -1,0 +1,272 @@
+import { createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/sync";
+import assert from "node:assert/strict";
+import { cp, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, describe, it } from "node:test";
+import { Worker } from "node:worker_threads";
+import type { Database } from "./support/account.js";
+import { Cluster } from "./support/cluster.js";
+import { assertError, call, ok } from "./support/http.js";
+import { configure, minted, moveElsewhere, readerOf, restorePoint } from "./support/reshape.js";
+import { eventually, isWaiting } from "./support/wait.js";
+
+const SETUP =
+  "CREATE TABLE notes (id INTEGER PRIMARY KEY, body); INSERT INTO notes VALUES (1, 'a')";
+const BULK =
+  "CREATE TABLE bulk (filler); INSERT INTO bulk SELECT randomblob(4000) FROM generate_series(1, 1200)";
+const BODIES = "SELECT body FROM notes ORDER BY id";
+const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
+
+/** A few pages, of a database that has over a thousand. */
+const SMALL_SYNC_BYTES = 5 * 4096;
+
+const cluster = await Cluster.start("sync");
+const folder = await mkdtemp(join(tmpdir(), "flotilla-sync-"));
+after(() => rm(folder, { recursive: true }));
+
+async function newFile(): Promise<string> {
+  return join(await mkdtemp(join(folder, "replica-")), "local.db");
+}
+
+interface Replica {
+  sync(): Promise<unknown>;
+  write(sql: string): Promise<unknown>;
+  column(sql: string): Promise<unknown[]>;
+  bytesReceived(): Promise<number>;
+  close(): unknown;
+}
+
+function openLibsql(database: Database, path: string, edge = 0): Promise<Replica> {
+  const client = createClient({
+    url: `file:${path}`,
+    syncUrl: database.url(edge),
+    authToken: database.token,
+  });
+  return Promise.resolve({
+    sync: () => client.sync(),
+    write: (sql) => client.execute(sql),
+    column: async (sql) => (await client.execute(sql)).rows.map((row) => row[0]),
+    bytesReceived: async () => (await stat(`${path}-wal`)).size,
+    close: () => {
+      client.close();
+    },
+  });
+}
+
+async function openTurso(database: Database, path: string, edge = 0): Promise<Replica> {
+  const client = await connect({ path, url: database.url(edge), authToken: database.token });
+  return {
+    sync: () => client.pull(),
+    write: (sql) => client.exec(sql).then(() => client.push()),
+    column: async (sql) => (await (await client.prepare(sql)).pluck().all()) as unknown[],
+    bytesReceived: async () => (await client.stats()).networkReceivedBytes,
+    close: () => client.close(),
+  };
+}
+
+async function assertSyncs(replica: Replica, bodies: string): Promise<void> {
+  await replica.sync();
+  assert.equal((await replica.column(BODIES)).join(""), bodies);
+}
+
+async function assertSyncsLittle(replica: Replica, bodies: string): Promise<void> {
+  const before = await replica.bytesReceived();
+  await assertSyncs(replica, bodies);
+  const bytes = (await replica.bytesReceived()) - before;
+  assert.ok(bytes > 0 && bytes < SMALL_SYNC_BYTES, `it took ${bytes} bytes`);
+}
+
+for (const [name, open] of Object.entries({
+  "@libsql/client": openLibsql,
+  "@tursodatabase/sync": openTurso,
+})) {
+  describe(`a replica of ${name}`, () => {
+    it("starts on an empty database, writes, and gets others' writes when it syncs", async () => {
+      const database = await cluster.newDatabase();
+      const path = await newFile();
+      const replica = await open(database, path);
+      await replica.write("CREATE TABLE notes (id INTEGER PRIMARY KEY, body)");
+      await replica.write(add("a"));
+      await database.column(add("b"), 1);
+      assert.deepEqual(await replica.column(BODIES), ["a"]);
+      await assertSyncs(replica, "ab");
+      await replica.close();
+
+      await database.column(add("c"));
+      await assertSyncsLittle(
+        await open(await minted(database, "?authorization=read-only"), path, 2),
+        "abc",
+      );
+    });
+
+    it("follows a database that grows and shrinks", async () => {
+      const database = await cluster.newDatabase(SETUP);
+      const replica = await open(database, await newFile());
+      const sample = "SELECT hex(substr(filler, -4)) FROM bulk";
+      for (const script of [
+        BULK,
+        "DELETE FROM bulk WHERE rowid % 9; VACUUM",
+        "INSERT INTO bulk SELECT * FROM bulk",
+      ]) {
+        await database.client().executeMultiple(script);
+        await assertSyncs(replica, "a");
+        assert.deepEqual(await replica.column(sample), await database.column(sample));
+      }
+    });
+
+    it("sees another schema that a restore has given the same version", async () => {
+      const database = await cluster.newDatabase(SETUP);
+      const restore = await restorePoint(database);
+      await database.column("CREATE TABLE pair AS SELECT 1 AS x, 2 AS y");
+      const replica = await open(database, await newFile());
+      assert.deepEqual(await replica.column("SELECT x FROM pair"), [1]);
+      await restore();
+      await database.column("CREATE TABLE pair AS SELECT 3 AS y, 4 AS x");
+      await replica.sync();
+      assert.deepEqual(await replica.column("SELECT x FROM pair"), [4]);
+    });
+
+    it("becomes the database that has taken its name", async () => {
+      const first = await cluster.newDatabase(`${SETUP}; ${add("b")}`);
+      const replica = await open(
+        first.withToken(await first.account.groupToken()),
+        await newFile(),
+      );
+      await assertSyncs(replica, "ab");
+      ok(await first.account.tryDelete("app"));
+      await assert.rejects(async () => replica.sync(), /404/);
+      const second = await first.account.create("app", `${SETUP}; ${add("x")}`);
+      await assertSyncs(replica, "ax");
+      await second.column(add("y"));
+      await assertSyncs(replica, "axy");
+    });
+
+    it("gets only the pages of a small write, also after a move and a failover", async () => {
+      const database = await cluster.newDatabase(`${SETUP}; ${BULK}`);
+      const path = await newFile();
+      const replica = await open(database, path);
+      await assertSyncs(replica, "a");
+      await database.column(add("b"));
+      await assertSyncsLittle(replica, "ab");
+      await database.column(add("c"));
+      await moveElsewhere(database);
+      await assertSyncsLittle(replica, "abc");
+      await replica.close();
+
+      const leader = await cluster.leaderOf(database);
+      const edge = cluster.file.edges.findIndex(({ site }) => site !== leader.entry.site);
+      const survivor = await open(database, path, edge);
+      await database.column(add("d"));
+      await leader.kill();
+      try {
+        await assertSyncsLittle(survivor, "abcd");
+        await survivor.write(add("e"));
+        assert.equal((await database.column(BODIES, edge)).length, 5);
+      } finally {
+        await leader.start();
+        await cluster.healthy();
+      }
+    });
+  });
+}
+
+describe("libSQL's log", () => {
+  it("is emptied once it is long", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await openLibsql(database, await newFile());
+    await database.client().executeMultiple(BULK);
+    await replica.write(add("b"));
+    assert.ok((await replica.bytesReceived()) < SMALL_SYNC_BYTES);
+    await database.column(add("c"));
+    await assertSyncsLittle(replica, "abc");
+  });
+
+  it("has the same frames for a replica that died before noting them, and for a copy", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const [path, copy] = [await newFile(), await newFile()];
+    const replica = await openLibsql(database, path);
+    const noted = await readFile(`${path}-info`);
+    await replica.write(add("b"));
+    await cp(join(path, ".."), join(copy, ".."), { recursive: true });
+    await writeFile(`${copy}-info`, noted);
+    await database.column(add("c"));
+    await assertSyncs(await openLibsql(database, copy), "abc");
+    await assertSyncs(replica, "abc");
+  });
+
+  it("comes to an end while others write without a pause", async (test) => {
+    const database = await cluster.newDatabase(`${SETUP}; CREATE TABLE noise (n)`);
+    const replica = await openLibsql(database, await newFile());
+    // A sync blocks its thread, so the writers need another.
+    const workerData = { url: database.url(1), authToken: database.token };
+    const writers = new Worker(
+      `const client = require("@libsql/client/web").createClient(require("node:worker_threads").workerData);
+       const write = () => client.execute("INSERT INTO noise VALUES (randomblob(500))").then(write);
+       for (let i = 0; i < 8; i++) write();`,
+      { eval: true, workerData },
+    );
+    test.after(() => writers.terminate());
+    const count = "SELECT count(*) FROM noise";
+    await eventually(async () => {
+      assert.notDeepEqual(await database.column(count), [0]);
+    });
+    for (let round = 0; round < 30; round++) {
+      const [least] = await database.column(count);
+      await replica.sync();
+      assert.ok(Number((await replica.column(count))[0]) >= Number(least));
+    }
+    assert.deepEqual(await replica.column("SELECT * FROM pragma_integrity_check"), ["ok"]);
+  });
+});
+
+describe("sync", () => {
+  it("holds a long poll until the next commit", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const client = await connect({
+      path: await newFile(),
+      url: database.url(),
+      authToken: database.token,
+      longPollTimeoutMs: 30_000,
+    });
+    const pulled = client.pull();
+    assert.ok(await isWaiting(pulled));
+    await database.column(add("b"));
+    assert.equal(await pulled, true);
+  });
+
+  it("is refused to a token for tables, under block_reads, and for pushed pages", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const { token } = database;
+    const offline = createClient({
+      url: `file:${await newFile()}`,
+      syncUrl: database.url(),
+      authToken: token,
+      offline: true,
+    });
+    await offline.execute(add("b"));
+    await assert.rejects(async () => offline.sync(), /cannot push pages/);
+    assert.deepEqual(await database.column(BODIES), ["a"]);
+    for (const path of ["export/0", "sync/1/x/2", "sync/1/5/5"]) {
+      assertError(await call(database.url() + path, { token }), 400, /frames/);
+    }
+    assertError(
+      await call(`${database.url()}pull-updates`, { token, body: { a: 1 } }),
+      400,
+      /protobuf/,
+    );
+
+    const reader = await readerOf(database, "notes");
+    await configure(database, { block_reads: true });
+    for (const path of ["info", "export/1", "sync/1/1/129", "pull-updates"]) {
+      const method = path === "pull-updates" ? "POST" : "GET";
+      assertError(
+        await call(database.url() + path, { method, token: reader.token }),
+        403,
+        /token for tables/,
+      );
+      assertError(await call(database.url() + path, { method, token }), 403, /block_reads/);
+    }
+  });
+});

@@ -1,0 +1,2 @@
+/** The bytes that embedded replicas are sent. */
+package dev.flotilla.edge.sync;

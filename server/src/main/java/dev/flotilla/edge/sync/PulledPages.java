@@ -1,0 +1,54 @@
+package dev.flotilla.edge.sync;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.change.ContentIds;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Pieces;
+import dev.flotilla.wire.sync.PulledHeader;
+import dev.flotilla.wire.sync.PulledPage;
+import dev.flotilla.wire.sync.SyncPlan;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The answer to Turso's sync engine: protobuf messages, each after its length. */
+public final class PulledPages extends PlannedPages {
+  private static final int PROTOCOL_OF_PAGES = 1;
+
+  public PulledPages(SyncPlan plan, Pieces pages) {
+    super(plan, pages);
+  }
+
+  /** What comes before the pages, also if there are none. */
+  public static byte[] header(SyncPlan plan) {
+    return delimited(
+        PulledHeader.newBuilder()
+            .setRevision(ContentIds.format(plan.getContent()))
+            .setPageCount(plan.getPageCount())
+            .setRaw(PulledHeader.Raw.getDefaultInstance())
+            .setProtocol(PROTOCOL_OF_PAGES)
+            .build());
+  }
+
+  @Override
+  void encode(int number, byte[] page, boolean isLast, Buffer out) {
+    out.put(
+        delimited(
+            PulledPage.newBuilder()
+                .setIndex(number - 1L)
+                .setBytes(UnsafeByteOperations.unsafeWrap(page))
+                .build()));
+  }
+
+  private static byte[] delimited(MessageLite message) {
+    ByteArrayOutputStream bytes =
+        new ByteArrayOutputStream(message.getSerializedSize() + Integer.BYTES);
+    try {
+      message.writeDelimitedTo(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+}

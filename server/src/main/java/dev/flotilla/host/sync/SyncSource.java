@@ -1,0 +1,79 @@
+package dev.flotilla.host.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.flotilla.host.copy.Snapshots;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.sync.PageDiffer.Difference;
+import dev.flotilla.pages.Volumes;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.change.ContentId;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.sync.SyncPlan;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * A database as it was when one replica's request came, on a leader that has been confirmed since.
+ */
+final class SyncSource {
+  final Route route;
+
+  private final ShardLeader leader;
+  private final Snapshots snapshots;
+  private final PageDiffer differ;
+
+  SyncSource(ShardLeader leader, Snapshots snapshots, ObjectRecord record) {
+    this.route = record.getDatabase().getRoute();
+    this.leader = leader;
+    this.snapshots = snapshots;
+    this.differ = new PageDiffer(leader, record);
+  }
+
+  ContentId latest() {
+    return differ.idOf(differ.head());
+  }
+
+  CompletableFuture<Difference> toLatest(ContentId base) {
+    return toKept(base, latest());
+  }
+
+  /** It leads to the latest content in place of a {@code target} that is no longer kept. */
+  CompletableFuture<Difference> toKept(ContentId base, ContentId target) {
+    AtomicReference<Revision> chosen = new AtomicReference<>(differ.head());
+    return leader.readPages(
+        () -> {
+          if (!target.equals(latest())) {
+            differ.find(target).ifPresent(chosen::set);
+          }
+          return differ.between(base, requireNonNull(chosen.get()));
+        },
+        () -> checkKept(requireNonNull(chosen.get())));
+  }
+
+  ContentId idOf(Difference difference) {
+    return differ.idOf(difference.target());
+  }
+
+  SyncPlan.Builder plan(Difference difference) {
+    return SyncPlan.newBuilder()
+        .setSnapshot(snapshots.hold(route, difference.target()))
+        .setContent(idOf(difference))
+        .setPageCount(Math.max(1, difference.target().getPageCount()))
+        .addAllPages(difference.pages());
+  }
+
+  SyncPlan.Builder nothingToSend() {
+    return SyncPlan.newBuilder()
+        .setContent(latest())
+        .setPageCount(Math.max(1, differ.head().getPageCount()));
+  }
+
+  private void checkKept(Revision revision) {
+    if (!Volumes.keeps(leader.state().records.require(route).getVolume(), revision)) {
+      throw Code.UNAVAILABLE.because("history expired while the sync was being planned");
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.flotilla.host.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.sync.PageDiffer.Difference;
+import dev.flotilla.protocol.SyncCalls;
+import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.change.ContentId;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.sync.AddSyncStep;
+import dev.flotilla.wire.sync.SyncPlan;
+import dev.flotilla.wire.sync.SyncStep;
+import dev.flotilla.wire.sync.WalPlace;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes up a write-ahead log for each libSQL replica.
+ *
+ * <p>Such a replica says only its generation and its count of frames. So each has generations of
+ * its own, and the shard logs what each count stands for before the replica gets there. A place
+ * that means nothing here gets every page, which is right whatever the replica holds.
+ */
+final class WalPlanner {
+  /** A replica empties its log only when a generation ends. This is SQLite's own threshold. */
+  private static final int GENERATION_FRAMES = 1_000;
+
+  /** A replica asks until it has everything, which under steady writes would be never. */
+  private static final int MAX_STEPS_IN_A_ROW = 3;
+
+  /**
+   * A step from an unknown place skips these, where copies of the replica's files may be, unknown
+   * too.
+   */
+  private static final int SKIPPED_FRAMES = 256;
+
+  private static final int MAX_CHASES = 4_096;
+  private static final ContentId UNKNOWN = ContentId.getDefaultInstance();
+
+  private record Wal(long sequence, int generation) {}
+
+  /** The steps that a replica has been sent since it was last told that there are none. */
+  private record Chase(int frames, int steps, boolean isUncommitted) {}
+
+  private final ShardLeader leader;
+  private final Cache<Wal, Chase> chases = Caches.bounded(MAX_CHASES).build();
+
+  WalPlanner(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  CompletableFuture<SyncPlan.Builder> firstFile(SyncSource source, int generation) {
+    return begin(source, generation, source.latest())
+        .thenCompose(start ->
+            source
+                .toKept(UNKNOWN, start)
+                .thenApply(whole -> {
+                  if (!source.idOf(whole).equals(start)) {
+                    throw Code.CONFLICT.because(
+                        "that generation began too long ago; ask info for a new one");
+                  }
+                  return source.plan(whole);
+                }));
+  }
+
+  CompletableFuture<SyncPlan.Builder> frames(SyncSource source, WalPlace place) {
+    Wal wal = new Wal(source.route.getSequence(), place.getGeneration());
+    Chase last = chases.asMap().remove(wal);
+    Chase chase =
+        last != null && last.frames() == place.getFrames()
+            ? last
+            : new Chase(place.getFrames(), 0, false);
+    if (chase.isUncommitted()) {
+      return completedFuture(source.nothingToSend());
+    }
+    return nextStep(source, place)
+        .thenApply(plan -> {
+          if (plan.hasSnapshot()) {
+            chases.put(wal, goOn(chase, plan, source.latest()));
+          }
+          return plan;
+        });
+  }
+
+  /**
+   * Ends a long chase with an uncommitted frame. No sync begins after one, so a request from there
+   * is owed no later write. The replica drops that frame once it is told that there are no more.
+   */
+  private static Chase goOn(Chase chase, SyncPlan.Builder plan, ContentId latest) {
+    boolean ends = chase.steps() + 1 >= MAX_STEPS_IN_A_ROW && plan.getContent().equals(latest);
+    plan.setTrailingFrames(ends ? 1 : 0);
+    return new Chase(chase.frames() + SyncCalls.frameCount(plan), chase.steps() + 1, ends);
+  }
+
+  private CompletableFuture<SyncPlan.Builder> nextStep(SyncSource source, WalPlace place) {
+    ContentId base = contentAt(source, place);
+    Optional<SyncStep> sentBefore =
+        steps(source, place.getGeneration()).reversed().stream()
+            .filter(it -> it.getFromFrames() == place.getFrames() && !it.getEnd().equals(place))
+            .findFirst();
+    if (sentBefore.isPresent()) {
+      return repeat(source, place, base, sentBefore.get());
+    }
+    if (place.getFrames() < GENERATION_FRAMES || base.equals(UNKNOWN)) {
+      return newStep(source, place, base);
+    }
+    return begin(source, place.getGeneration() + 1, base)
+        .thenCompose(start ->
+            start.equals(base)
+                ? completedFuture(source.nothingToSend().setGenerationHasEnded(true))
+                : newStep(source, place, base));
+  }
+
+  /**
+   * A replica that was killed before it noted a step compares the frames with those that it has.
+   */
+  private CompletableFuture<SyncPlan.Builder> repeat(
+      SyncSource source, WalPlace place, ContentId base, SyncStep step) {
+    return source
+        .toKept(base, step.getContent())
+        .thenCompose(difference ->
+            source.idOf(difference).equals(step.getContent()) && padding(difference, step) >= 0
+                ? completedFuture(
+                    source.plan(difference).setPaddingFrames(padding(difference, step)))
+                : newStep(source, place, base));
+  }
+
+  private CompletableFuture<SyncPlan.Builder> newStep(
+      SyncSource source, WalPlace place, ContentId base) {
+    if (base.equals(source.latest())) {
+      return completedFuture(source.nothingToSend());
+    }
+    return source.toLatest(base).thenCompose(difference -> logStep(source, place, difference));
+  }
+
+  private CompletableFuture<SyncPlan.Builder> logStep(
+      SyncSource source, WalPlace place, Difference difference) {
+    int skipped = contentAt(source, place).equals(UNKNOWN) ? SKIPPED_FRAMES : 0;
+    WalPlace.Builder end =
+        place.toBuilder().setFrames(place.getFrames() + skipped + difference.pageCount());
+    while (!contentAt(source, end.build()).equals(UNKNOWN)) {
+      end.setFrames(end.getFrames() + 1);
+    }
+    SyncStep step =
+        SyncStep.newBuilder()
+            .setFromFrames(place.getFrames())
+            .setEnd(end)
+            .setContent(source.idOf(difference))
+            .build();
+    return log(source, step)
+        .thenCompose(logged ->
+            // A copy of the replica's files may have taken that place meanwhile.
+            logged.equals(step.getContent())
+                ? completedFuture(
+                    source.plan(difference).setPaddingFrames(padding(difference, step)))
+                : logStep(source, place, difference));
+  }
+
+  /** Gives what a generation starts with, which is {@code content} unless it has begun before. */
+  private CompletableFuture<ContentId> begin(SyncSource source, int generation, ContentId content) {
+    WalPlace start = WalPlace.newBuilder().setGeneration(generation).build();
+    return steps(source, generation).isEmpty()
+        ? log(source, SyncStep.newBuilder().setEnd(start).setContent(content).build())
+        : completedFuture(contentAt(source, start));
+  }
+
+  /** Gives what the step's end then stands for. */
+  private CompletableFuture<ContentId> log(SyncSource source, SyncStep step) {
+    AddSyncStep.Builder command = AddSyncStep.newBuilder().setRoute(source.route).setStep(step);
+    return leader
+        .propose(DataCommand.newBuilder().setAddSyncStep(command))
+        // A delete or a move's freeze may have come first in the log.
+        .thenRun(() -> leader.state().records.require(source.route))
+        .thenApply(_ -> contentAt(source, step.getEnd()));
+  }
+
+  private ContentId contentAt(SyncSource source, WalPlace place) {
+    return steps(source, place.getGeneration()).stream()
+        .filter(step -> step.getEnd().equals(place))
+        .map(SyncStep::getContent)
+        .findAny()
+        .orElse(UNKNOWN);
+  }
+
+  private List<SyncStep> steps(SyncSource source, int generation) {
+    return leader.state().syncSteps.of(source.route.getSequence(), generation);
+  }
+
+  private static int padding(Difference difference, SyncStep step) {
+    return step.getEnd().getFrames() - step.getFromFrames() - difference.pageCount();
+  }
+}
