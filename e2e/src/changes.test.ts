@@ -8,6 +8,7 @@ import { launchBrowser } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { Listener } from "./support/events.js";
+import { startExample } from "./support/example.js";
 import { assertError, call, ok } from "./support/http.js";
 import { configure, minted, moveElsewhere, readerOf, restorePoint } from "./support/reshape.js";
 import { eventually, times } from "./support/wait.js";
@@ -178,6 +179,29 @@ describe("/beta/listen", () => {
 });
 
 describe("EventSource in a browser", () => {
+  it("shows the example chat's messages and memories in a second tab", async (test) => {
+    const database = await (await cluster.newAccount()).create("chat");
+    const site = await startExample("chat", database.account, test);
+    const browser = await launchBrowser();
+    test.after(() => browser.close());
+    const [writer, reader] = [await browser.newPage(), await browser.newPage()];
+    await Promise.all([writer.goto(site), reader.goto(site)]);
+    for (const message of ["My <b>cat</b> likes fish", "It rains today", "What does my cat eat?"]) {
+      await writer.getByLabel("Message").fill(message);
+      await writer.keyboard.press("Enter");
+      await reader.getByText(`you: ${message}`).waitFor();
+    }
+    assert.equal(
+      await reader.locator("li").last().textContent(),
+      "bot: You once said: My <b>cat</b> likes fish",
+    );
+    const { token } = ok(await call<{ token: string }>(`${site}/session`, { method: "POST" }));
+    await assert.rejects(
+      database.withToken(token).column("SELECT body FROM memories"),
+      /data_read/,
+    );
+  });
+
   it("keeps a page of another origin right at every edge, while the leader's node is killed", async (test) => {
     const database = await cluster.newDatabase(SETUP);
     const { token } = await readerOf(database, "messages");

@@ -1,14 +1,10 @@
 import { createClient, type Config } from "@libsql/client";
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { it } from "node:test";
 import type { Usage } from "../support/account.js";
+import { startExample } from "../support/example.js";
 import { call, ok } from "../support/http.js";
 import { cluster } from "./cluster.js";
-
-const SERVER = join(import.meta.dirname, "../../../examples/app-builder/build/server.js");
 
 async function notes(database: Config): Promise<unknown[]> {
   return (await createClient(database).execute("SELECT body FROM notes")).rows.map((row) => row[0]);
@@ -16,18 +12,7 @@ async function notes(database: Config): Promise<unknown[]> {
 
 it("the example backend makes, previews, migrates and restores an app", async (test) => {
   const account = await cluster.newAccount();
-  const server = spawn(process.execPath, [SERVER], {
-    env: {
-      FLOTILLA_URL: cluster.edge(0),
-      FLOTILLA_ORG: account.slug,
-      FLOTILLA_TOKEN: account.token,
-      PORT: "0",
-    },
-    stdio: ["ignore", "pipe", "inherit"],
-  });
-  test.after(() => server.kill());
-  const firstLine = await createInterface(server.stdout)[Symbol.asyncIterator]().next();
-  const app = `${String(firstLine.value).replace("Listening on ", "")}/apps/notes`;
+  const app = `${await startExample("app-builder", account, test)}/apps/notes`;
   const post = <T = Config>(path: string, body: unknown = "") => call<T>(app + path, { body });
 
   const live = ok(await post(""));
