@@ -236,6 +236,20 @@ describe("sync", () => {
     assert.equal(await pulled, true);
   });
 
+  it("counts its pages as egress, and stops at the quota, as listening does", async () => {
+    const database = await cluster.newDatabase(`${SETUP}; ${BULK}`);
+    await configure(database, { quota: { egress_bytes: 1_000_000 } });
+    const replica = await openTurso(database, await newFile());
+    await assert.rejects(replica.sync(), /QUOTA_EXCEEDED/);
+    assertError(
+      await call(`${database.url()}changes`, { token: database.token }),
+      429,
+      /egress_bytes/,
+    );
+    await configure(database, { quota: { egress_bytes: 6_000_000 } });
+    await assertSyncs(replica, "a");
+  });
+
   it("is refused to a token for tables, under block_reads, and for pushed pages", async () => {
     const database = await cluster.newDatabase(SETUP);
     const { token } = database;

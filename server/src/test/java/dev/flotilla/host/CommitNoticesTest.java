@@ -161,6 +161,9 @@ class CommitNoticesTest extends OneDatabase {
 
   private CompletableFuture<NewCommits> ask(AwaitCommits.Builder request) {
     Route route = database.getRoute();
-    return rig.call(route.getShard(), ChangeCalls.AWAIT, request.setRoute(route).build());
+    return rig.call(
+        route.getShard(),
+        ChangeCalls.AWAIT,
+        request.setRoute(route).setGrant(HostRig.GRANT).build());
   }
 }

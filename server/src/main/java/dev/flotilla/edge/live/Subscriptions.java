@@ -4,7 +4,6 @@ import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.Grants;
 import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
@@ -49,7 +48,7 @@ public final class Subscriptions {
    * @param after what the client has seen, or null to hear of the commits from now on
    */
   public CompletableFuture<CommitListener> listen(Access access, @Nullable ContentId after) {
-    AwaitCommits.Builder request = AwaitCommits.newBuilder();
+    AwaitCommits.Builder request = AwaitCommits.newBuilder().setGrant(access.grant());
     if (after != null) {
       request.setAfter(after);
     }
@@ -59,7 +58,7 @@ public final class Subscriptions {
   }
 
   private CommitListener join(Access access, @Nullable ContentId after, NewCommits first) {
-    Grants.checkRead(access.grant(), first.getDatabase());
+
     rounds.checkRoomFor(access);
     Route route = first.getDatabase().getRoute();
     Subscription subscription =

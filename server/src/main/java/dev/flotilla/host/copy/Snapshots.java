@@ -146,9 +146,18 @@ public final class Snapshots {
     Use use = pin(sequence, snapshot.getRevision());
     use.wasRead = true;
     use.readNanos = use.lastNanos;
-    return leader.readPages(
-        () -> pagesOf(reader, snapshot.getRevision().getVersion(), numbers),
-        () -> volumeOf(snapshot));
+    return leader
+        .readPages(
+            () -> pagesOf(reader, snapshot.getRevision().getVersion(), numbers),
+            () -> volumeOf(snapshot))
+        .thenApply(pages -> {
+          if (snapshot.getMetered()) {
+            leader.countEgress(
+                leader.state().records.require(snapshot.getRoute()).getDatabase(),
+                pages.getBytes().size());
+          }
+          return pages;
+        });
   }
 
   /** The oldest version of a database that may be in use, or a number above every version. */

@@ -5,8 +5,10 @@ import dev.flotilla.host.state.ShardState;
 import dev.flotilla.limits.Served;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitTime;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
@@ -70,6 +72,11 @@ public interface ShardLeader {
 
   /** See {@link dev.flotilla.raft.driver.Replica#wholeSinceEra}. */
   long wholeSinceEra();
+
+  /** Counts a request that no object serves, or throws if a rate limit or a quota refuses it. */
+  void admit(ObjectRecord record);
+
+  void countEgress(Database database, long bytes);
 
   /** Completes once a hand-over that is under way would keep these streams too. It never fails. */
   CompletableFuture<Void> addToHandOver(Route route, List<IdleStream> streams);

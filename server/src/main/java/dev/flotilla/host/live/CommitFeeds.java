@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.change.ContentIds;
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Loop;
@@ -43,7 +44,12 @@ public final class CommitFeeds {
   /** See {@link dev.flotilla.protocol.ChangeCalls#AWAIT}. */
   public CompletableFuture<NewCommits> await(AwaitCommits request) {
     if (!request.hasKnown()) {
-      return leader.readLatest(() -> answer(request));
+      return leader.readLatest(() -> {
+        ObjectRecord record = leader.state().records.require(request.getRoute());
+        Grants.checkRead(request.getGrant(), record.getDatabase());
+        leader.admit(record);
+        return answer(request);
+      });
     }
     // A commit is true whoever tells of it, so only a refusal needs the true leader.
     return completedFuture(request)

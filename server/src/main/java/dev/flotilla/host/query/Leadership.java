@@ -196,6 +196,16 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public void admit(ObjectRecord record) {
+    billing.admit(record);
+  }
+
+  @Override
+  public void countEgress(Database database, long bytes) {
+    billing.countEgress(database, bytes);
+  }
+
+  @Override
   public boolean hasListeners(long sequence) {
     return feeds.hasListeners(sequence);
   }

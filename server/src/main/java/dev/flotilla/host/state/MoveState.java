@@ -89,7 +89,7 @@ public record MoveState(View store, int shard, ShardState state) {
       if (handover.getMonthStart().getMonth() != 0) {
         after.setMonthStart(handover.getMonthStart());
       }
-          
+
       state.syncSteps.adopt(layer, handover.getSyncStepsList(), batch);
       count(index, before.getDatabase(), handover.getVolume(), 1);
       beginStay(index, after);

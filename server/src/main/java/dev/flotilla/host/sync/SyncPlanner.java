@@ -28,6 +28,7 @@ public final class SyncPlanner {
         .readLatest(() -> {
           ObjectRecord record = leader.state().records.require(request.getRoute());
           Grants.checkRead(request.getGrant(), record.getDatabase());
+          leader.admit(record);
           return new SyncSource(leader, snapshots, record);
         })
         .thenCompose(source ->

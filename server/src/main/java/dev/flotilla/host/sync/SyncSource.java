@@ -59,7 +59,7 @@ final class SyncSource {
 
   SyncPlan.Builder plan(Difference difference) {
     return SyncPlan.newBuilder()
-        .setSnapshot(snapshots.hold(route, difference.target()))
+        .setSnapshot(snapshots.hold(route, difference.target()).toBuilder().setMetered(true))
         .setContent(idOf(difference))
         .setPageCount(Math.max(1, difference.target().getPageCount()))
         .addAllPages(difference.pages());

@@ -16,7 +16,9 @@ import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
 import dev.flotilla.limits.Served;
 import dev.flotilla.object.Activity;
+import dev.flotilla.object.UsageGate;
 import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.wire.catalog.Database;
@@ -51,6 +53,7 @@ public final class Billing {
 
   private final NodeContext context;
   private final HourClock clock;
+  private final UsageGate gate;
   private final ShardLeader leader;
   private final LoadMeter load;
   private final HotDatabases hot;
@@ -71,6 +74,7 @@ public final class Billing {
   public Billing(Services services, ShardLeader leader, LoadMeter load, HotDatabases hot) {
     this.context = services.context();
     this.clock = services.hourClock();
+    this.gate = services.usageGate();
     this.leader = leader;
     this.load = load;
     this.hot = hot;
@@ -251,6 +255,24 @@ public final class Billing {
     hot.onAnswers(database.getRoute(), served.requests(), served.rowsRead());
     load.origins.onAnswers(database.getRoute().getSequence(), served.requests());
     reads.add(database, served);
+  }
+
+  /** See {@link ShardLeader#admit}. */
+  public void admit(ObjectRecord record) {
+    Database database = record.getDatabase();
+    Activity standing = new Activity(database, _ -> {});
+    standing.setExcess(quotas.of(record));
+    Failure refusal = gate.refusal(database, standing, /* inTransaction= */ false);
+    if (refusal != null) {
+      throw refusal;
+    }
+    gate.count(database);
+    reads.add(database, new Served(/* requests= */ 1, 0, 0, 0));
+  }
+
+  public void countEgress(Database database, long bytes) {
+    reads.add(database, new Served(0, 0, 0, bytes));
+    quotas.onUsed(database);
   }
 
   private void count(Activity activity) {

@@ -109,8 +109,8 @@ final class ChangesApi {
 
   /** A browser that is coming back would give up for good on any status but 200. */
   private static Response refuse(Failure failure, boolean isComingBack) {
-    Code code = failure.code().forClients();
-    if (!isComingBack || (code != Code.UNAVAILABLE && code != Code.OVERLOADED)) {
+    int status = failure.code().httpStatus();
+    if (!isComingBack || (status != 429 && status != 503)) {
       throw failure;
     }
     return Response.ok(EventStream.CONTENT_TYPE, EventStream.errorEvent(failure))
