@@ -1,5 +1,6 @@
 package dev.flotilla.edge.audit;
 
+import java.util.function.Supplier;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
@@ -67,15 +68,26 @@ final class Ring {
     }
   }
 
-  /** The oldest of the entries that are in the store, as many as suit one entry of a log. */
-  Run oldest() {
+  boolean isEmpty() {
+    return sent == last;
+  }
+
+  /**
+   * The oldest of the entries that are in the store now, as many as suit one entry of a log. Get
+   * the result once, on any thread.
+   */
+  Supplier<Run> oldest() {
     long from = Math.max(sent, last - capacity);
+    Store.Snapshot snapshot = store.snapshot();
+    return () -> read(snapshot, from);
+  }
+
+  private Run read(Store.Snapshot snapshot, long from) {
     Deque<byte[]> stored = new ArrayDeque<>();
-    if (from < last) {
-      try (View.Scan scan = store.scan(Space.AUDIT, key(from + RUN_ENTRIES), key(from))) {
-        while (scan.next()) {
-          stored.push(scan.value());
-        }
+    try (snapshot;
+        View.Scan scan = snapshot.scan(Space.AUDIT, key(from + RUN_ENTRIES), key(from))) {
+      while (scan.next()) {
+        stored.push(scan.value());
       }
     }
     List<AuditEntry> entries = new ArrayList<>();

@@ -49,9 +49,16 @@ final class RingSender {
   }
 
   private void send() {
-    Ring.Run run = ring.oldest();
-    isBusy = !run.entries().isEmpty();
-    if (!isBusy) {
+    isBusy = !ring.isEmpty();
+    if (isBusy) {
+      Futures.on(context.loop(), context.offload(ring.oldest()), this::send);
+    }
+  }
+
+  private void send(Ring.Run run) {
+    if (run.entries().isEmpty()) {
+      // They had not reached the store yet.
+      context.loop().schedule(BLOCK_PAUSE, this::send);
       return;
     }
     List<Integer> ledger = shards.directory().ledgerShards();

@@ -1,5 +1,7 @@
 package dev.flotilla.host.state;
 
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.collect.Maps;
@@ -47,6 +49,7 @@ public final class ObjectRecords {
   private final int shard;
   private final SummaryOrBuilder summary;
   private final WriteBackCache<Long, ObjectState> cache;
+  private final BitSet vacancies = new BitSet(0);
 
   ObjectRecords(View view, int shard, IntSupplier capacity, SummaryOrBuilder summary) {
     this.summary = summary;
@@ -54,6 +57,12 @@ public final class ObjectRecords {
     this.shard = shard;
     this.stored = new StoredRecords(view, shard);
     this.cache = new WriteBackCache<>(this::load, capacity);
+    byte[] prefix = Shard.key(shard, 'v').bytes();
+    try (View.Scan scan = view.scanPrefix(STATE, prefix)) {
+      while (scan.next()) {
+        vacancies.set(ByteBuffer.wrap(scan.key()).getInt(prefix.length));
+      }
+    }
   }
 
   public int shard() {
@@ -99,15 +108,24 @@ public final class ObjectRecords {
 
   /** The database that a route means, if it is here and has been born. */
   public Optional<ObjectRecord> find(Route route) {
-    return Optional.ofNullable(state(route.getSequence()))
-        .map(ObjectState::toRecord)
-        .filter(ObjectRecord::hasVolume)
-        .filter(record -> record.getDatabase().getRoute().getId().equals(route.getId()));
+    return cached(route).filter(record -> answersFor(record, route));
+  }
+
+  private Optional<ObjectRecord> cached(Route route) {
+    return Optional.ofNullable(state(route.getSequence())).map(ObjectState::toRecord);
+  }
+
+  private static boolean answersFor(ObjectRecord record, Route route) {
+    return record.hasVolume() && record.getDatabase().getRoute().getId().equals(route.getId());
   }
 
   /** The database that a route means. If it does not answer here, the failure says why. */
   public ObjectRecord require(Route route) {
-    ObjectRecord record = find(route).orElseThrow(() -> absence(route.getSequence()));
+    Optional<ObjectRecord> found = cached(route);
+    ObjectRecord record =
+        found
+            .filter(it -> answersFor(it, route))
+            .orElseThrow(() -> absence(route.getSequence(), found.orElse(ObjectRecord.getDefaultInstance())));
     if (isFrozen(record)) {
       throw Forwarding.to(record.getDeparture().getDestination());
     }
@@ -120,8 +138,7 @@ public final class ObjectRecords {
     return record;
   }
 
-  private Failure absence(long sequence) {
-    ObjectRecord record = get(sequence).orElse(ObjectRecord.getDefaultInstance());
+  private Failure absence(long sequence, ObjectRecord record) {
     if (record.getLost()) {
       return Forwarding.lost();
     }
@@ -129,13 +146,14 @@ public final class ObjectRecords {
       return Failure.Code.UNAVAILABLE.because("the database has not arrived at this shard yet");
     }
     // An override or a restore may have lost the mark of any database from before it.
-    return sequence <= summary.getLostThrough() || view.get(STATE, vacancyKey(sequence)) != null
+    return sequence <= summary.getLostThrough() || vacancies.get(bucketOf(sequence))
         ? Forwarding.deletedOrMoved()
         : notFound();
   }
 
   public void noteVacated(long sequence, Batch batch) {
-    batch.put(STATE, vacancyKey(sequence), new byte[0]);
+    vacancies.set(bucketOf(sequence));
+    batch.put(STATE, Shard.key(shard, 'v').int32(bucketOf(sequence)).bytes(), new byte[0]);
   }
 
   /** The database that has a name. If it does not answer here, the failure says why. */
@@ -229,8 +247,8 @@ public final class ObjectRecords {
     return stored.get(sequence).map(record -> new ObjectState(shard, record)).orElse(null);
   }
 
-  private byte[] vacancyKey(long sequence) {
-    return Shard.key(shard, 'v').int32(Math.floorMod(sequence, VACANCY_BUCKETS)).bytes();
+  private static int bucketOf(long sequence) {
+    return Math.floorMod(sequence, VACANCY_BUCKETS);
   }
 
   private byte[] nameKey(long account, String name) {

@@ -70,12 +70,16 @@ public final class Receipts {
   /** By edge, what today's records of the highest attempt lack until the next checkpoint. */
   private final Map<Long, Long> unstoredAttempts = new HashMap<>();
 
+  /** By edge, what those records have. */
+  private final Map<Long, Long> storedAttempts;
+
   private long age;
 
   Receipts(View store, int shard) {
     this.store = store;
     this.shard = shard;
     this.age = ageIn(store, shard);
+    this.storedAttempts = highestByEdge('w', today());
     loadFences();
   }
 
@@ -243,13 +247,13 @@ public final class Receipts {
 
   /** By edge, the highest number of its attempts that had written by the last checkpoint. */
   public Map<Long, Long> highestAttempts() {
-    return highestByEdge('w');
+    return highestByEdge('w', today() - 1);
   }
 
   void checkpoint(Batch batch) {
     unstoredAttempts.forEach((edge, number) -> {
       byte[] key = day(today()).tag('w').int64(edge).bytes();
-      batch.put(STATE, key, Longs.toByteArray(Math.max(number, count(key))));
+      batch.put(STATE, key, Longs.toByteArray(storedAttempts.merge(edge, number, Math::max)));
     });
     unstoredAttempts.clear();
   }
@@ -260,18 +264,19 @@ public final class Receipts {
     batch.put(STATE, Shard.key(shard, 'e').bytes(), Longs.toByteArray(age));
     if (age % PERIODS_A_DAY == 0) {
       batch.deleteRange(STATE, day(today() - 2).bytes(), day(today() - 1).bytes());
+      storedAttempts.clear();
       loadFences();
     }
   }
 
   private void loadFences() {
     fences.clear();
-    fences.putAll(highestByEdge('f'));
+    fences.putAll(highestByEdge('f', today() - 1));
   }
 
-  private Map<Long, Long> highestByEdge(char kind) {
+  private Map<Long, Long> highestByEdge(char kind, long firstDay) {
     Map<Long, Long> highest = new HashMap<>();
-    for (long day = today() - 1; day <= today(); day++) {
+    for (long day = firstDay; day <= today(); day++) {
       byte[] prefix = day(day).tag(kind).bytes();
       try (View.Scan scan = store.scanPrefix(STATE, prefix)) {
         while (scan.next()) {
