@@ -1,8 +1,6 @@
 package dev.flotilla.storage;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeList {
   private static final int FIRST_CHUNK_BYTES = 512;
+  private static final int USUAL_CHUNKS = 32;
 
   /** With its header, such an array fills one of the collector's smallest regions. */
   private static final int CHUNK_BYTES = (1 << 20) - 64;
@@ -25,15 +24,16 @@ final class ChangeList {
 
   private static final int NO_VALUE = -1;
 
-  private final List<byte[]> chunks = new CopyOnWriteArrayList<>();
+  private volatile byte[][] chunks = new byte[USUAL_CHUNKS][];
   private volatile int[] fields = new int[16 * FIELDS];
 
   // The writer's.
   private int count;
+  private int lastChunk;
   private int filledBytes;
 
   ChangeList() {
-    chunks.add(new byte[FIRST_CHUNK_BYTES]);
+    chunks[0] = new byte[FIRST_CHUNK_BYTES];
   }
 
   /** Gives the new change's number. {@code older} is the last change of the same key. */
@@ -48,7 +48,7 @@ final class ChangeList {
     if (value != null) {
       byte[] chunk = chunkWithRoom(value.length);
       System.arraycopy(value, 0, chunk, filledBytes, value.length);
-      all[at + CHUNK] = chunks.size() - 1;
+      all[at + CHUNK] = lastChunk;
       all[at + START] = filledBytes;
       filledBytes += value.length;
     }
@@ -67,15 +67,24 @@ final class ChangeList {
     int start = all[at + START];
     return all[at + LENGTH] == NO_VALUE
         ? null
-        : Arrays.copyOfRange(chunks.get(all[at + CHUNK]), start, start + all[at + LENGTH]);
+        : Arrays.copyOfRange(chunks[all[at + CHUNK]], start, start + all[at + LENGTH]);
+  }
+
+  /** Lets go of its memory. Any later use fails. */
+  void discard() {
+    fields = new int[0];
+    Arrays.fill(chunks, null);
   }
 
   private byte[] chunkWithRoom(int bytes) {
-    int lastBytes = chunks.getLast().length;
+    int lastBytes = chunks[lastChunk].length;
     if (filledBytes + bytes > lastBytes) {
-      chunks.add(new byte[Math.max(bytes, Math.clamp(8L * lastBytes, 0, CHUNK_BYTES))]);
+      if (++lastChunk == chunks.length) {
+        chunks = Arrays.copyOf(chunks, 2 * lastChunk);
+      }
+      chunks[lastChunk] = new byte[Math.max(bytes, Math.clamp(8L * lastBytes, 0, CHUNK_BYTES))];
       filledBytes = 0;
     }
-    return chunks.getLast();
+    return chunks[lastChunk];
   }
 }

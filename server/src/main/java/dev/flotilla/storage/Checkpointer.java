@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import com.google.common.collect.Iterables;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
@@ -114,7 +115,9 @@ final class Checkpointer {
     parts
         .checkpointThread()
         .execute(() -> {
-          parts.tables().write(checkpoint.addTo(layer.coalesce()));
+          parts
+              .tables()
+              .write(Iterables.concat(layer.netChanges(), checkpoint.addTo(new Batch()).changes()));
           parts.loop().execute(() -> onWritten(layer));
           if (flush) {
             parts.flushThread().execute(() -> flushAndCut(checkpoint));

@@ -3,8 +3,14 @@ package dev.flotilla.storage;
 import static dev.flotilla.storage.SortedKeys.NONE;
 import static java.util.Arrays.compareUnsigned;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,9 @@ final class Layer {
   private final ChangeList changes = new ChangeList();
   private final SortedKeys[] spaces =
       Stream.of(Space.values()).map(_ -> new SortedKeys()).toArray(SortedKeys[]::new);
+
+  /** The first is the overlay. */
+  private final AtomicInteger holders = new AtomicInteger(1);
 
   private volatile ImmutableList<Tombstone> tombstones = ImmutableList.of();
   private long bytes;
@@ -113,28 +122,49 @@ final class Layer {
     return changes.value(change);
   }
 
-  /** The layer's net effect, in order of keys and with one change for each. */
-  Batch coalesce() {
-    Batch batch = new Batch();
-    tombstones.forEach(tombstone -> batch.changes().add(tombstone.range));
-    for (Space space : Space.values()) {
-      SortedKeys keys = keys(space);
-      for (int node = keys.ceiling(new byte[0]); node != NONE; node = keys.next(node)) {
-        addIfLast(space, keys.key(node), keys.number(node), batch);
-      }
-    }
-    return batch;
+  /**
+   * The layer's net effect, in order of keys and with one change for each. Each is made when it is
+   * asked for, so that a collection finds few of them alive.
+   */
+  Iterable<Batch.Change> netChanges() {
+    return Iterables.concat(
+        Lists.transform(tombstones, Tombstone::range),
+        FluentIterable.from(Space.values()).transformAndConcat(this::netChanges));
   }
 
-  private void addIfLast(Space space, byte[] key, int change, Batch batch) {
+  private Iterable<Batch.Change> netChanges(Space space) {
+    SortedKeys keys = keys(space);
+    return () ->
+        IntStream.iterate(keys.ceiling(new byte[0]), node -> node != NONE, keys::next)
+            .mapToObj(node -> netChange(space, keys.key(node), keys.number(node)))
+            .filter(Optional::isPresent)
+            .map(Optional::orElseThrow)
+            .iterator();
+  }
+
+  /** Empty if a range that was deleted later covers the key. */
+  private Optional<Batch.Change> netChange(Space space, byte[] key, int change) {
     if (resolve(space, key, change, Long.MAX_VALUE) != change) {
-      return;
+      return Optional.empty();
     }
     byte[] value = value(change);
-    if (value == null) {
-      batch.delete(space, key);
-    } else {
-      batch.put(space, key, value);
+    return Optional.of(
+        value == null ? new Batch.Delete(space, key) : new Batch.Put(space, key, value));
+  }
+
+  /** False if it has been emptied. Otherwise it stays whole until the matching {@link #release}. */
+  boolean tryHold() {
+    return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  /**
+   * The last holder empties it. A layer is often promoted, and would then keep its large arrays
+   * until the collector next marks the old generation.
+   */
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      changes.discard();
+      Stream.of(spaces).forEach(SortedKeys::discard);
     }
   }
 

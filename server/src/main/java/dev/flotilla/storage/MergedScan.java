@@ -70,13 +70,17 @@ final class MergedScan implements View.Scan {
     layers.forEach(layer -> cursors.add(new Cursor(layer)));
   }
 
-  /** Most ranges have no recent changes, and are scanned as if there were no layers. */
+  /**
+   * It takes over a hold on the layers. Most ranges have no recent changes, and are scanned as if
+   * there were no layers.
+   */
   static View.Scan of(
       List<Layer> layers, long sequence, View.Scan base, Space space, byte[] from, byte[] until) {
     for (int i = 0; i < layers.size(); i++) {
       if (touches(layers.get(i), space, from, until)) {
         return new MergedScan(layers.subList(i, layers.size()), sequence, base, space, from, until);
       }
+      layers.get(i).release();
     }
     return base;
   }
@@ -129,6 +133,8 @@ final class MergedScan implements View.Scan {
   @Override
   public void close() {
     key = null;
+    cursors.forEach(cursor -> cursor.layer.release());
+    cursors.clear();
     base.close();
   }
 

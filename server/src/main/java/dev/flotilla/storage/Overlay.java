@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +51,18 @@ final class Overlay implements View {
   void drop(Layer oldest) {
     checkState(layers.getLast() == oldest, "checkpoints have ended out of order");
     layers = ImmutableList.copyOf(layers.subList(0, layers.size() - 1));
+    oldest.release();
   }
 
   @Override
   public byte @Nullable [] get(Space space, byte[] key) {
     long sequence = visible;
-    return get(layers, sequence, tables, space, key);
+    List<Layer> held = holdLayers();
+    try {
+      return get(held, sequence, tables, space, key);
+    } finally {
+      release(held);
+    }
   }
 
   @Override
@@ -73,26 +80,52 @@ final class Overlay implements View {
 
   private Scan merge(Supplier<Scan> ofTables, Space space, byte[] from, byte[] until) {
     while (true) {
-      List<Layer> seen = layers;
+      List<Layer> seen = holdLayers();
       long sequence = visible;
       Scan base = ofTables.get();
       if (layers.getFirst() == seen.getFirst()) {
         return MergedScan.of(seen, sequence, base, space, from, until);
       }
+      release(seen);
       base.close();
     }
   }
 
   Store.Snapshot snapshot() {
     while (true) {
-      List<Layer> seen = layers;
+      List<Layer> seen = holdLayers();
       long sequence = visible;
       Store.Snapshot base = tables.snapshot();
       if (layers.getFirst() == seen.getFirst()) {
         return new Snapshot(seen, sequence, base);
       }
+      release(seen);
       base.close();
     }
+  }
+
+  private List<Layer> holdLayers() {
+    while (true) {
+      List<Layer> seen = layers;
+      if (tryHold(seen)) {
+        return seen;
+      }
+    }
+  }
+
+  /** It holds all of them, or none. */
+  private static boolean tryHold(List<Layer> layers) {
+    for (int i = 0; i < layers.size(); i++) {
+      if (!layers.get(i).tryHold()) {
+        release(layers.subList(0, i));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void release(List<Layer> layers) {
+    layers.forEach(Layer::release);
   }
 
   private static byte @Nullable [] get(
@@ -108,10 +141,14 @@ final class Overlay implements View {
   }
 
   private static final class Snapshot implements Store.Snapshot {
+    private static final String CLOSED = "the snapshot has been closed";
+
     private final long sequence;
     private final Store.Snapshot base;
-    private List<Layer> layers;
+    private final List<Layer> layers;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
+    /** It takes over a hold on the layers. */
     Snapshot(List<Layer> layers, long sequence, Store.Snapshot base) {
       this.layers = layers;
       this.sequence = sequence;
@@ -120,18 +157,21 @@ final class Overlay implements View {
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
+      checkState(!closed.get(), CLOSED);
       return Overlay.get(layers, sequence, base, space, key);
     }
 
     @Override
     public Scan scan(Space space, byte[] from, byte[] until) {
+      checkState(!closed.get() && tryHold(layers), CLOSED);
       return MergedScan.of(layers, sequence, base.scan(space, from, until), space, from, until);
     }
 
-    /** Later reads all reach {@code base}, which refuses them. */
     @Override
     public void close() {
-      layers = List.of();
+      if (!closed.getAndSet(true)) {
+        release(layers);
+      }
       base.close();
     }
   }

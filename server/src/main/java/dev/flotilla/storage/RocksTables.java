@@ -38,10 +38,14 @@ final class RocksTables implements Tables {
   }
 
   @Override
-  public void write(Batch batch) {
+  public void write(Iterable<Batch.Change> batch) {
+    Batch deletes = new Batch();
     try (WriteBatch changes = new WriteBatch();
         WriteOptions options = new WriteOptions()) {
-      for (Batch.Change change : batch.changes()) {
+      for (Batch.Change change : batch) {
+        if (!(change instanceof Batch.Put)) {
+          deletes.changes().add(change);
+        }
         switch (change) {
           case Batch.Put(Space space, byte[] key, byte[] value) ->
               changes.put(rocks.family(space), key, value);
@@ -50,7 +54,7 @@ final class RocksTables implements Tables {
               changes.deleteRange(rocks.family(space), from, until);
         }
       }
-      Runnable countGarbage = compactor.measure(batch);
+      Runnable countGarbage = compactor.measure(deletes);
       options.setDisableWAL(true);
       waitingForRoom(() -> rocks.db().write(options, changes));
       countGarbage.run();

@@ -81,6 +81,11 @@ final class SortedKeys {
     return compare(words, node, key);
   }
 
+  /** Lets go of its memory. Any later use fails. */
+  void discard() {
+    words = new long[0];
+  }
+
   private int search(long[] list, byte[] key, boolean notesPath) {
     int node = HEAD;
     int notBefore = NONE;

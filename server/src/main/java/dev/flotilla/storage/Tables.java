@@ -5,7 +5,12 @@ package dev.flotilla.storage;
  * batches, each whole, that includes every flushed one. Writes block, so they are not for the loop.
  */
 public interface Tables extends View {
-  void write(Batch batch);
+  /** They are one batch, and are gone through once. */
+  void write(Iterable<Batch.Change> changes);
+
+  default void write(Batch batch) {
+    write(batch.changes());
+  }
 
   void flush();
 

@@ -131,7 +131,9 @@ final class Platter implements SegmentFiles, Tables {
   }
 
   @Override
-  public void write(Batch batch) {
+  public void write(Iterable<Batch.Change> changes) {
+    Batch batch = new Batch();
+    changes.forEach(batch.changes()::add);
     step();
     tables.add(tables.getLast().with(batch));
   }

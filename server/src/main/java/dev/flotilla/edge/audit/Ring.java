@@ -1,6 +1,5 @@
 package dev.flotilla.edge.audit;
 
-import java.util.function.Supplier;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The entries of one kind of caller that wait on this node's disk for the ledger. When it is full,

@@ -1,7 +1,5 @@
 package dev.flotilla.host.state;
 
-import java.nio.ByteBuffer;
-import java.util.BitSet;
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.collect.Maps;
@@ -21,6 +19,8 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.move.Departure.Stage;
 import dev.flotilla.wire.shard.Usage;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -125,7 +125,8 @@ public final class ObjectRecords {
     ObjectRecord record =
         found
             .filter(it -> answersFor(it, route))
-            .orElseThrow(() -> absence(route.getSequence(), found.orElse(ObjectRecord.getDefaultInstance())));
+            .orElseThrow(() ->
+                absence(route.getSequence(), found.orElse(ObjectRecord.getDefaultInstance())));
     if (isFrozen(record)) {
       throw Forwarding.to(record.getDeparture().getDestination());
     }

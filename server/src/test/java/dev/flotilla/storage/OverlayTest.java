@@ -1,0 +1,96 @@
+package dev.flotilla.storage;
+
+import static dev.flotilla.storage.Space.STATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class OverlayTest {
+  private static final byte[] KEY = {1};
+  private static final byte[] VALUE = {2};
+
+  private final Overlay overlay = new Overlay(new EmptyTables());
+
+  @Test
+  void aLayerIsEmptiedOnlyOnceItsLastReaderHasGone() {
+    overlay.write(new Batch().put(STATE, KEY, VALUE));
+    assertThat(overlay.get(STATE, KEY)).isEqualTo(VALUE);
+    overlay.scanPrefix(STATE, VALUE).close();
+    View.Scan early = overlay.scanPrefix(STATE, KEY);
+    Store.Snapshot snapshot = overlay.snapshot();
+    Layer layer = overlay.freeze();
+    overlay.drop(layer);
+
+    early.close();
+    early.close();
+    assertThat(snapshot.get(STATE, KEY)).isEqualTo(VALUE);
+    try (View.Scan late = snapshot.scanPrefix(STATE, KEY)) {
+      snapshot.close();
+      snapshot.close();
+      assertThat(late.next()).isTrue();
+      assertThat(late.value()).isEqualTo(VALUE);
+    }
+    assertThat(layer.tryHold()).isFalse();
+  }
+
+  @Test
+  void valuesOfEverySizeComeBackWhole() {
+    for (int bytes = 0; bytes < 4 << 20; bytes = 2 * bytes + 1) {
+      byte[] value = new byte[bytes];
+      new Random(bytes).nextBytes(value);
+      overlay.write(new Batch().put(STATE, Ints.toByteArray(bytes), value).put(STATE, KEY, VALUE));
+
+      assertThat(overlay.get(STATE, Ints.toByteArray(bytes))).isEqualTo(value);
+      assertThat(overlay.get(STATE, KEY)).isEqualTo(VALUE);
+    }
+  }
+
+  private static final class EmptyTables implements Tables, Store.Snapshot, View.Scan {
+    @Override
+    public void write(Iterable<Batch.Change> changes) {}
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public Store.Snapshot snapshot() {
+      return this;
+    }
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+      return null;
+    }
+
+    @Override
+    public Scan scan(Space space, byte[] from, byte[] until) {
+      return this;
+    }
+
+    @Override
+    public boolean next() {
+      return false;
+    }
+
+    @Override
+    public boolean seek(byte[] key) {
+      return false;
+    }
+
+    @Override
+    public byte[] key() {
+      throw new IllegalStateException();
+    }
+
+    @Override
+    public byte[] value() {
+      throw new IllegalStateException();
+    }
+
+    @Override
+    public void close() {}
+  }
+}
