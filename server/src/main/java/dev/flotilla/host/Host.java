@@ -136,7 +136,7 @@ public final class Host {
             services,
             new Reducer(context, sessions, sqlWorkers, awake::newContentId),
             number -> shard(number, LedgerShard.class));
-    this.jobRunner = new JobRunner(context, gates, services.quarantine());
+    this.jobRunner = new JobRunner(context, gates, services.quarantine(), sqlWorkers.cores());
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }

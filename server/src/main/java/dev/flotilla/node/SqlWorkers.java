@@ -97,6 +97,11 @@ final class SqlWorkers implements TurnRunners {
   }
 
   @Override
+  public int cores() {
+    return CORES;
+  }
+
+  @Override
   public Executor of(Tenant tenant) {
     return task -> add(new Queued(task, tenant, loop.nanoTime()));
   }

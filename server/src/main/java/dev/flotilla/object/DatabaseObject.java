@@ -1,6 +1,8 @@
 package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.protocol.JobVisit;
+
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.QueryCall;
@@ -143,6 +145,7 @@ public final class DatabaseObject {
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
   public void query(QueryCall call) {
     database.used = true;
+    database.pages.keepOutOfCache(call.job != null && call.job.keepsOutOfCache());
     Failure refusal = database.stopped;
     if (refusal == null) {
       Stream open = call.baton.isEmpty() ? null : streams.find(call.baton);
@@ -175,6 +178,12 @@ public final class DatabaseObject {
 
   public boolean hasNothingInLog() {
     return database.pages.head().number == database.pages.stored().number;
+  }
+
+  /** Whether a job's commit can still come. A stopped object no longer knows whose it has logged. */
+  public boolean mayYetCommitJob(long job) {
+    return database.stopped != null
+        || requests.list().stream().anyMatch(it -> JobVisit.isOf(it.job, job));
   }
 
   /** Whether no request is under way, and no transaction is open. */

@@ -108,7 +108,7 @@ final class Engine {
 
   /** Gives a request its next turn. */
   void run(Request request) {
-    if (request.isRestartable() && !request.started && mayBeBrief(request.requests, pages)) {
+    if (request.job == null && request.isRestartable() && !request.started && mayBeBrief(request.requests, pages)) {
       runOnLoop(request);
     } else {
       runOnWorker(request);
@@ -273,6 +273,9 @@ final class Engine {
       request.moveTo(new Ready());
     }
     onTurnEnded(request, progress, bug);
+    if (request.job != null) {
+      request.job.afterTurn().run();
+    }
     if (!wereDue) {
       runGrantees();
     }

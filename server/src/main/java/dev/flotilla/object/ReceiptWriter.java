@@ -27,6 +27,9 @@ final class ReceiptWriter {
   /** The log entry. {@code withAnswer} is for the last commit of a request that has finished. */
   static ByteString attach(
       CommitEntry commit, Request request, List<WriteKey> keys, boolean withAnswer) {
+    if (request.job != null) {
+      return commit.isTenants() ? commit.asMigration(request.job.job()).command() : commit.command();
+    }
     boolean isStored =
         !request.call.idempotencyKey.isEmpty() || request.turn != null || !keys.isEmpty();
     return commit.commandWith(encode(request, keys, withAnswer), isStored);

@@ -134,6 +134,7 @@ final class Replies {
    */
   private void confirm(Request request) {
     if (request.committedInLastTurn()
+        || request.job != null
         || database.shard.leadsAlone()
         || database.shard.isConfirmedBy(request.call)) {
       answer(request);

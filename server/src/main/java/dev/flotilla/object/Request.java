@@ -1,5 +1,7 @@
 package dev.flotilla.object;
 
+import dev.flotilla.protocol.JobVisit;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -67,7 +69,7 @@ final class Request {
   final long deadlineNanos;
   final Grant grant;
   private final @Nullable WriteKey writeKey;
-  private final boolean dryRun;
+  final @Nullable JobVisit job;
 
   /** The call's, until a worker needs them: a request can end while its worker still runs. */
   Buffer requests;
@@ -143,7 +145,7 @@ final class Request {
     this.connection = connection;
     this.deadlineNanos = deadlineNanos;
     this.grant = call.grant;
-    this.dryRun = call.dryRun;
+    this.job = call.job;
     this.requests = call.requests;
     this.writeKey =
         call.idempotencyKey.isEmpty()
@@ -218,7 +220,7 @@ final class Request {
         session.unpack(carried);
       }
       connection.writeKey = writeKey;
-      connection.dryRun = dryRun;
+      connection.job = job;
       session.start(requests, connection.answer.clear(), grant, deadlineNanos);
       if (dropped != null) {
         session.interrupt();

@@ -2,6 +2,8 @@ package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.protocol.JobVisit;
+
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -45,8 +47,8 @@ final class SessionView implements Backing {
   /** The running request's, until a commit has it. */
   @Nullable WriteKey writeKey;
 
-  /** Whether the running request's commits are made, so that they meet each check, and dropped. */
-  boolean dryRun;
+  /** The running request's. */
+  @Nullable JobVisit job;
 
   private final Executor background;
   private final PageLoader loader = new PageLoader();
@@ -248,7 +250,7 @@ final class SessionView implements Backing {
                 nextCommitGrows,
                 isUpkeep ? List.of() : keysOfCommit())
             .build(written, pageCount, rowsWritten, schema, database.nextTime());
-    if (dryRun && !isUpkeep) {
+    if (JobVisit.does(job, JobVisit.Commit.DROPPED) && !isUpkeep) {
       discard(List.of(commit));
       throw SqlFailure.Code.DRY_RUN.because("the transaction would have been committed");
     }
@@ -267,6 +269,11 @@ final class SessionView implements Backing {
   @Override
   public void afterCommit(TableChanges tables) {
     latest.tables = tables;
+  }
+
+  @Override
+  public boolean keepsEmptyCommits() {
+    return JobVisit.does(job, JobVisit.Commit.MARKED);
   }
 
   private List<WriteKey> keysOfCommit() {

@@ -34,6 +34,11 @@ public interface TurnRunners {
   /** Runs a tenant's tasks, which may wait while it has its share of the threads. */
   Executor of(Tenant tenant);
 
+  /** How many tasks can run at the same moment. */
+  default int cores() {
+    return 1;
+  }
+
   /** The reports of progress that a turn on the loop may make, however little time they take. */
   default int stepsOnLoop() {
     return 1_000;

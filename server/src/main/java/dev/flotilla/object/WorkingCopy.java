@@ -27,6 +27,7 @@ final class WorkingCopy {
   private final PageCache cache;
 
   private volatile long cacheOwner;
+  private volatile boolean isUncached;
   private volatile Version head;
   private volatile Version stored;
 
@@ -59,6 +60,13 @@ final class WorkingCopy {
     return version.number == number ? version.tables : TableChanges.UNKNOWN;
   }
 
+  /** Says whether the pages that are read or committed from now on are to pass the caches by. */
+  void keepOutOfCache(boolean uncached) {
+    if (isUncached != uncached) {
+      isUncached = uncached;
+    }
+  }
+
   long newContentId() {
     return cache.newName();
   }
@@ -77,7 +85,7 @@ final class WorkingCopy {
   synchronized void markStored(Version next) {
     Version.Changes changes = requireNonNull(next.changes);
     checkState(changes.previous() == stored, "commits are stored out of order");
-    if (changes.count() > MAX_CACHED_CHANGES || changes.spill() != null) {
+    if (isUncached || changes.count() > MAX_CACHED_CHANGES || changes.spill() != null) {
       cacheOwner = cache.newName();
     } else {
       for (int i = 0; i < changes.count(); i++) {
@@ -127,9 +135,9 @@ final class WorkingCopy {
     Version newest = stored;
     boolean isBehind = newest.number < version.number;
     int end = Math.min(first + wanted, Math.min(version.pageCount, newest.pageCount) + 1);
-    Page[] pages = reader.read(first, Math.max(1, end - first), newest.number);
-    cache.onLoaded();
-    offer(newest, first, pages);
+    int count = Math.max(1, end - first);
+    Page[] pages =
+        isUncached ? reader.stream(first, count, newest.number) : loadIntoCache(newest, first, count);
     if (isBehind) {
       // A commit that is not stored yet may have changed the others.
       return new Page[] {pages[0]};
@@ -139,6 +147,13 @@ final class WorkingCopy {
         return reader.read(first, pages.length, version.number);
       }
     }
+    return pages;
+  }
+
+  private Page[] loadIntoCache(Version newest, int first, int count) {
+    Page[] pages = reader.read(first, count, newest.number);
+    cache.onLoaded();
+    offer(newest, first, pages);
     return pages;
   }
 

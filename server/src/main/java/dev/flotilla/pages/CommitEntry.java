@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * 60  u32  those of them in use
  * 64  u32  where the receipt starts
  * 68  for each page: u32 number, u16 length and FIRST, its record (PageCodec)
- *     the receipt, if any, which is the caller's; or in a restore, an i64 for each job
+ *     the receipt, if any, which is the caller's; or in a restore or a migration, an i64 for each job
  * </pre>
  */
 public final class CommitEntry {
@@ -58,6 +58,9 @@ public final class CommitEntry {
 
   /** It replaces the whole content, and ends with the jobs that the new one has had. */
   private static final int RESTORE = 8;
+
+  /** A job has made it, and it ends with that job. */
+  private static final int MIGRATION = 16;
 
   /** In a page's length: the layer may have no earlier record of this page. */
   static final int FIRST = 1 << 15;
@@ -90,8 +93,17 @@ public final class CommitEntry {
 
   /** This last part, as that of a restore whose content has had these jobs. */
   public CommitEntry asRestoreOf(List<Long> jobs) {
+    return withJobs(RESTORE, jobs);
+  }
+
+  /** This last part, as that of a job's commit. */
+  public CommitEntry asMigration(long job) {
+    return withJobs(MIGRATION, List.of(job));
+  }
+
+  private CommitEntry withJobs(int flag, List<Long> jobs) {
     ByteBuffer whole = ByteBuffer.allocate(size() + jobs.size() * Long.BYTES).order(LITTLE_ENDIAN);
-    whole.put(bytes.slice(0, size())).put(FLAGS, (byte) (bytes.get(FLAGS) | RESTORE));
+    whole.put(bytes.slice(0, size())).put(FLAGS, (byte) (bytes.get(FLAGS) | flag));
     jobs.forEach(whole::putLong);
     return new CommitEntry(unsafeWrap(whole.array()));
   }
@@ -100,8 +112,12 @@ public final class CommitEntry {
     return has(RESTORE);
   }
 
-  /** See {@link #asRestoreOf}. */
-  public List<Long> restoredJobs() {
+  public boolean isMigration() {
+    return has(MIGRATION);
+  }
+
+  /** Those of a restore or a migration. */
+  public List<Long> jobs() {
     return IntStream.iterate(size(), at -> at < command.size(), at -> at + Long.BYTES)
         .mapToObj(bytes::getLong)
         .toList();
@@ -125,7 +141,7 @@ public final class CommitEntry {
   }
 
   public ByteString receipt() {
-    return isRestore() ? ByteString.EMPTY : command.substring(size());
+    return has(RESTORE | MIGRATION) ? ByteString.EMPTY : command.substring(size());
   }
 
   public boolean isKeyed() {

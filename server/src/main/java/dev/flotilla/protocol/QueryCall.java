@@ -1,6 +1,8 @@
 package dev.flotilla.protocol;
 
 import dev.flotilla.limits.Tenant;
+import org.jspecify.annotations.Nullable;
+
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Route;
@@ -62,8 +64,8 @@ public abstract class QueryCall {
   public boolean endsWithEdge;
   public Testimony testimony = Testimony.getDefaultInstance();
 
-  /** A commit that has met every check fails with {@code DRY_RUN}. Only jobs set this. */
-  public boolean dryRun;
+  /** Set if a job on this host has sent it. */
+  public @Nullable JobVisit job;
 
   /**
    * Takes an encoded {@code Answer}. The host reuses the buffer once this returns, so whoever needs

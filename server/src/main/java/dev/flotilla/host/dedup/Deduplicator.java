@@ -63,11 +63,9 @@ public final class Deduplicator {
     }
   }
 
-  /** A restore may have brought a migration's mark while its request waited, and no receipt. */
+  /** A restore may have brought a migration's mark while its request waited. */
   public void checkNotMigrated(QueryCall call) {
-    if (JobKeys.isOfCommit(call.idempotencyKey)
-        && JobMarks.has(
-            leader.state().records.require(call.route), JobKeys.idInCommit(call.idempotencyKey))) {
+    if (call.job != null && JobMarks.has(leader.state().records.require(call.route), call.job.job())) {
       throw Code.CONFLICT.because("the database has had this job");
     }
   }

@@ -37,7 +37,9 @@ import java.util.function.Function;
  * targets again, and a database that has had the job says so.
  */
 final class JobDriver {
-  private static final int LOT = 64;
+  // A lot has twice the targets that its shard reached of the last one, within these bounds.
+  private static final int SMALLEST_LOT = 16;
+  private static final int LARGEST_LOT = 256;
 
   /** Before a target or a shard that could not be reached is tried again. */
   private static final Duration PAUSE = Duration.ofMillis(200);
@@ -48,6 +50,7 @@ final class JobDriver {
   private static final class Lane {
     final Deque<JobTarget> started = new ArrayDeque<>();
     final Deque<JobTarget> waiting = new ArrayDeque<>();
+    int lotSize = SMALLEST_LOT;
     boolean isBusy;
   }
 
@@ -126,9 +129,9 @@ final class JobDriver {
       if (lane.isBusy) {
         continue;
       }
-      List<JobTarget> lot = take(lane.started, LOT);
+      List<JobTarget> lot = take(lane.started, lane.lotSize);
       List<JobTarget> fresh =
-          take(lane.waiting, Math.min(LOT - lot.size(), JobRules.room(job) - starting));
+          take(lane.waiting, Math.min(lane.lotSize - lot.size(), JobRules.room(job) - starting));
       lot.addAll(fresh);
       if (!lot.isEmpty()) {
         lane.isBusy = true;
@@ -193,6 +196,8 @@ final class JobDriver {
             : append(known, JobCommand.newBuilder()::setSettle),
         _ -> {
           outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
+          long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
+          lane.lotSize = Math.clamp(2 * reached, SMALLEST_LOT, LARGEST_LOT);
           lane.isBusy = false;
           dispatch();
         });

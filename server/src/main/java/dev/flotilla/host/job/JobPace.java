@@ -1,66 +1,93 @@
 package dev.flotilla.host.job;
 
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.function.LongSupplier;
+import dev.flotilla.runtime.Loop;
+import java.util.Map;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.flotilla.runtime.Loop;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /**
- * How many databases an account's jobs may have running on this host. The more queries the host
- * gets, the fewer. Use it on the loop only.
+ * How many of an account's databases may be running a job's SQL on this host. The more queries the
+ * host gets, the fewer, down to one that rests between two databases. A database that only waits
+ * for its commit to be stored needs no place. Use it on the loop only.
  */
 final class JobPace {
-  /** On an idle host. So many keep a core busy while their commits are being stored. */
-  private static final int MOST = 16;
+  /** On an idle host. With so many, a worker finds its next database without the loop's help. */
+  private static final int PLACES_OF_CORE = 4;
 
-  /** At this rate of queries half as many run, at twice the rate a third, and so on down to one. */
-  private static final long HALVING_PER_SECOND = 100;
+  /** At this rate of queries there are half as many places, at twice the rate a third, and so on. */
+  private static final double HALVING_PER_SECOND = 50;
 
   private static final long SAMPLE_MILLIS = 50;
 
+  /** So that the lots which wait behind a slow script have their turns in time. */
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Loop loop;
+  private final int cores;
   private final LongSupplier queries;
   private final Multiset<Long> running = HashMultiset.create();
-  private final Map<Long, Deque<CompletableFuture<Void>>> waiting = new HashMap<>();
+  private final Map<Long, Deque<Consumer<Place>>> waiting = new HashMap<>();
 
   private long sampledNanos;
   private long sampledQueries;
-  private long places = 1;
+
+  /** Below one, it is the share of the time for which the only place is in use. */
+  private double places = 1;
 
   /** {@code queries} counts those that clients have sent to this host. */
-  JobPace(Loop loop, LongSupplier queries) {
+  JobPace(Loop loop, int cores, LongSupplier queries) {
     this.loop = loop;
+    this.cores = cores;
     this.queries = queries;
     this.sampledNanos = loop.nanoTime();
   }
 
-  /** Completes once the caller has a place, which it must {@link #leave}. */
-  CompletableFuture<Void> enter(long account) {
-    CompletableFuture<Void> turn = new CompletableFuture<>();
-    waiting.computeIfAbsent(account, _ -> new ArrayDeque<>()).addLast(turn);
-    admit(account);
-    return turn;
+  /** The right to run one database's script. */
+  final class Place {
+    private final long account;
+    private final long takenNanos = loop.nanoTime();
+    private boolean isLeft;
+
+    private Place(long account) {
+      this.account = account;
+    }
+
+    /** Only the first call counts. */
+    void leave() {
+      if (!isLeft) {
+        isLeft = true;
+        long restNanos = (long) ((loop.nanoTime() - takenNanos) * (1 / places - 1));
+        // Even with no rest, a timer waits until the sockets have been read.
+        loop.schedule(Duration.ofNanos(Math.clamp(restNanos, 0, LONGEST_REST_NANOS)), this::passOn);
+      }
+    }
+
+    private void passOn() {
+      running.remove(account);
+      admit(account);
+    }
   }
 
-  void leave(long account) {
-    running.remove(account);
+  /** Gives {@code user} a place, now or in its turn. */
+  void enter(long account, Consumer<Place> user) {
+    waiting.computeIfAbsent(account, _ -> new ArrayDeque<>()).addLast(user);
     admit(account);
   }
 
   private void admit(long account) {
     sample();
-    Deque<CompletableFuture<Void>> line = waiting.get(account);
+    Deque<Consumer<Place>> line = waiting.get(account);
     while (line != null && !line.isEmpty() && running.count(account) < places) {
       running.add(account);
-      CompletableFuture<Void> turn = line.removeFirst();
-      // Unlike a task, a timer waits until the sockets have been read.
-      loop.schedule(Duration.ZERO, () -> turn.complete(null));
+      Consumer<Place> user = line.removeFirst();
+      loop.execute(() -> user.accept(new Place(account)));
     }
     if (line != null && line.isEmpty()) {
       waiting.remove(account);
@@ -70,8 +97,8 @@ final class JobPace {
   private void sample() {
     long millis = Duration.ofNanos(loop.nanoTime() - sampledNanos).toMillis();
     if (millis >= SAMPLE_MILLIS) {
-      long perSecond = (queries.getAsLong() - sampledQueries) * 1_000 / millis;
-      places = Math.max(1, MOST * HALVING_PER_SECOND / (HALVING_PER_SECOND + perSecond));
+      double perSecond = (queries.getAsLong() - sampledQueries) * 1_000.0 / millis;
+      places = cores * PLACES_OF_CORE * HALVING_PER_SECOND / (HALVING_PER_SECOND + perSecond);
       sampledNanos = loop.nanoTime();
       sampledQueries = queries.getAsLong();
     }

@@ -31,7 +31,7 @@ import java.util.Map;
  * has succeeded, and the stream's close rolls back whatever has not been committed.
  */
 final class JobPipeline {
-  private static final int MAX_ROW_BYTES = 256 << 10;
+  static final int MAX_ROW_BYTES = 256 << 10;
   private static final int MAX_MESSAGE_CHARS = 500;
 
   private static final String BROKEN_KEY =

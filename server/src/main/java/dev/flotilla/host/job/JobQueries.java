@@ -1,5 +1,7 @@
 package dev.flotilla.host.job;
 
+import dev.flotilla.protocol.JobVisit;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
@@ -38,7 +40,7 @@ final class JobQueries implements EdgeInquiries.Edge {
   }
 
   /** Gives the encoded answer. */
-  CompletableFuture<Buffer> send(RunJob job, Route route, Buffer requests) {
+  CompletableFuture<Buffer> send(RunJob job, Route route, Buffer requests, JobVisit visit) {
     CompletableFuture<Buffer> result = new CompletableFuture<>();
     QueryCall call =
         new QueryCall() {
@@ -60,13 +62,10 @@ final class JobQueries implements EdgeInquiries.Edge {
             .setReadOnly(job.getTerms().getReadOnly())
             .build();
     call.requests = requests;
-    call.dryRun = job.getTerms().getDryRun();
+    call.job = visit;
     call.edge = edge;
     call.edgeNode = context.name();
     call.attempt = ++sent;
-    if (JobRules.isMigration(job.getTerms())) {
-      call.idempotencyKey = JobKeys.ofCommit(job.getRef().getId());
-    }
     gates.handle(call);
     return result;
   }

@@ -141,12 +141,11 @@ public final class Receipts {
     batch.put(STATE, key(today(), sequence, receipt.getKey()), receipt.toByteArray());
   }
 
-  /** Gives the idempotency key of the request that committed, which may be empty. */
-  String keep(long account, CommitEntry commit, Batch batch) {
+  void keep(long account, CommitEntry commit, Batch batch) {
     Receipt receipt = of(commit);
     if (commit.isOfFormat1()) {
       keep(commit.layer(), receipt, batch);
-      return receipt.getKey();
+      return;
     }
     List<Receipt> keyed = new ArrayList<>(1);
     if (!receipt.getKey().isEmpty()) {
@@ -166,7 +165,6 @@ public final class Receipts {
     if (!receipt.getStream().isEmpty()) {
       keepTurn(account, commit.layer(), receipt, batch);
     }
-    return receipt.getKey();
   }
 
   void keep(LateAnswer late, Batch batch) {

@@ -265,12 +265,11 @@ public final class ShardState {
     }
     receipts.noteAttempt(commit.receipt());
     if (commit.isKeyed()) {
-      String key = receipts.keep(object.account, commit, batch);
-      if (JobKeys.isOfCommit(key)) {
-        records.update(JobMarks.add(object.toRecord(), JobKeys.idInCommit(key)), batch);
-      }
+      receipts.keep(object.account, commit, batch);
+    } else if (commit.isMigration()) {
+      records.update(JobMarks.add(object.toRecord(), commit.jobs().getFirst()), batch);
     } else if (commit.isRestore()) {
-      records.update(JobMarks.replace(object.toRecord(), commit.restoredJobs()), batch);
+      records.update(JobMarks.replace(object.toRecord(), commit.jobs()), batch);
     }
     listener.onCommit(object.account, commit);
   }

@@ -89,6 +89,11 @@ public interface Backing extends DiskUser {
   /** Says which tables the last commit has changed. */
   default void afterCommit(TableChanges tables) {}
 
+  /** Whether a {@code COMMIT} that has the write lock counts even if it changes nothing. */
+  default boolean keepsEmptyCommits() {
+    return false;
+  }
+
   /** What the pipeline's writes are to be noted under. See {@code Session.writeKeys}. */
   default @Nullable WriteKey writeKey() {
     return null;

@@ -1,5 +1,7 @@
 package dev.flotilla.sql.connection;
 
+import dev.flotilla.edge.query.Access;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
@@ -55,6 +57,9 @@ final class DatabaseFile implements VfsFile {
   private int pageCount;
   private boolean sealed;
   private boolean keepsWriterMark;
+
+  /** SQLite tells of no commit that has no pages, so the locks are kept until it is known. */
+  private boolean commitsIfEmpty;
 
   /** What SQLite believes that it holds. The two flags are what the Backing has granted. */
   private Access access = Access.NONE;
@@ -135,7 +140,7 @@ final class DatabaseFile implements VfsFile {
   @Override
   public void unlock(Access kept) {
     access = Comparators.min(access, kept);
-    if (!sealed) {
+    if (!sealed && !commitsIfEmpty) {
       releaseUnwantedLocks();
     }
   }
@@ -271,6 +276,20 @@ final class DatabaseFile implements VfsFile {
     return backing.pageCount() == 0 || !Header.sameSettings(backing.header(), header());
   }
 
+  /** Call it before the tenant's {@code COMMIT} runs. */
+  void onCommitting() {
+    commitsIfEmpty = writing && backing.keepsEmptyCommits();
+  }
+
+  /** Call it once any statement has succeeded. */
+  void onFinished() {
+    if (commitsIfEmpty && !sealed) {
+      sealed = true;
+      changesSchema = false;
+      backing.beforeCommit(/* grows= */ false);
+    }
+  }
+
   /** Call it before the whole transaction is rolled back, which no limit may then stop. */
   void onRollingBack() {
     rollingBack = writing;
@@ -297,6 +316,7 @@ final class DatabaseFile implements VfsFile {
         publish(rowsWritten, tables);
       }
     } finally {
+      commitsIfEmpty = false;
       releaseUnwantedLocks();
     }
   }
@@ -310,7 +330,12 @@ final class DatabaseFile implements VfsFile {
     boolean wasSuspect = cacheIsSuspect;
     cacheIsSuspect |= !staged.isEmpty();
     strayed |= changesSchema;
-    if (rowsWritten > 0 || changesContent()) {
+    boolean isEmpty = rowsWritten <= 0 && !changesContent();
+    if (isEmpty) {
+      staged.clear();
+      pageCount = backing.pageCount();
+    }
+    if (!isEmpty || commitsIfEmpty) {
       RedefinedTables redefined =
           changesSchema && changesSettings() ? new RedefinedTables(backing) : null;
       backing.commit(staged, pageCount, rowsWritten, changesSchema);
@@ -319,7 +344,7 @@ final class DatabaseFile implements VfsFile {
         seenSchema = backing.schema();
       }
       cachedContent = backing.contentId();
-      cacheIsSuspect = wasSuspect;
+      cacheIsSuspect = wasSuspect || isEmpty;
     }
     staged.clear();
     pageCount = backing.pageCount();
@@ -462,6 +487,7 @@ final class DatabaseFile implements VfsFile {
   @Override
   public void close() {
     sealed = false;
+    commitsIfEmpty = false;
     unlock(Access.NONE);
   }
 }

@@ -501,6 +501,9 @@ public final class Runner {
       } else {
         sandbox.enforce(execution);
       }
+      if (prepared.kind() == Kind.COMMIT && !terms.isUpkeep()) {
+        file.onCommitting();
+      }
       finished = execution.advance(terms);
     } catch (SqliteException e) {
       if (e.getCause() != null) {
@@ -518,6 +521,7 @@ public final class Runner {
       sandbox.relax();
     }
     if (finished) {
+      file.onFinished();
       keepEffect(/* mayHaveUncountedRows= */ false);
       tally.follow(prepared.traits());
       endStatement(/* succeeded= */ true);

@@ -263,12 +263,32 @@ class JobsTest {
   }
 
   @Test
+  void dataHasHadAJobEvenIfThatChangedNothing() {
+    boot(1);
+    sql(0, "DELETE FROM t");
+    JobRecord job = failOn(1);
+    sql(0, "INSERT INTO t VALUES (1)");
+    world.await(restore(1, name(0), Optional.empty()));
+    assertCounts(await(call(JobCalls.RETRY, job.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(1L);
+
+    databases.add(
+        world.await(NewDatabases.create(edge(), account, NewDatabases.empty(name(DATABASES)))));
+    assertCounts(run("SELECT 1", PLAIN), JobStatus.FINISHED, DATABASES + 1, 0, 0);
+    assertThat(number(sql(DATABASES, "PRAGMA page_count"))).isZero();
+    sql(DATABASES, "CREATE TABLE t AS SELECT 7 AS n");
+    assertThat(number(sql(DATABASES, "SELECT n FROM t"))).isEqualTo(7);
+  }
+
+  @Test
   void aRetryThatWaitsForARestoreSeesWhatThatBrought() {
     boot(1);
     for (int round = 1; round <= 15; round++) {
+      // The more a restore has to write, the longer requests wait for it.
+      sql(0, "CREATE TABLE ballast%s AS SELECT zeroblob(300000)".formatted(round));
       JobRecord job = failOn(1);
       CompletableFuture<?> restored = restore(1, name(0), Optional.empty());
-      world.runFor(Duration.ofNanos((round - 1) * 300_000L));
+      world.runFor(ofMillis(2L * round));
       await(call(JobCalls.RETRY, job.getRef()));
       world.await(restored);
       assertThat(number(sql(1, "SELECT n FROM t"))).isEqualTo(round);

@@ -1,0 +1,199 @@
+package dev.flotilla.host.job;
+
+import java.util.ArrayList;
+import dev.flotilla.runtime.Failure.Code;
+import java.util.concurrent.CompletableFuture;
+import dev.flotilla.object.DatabaseObject;
+import java.time.Duration;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.shard.Forwarding;
+import java.util.function.Function;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.protocol.JobVisit;
+import dev.flotilla.host.query.Leadership;
+import java.util.List;
+import dev.flotilla.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import dev.flotilla.host.disk.Quarantine;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.job.RunJob;
+import dev.flotilla.wire.job.TargetState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/** Some of a job's targets on one shard, which its leader visits in order. It belongs to the loop. */
+final class Lot {
+  /** No database is started later than this, so that a cancel or a stop soon takes effect. */
+  private static final long STARTING_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A lot that has waited so long for a place starts none, as its answer might come too late. */
+  private static final long WAITING_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Loop loop;
+  private final Quarantine quarantine;
+  private final JobQueries queries;
+  private final JobPace pace;
+  private final Leadership leader;
+  private final RunJob job;
+  private final JobPipeline pipeline;
+  private final List<CompletableFuture<JobTarget>> outcomes = new ArrayList<>();
+  private final CompletableFuture<Void> allVisited = new CompletableFuture<>();
+  private final long arrivedNanos;
+  private @Nullable Long firstNanos;
+  private long failures;
+  private long rowBytes;
+
+  Lot(
+      Loop loop,
+      Quarantine quarantine,
+      JobQueries queries,
+      JobPace pace,
+      Leadership leader,
+      RunJob job) {
+    this.loop = loop;
+    this.quarantine = quarantine;
+    this.queries = queries;
+    this.pace = pace;
+    this.leader = leader;
+    this.job = job;
+    this.pipeline = new JobPipeline(job.getTerms(), job.getScript());
+    this.arrivedNanos = loop.nanoTime();
+  }
+
+  /** Gives each target in its new state. */
+  CompletableFuture<List<JobTarget>> run() {
+    goOn();
+    return allVisited
+        .thenCompose(_ -> Futures.all(outcomes))
+        .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList());
+  }
+
+  private void goOn() {
+    if (outcomes.size() == job.getTargetsCount()) {
+      allVisited.complete(null);
+    } else {
+      pace.enter(job.getRef().getAccount(), this::onPlace);
+    }
+  }
+
+  private void onPlace(JobPace.Place place) {
+    if (mayStart()) {
+      var _ = visitNext(target -> start(target, place)).whenComplete((_, _) -> place.leave());
+    } else {
+      while (outcomes.size() < job.getTargetsCount()) {
+        var _ = visitNext(target -> completedFuture(inState(target, TargetState.WAITING)));
+      }
+      place.leave();
+    }
+    goOn();
+  }
+
+  private boolean mayStart() {
+    if (firstNanos == null) {
+      firstNanos = loop.nanoTime();
+    }
+    return failures < job.getFailuresToStop()
+        && firstNanos - arrivedNanos < WAITING_NANOS
+        && rowBytes < JobPipeline.MAX_ROW_BYTES
+        && loop.nanoTime() - firstNanos < STARTING_NANOS;
+  }
+
+  private CompletableFuture<JobTarget> visitNext(
+      Function<JobTarget, CompletableFuture<JobTarget>> unlessApplied) {
+    JobTarget target = job.getTargets(outcomes.size());
+    outcomes.add(
+        completedFuture(target)
+            .thenCompose(_ ->
+                isApplied(target.getRoute())
+                    ? completedFuture(inState(target, TargetState.DONE))
+                    : unlessApplied.apply(target))
+            .exceptionally(thrown -> unreached(target, Failure.of(thrown)))
+            .thenApply(this::count));
+    return outcomes.getLast();
+  }
+
+  /** All of a lot's outcomes must fit into one log entry. */
+  private JobTarget count(JobTarget outcome) {
+    failures += outcome.getState() == TargetState.FAILED ? 1 : 0;
+    rowBytes += outcome.getRows().size();
+    // Only a read has rows, and it can run again.
+    return rowBytes > JobPipeline.MAX_ROW_BYTES && !outcome.getRows().isEmpty()
+        ? outcome.toBuilder().clearRows().setState(TargetState.WAITING).build()
+        : outcome;
+  }
+
+  private CompletableFuture<JobTarget> start(JobTarget target, JobPace.Place place) {
+    try {
+      quarantine.check(target.getRoute().getId());
+    } catch (Failure refusal) {
+      return completedFuture(failed(target, refusal));
+    }
+    long sequence = target.getRoute().getSequence();
+    boolean wasAsleep = leader.awake(sequence).isEmpty();
+    JobVisit.Commit commit =
+        JobRules.isMigration(job.getTerms()) ? JobVisit.Commit.MARKED : JobVisit.Commit.DROPPED;
+    JobVisit visit = new JobVisit(job.getRef().getId(), commit, wasAsleep, place::leave);
+    return queries
+        .send(job, target.getRoute(), pipeline.requests(), visit)
+        .handleAsync(
+            (answer, thrown) -> {
+              if (wasAsleep) {
+                // It would otherwise take the place of a database that clients use.
+                leader.awake(sequence).ifPresent(DatabaseObject::sleepIfIdle);
+              }
+              return thrown == null
+                  ? pipeline.outcome(target, answer)
+                  : refused(target, Failure.of(thrown));
+            },
+            loop);
+  }
+
+  /** Whether the database has had the job. It throws if this shard cannot tell now. */
+  private boolean isApplied(Route route) {
+    leader.checkLeading();
+    if (leader.isBehind(route.getSequence())) {
+      var _ = leader.catchUp();
+      throw Code.UNAVAILABLE.because("the database has not reached its shard");
+    }
+    long id = job.getRef().getId();
+    if (JobMarks.has(leader.state().records.require(route), id)) {
+      return true;
+    }
+    if (leader.awake(route.getSequence()).filter(it -> it.mayYetCommitJob(id)).isPresent()) {
+      throw Code.UNAVAILABLE.because("an earlier commit may still be in the log");
+    }
+    return false;
+  }
+
+  private JobTarget refused(JobTarget target, Failure failure) {
+    if (isApplied(target.getRoute())) {
+      return inState(target, TargetState.DONE);
+    }
+    return switch (failure.code()) {
+      case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL -> failed(target, failure);
+      default -> target;
+    };
+  }
+
+  private static JobTarget unreached(JobTarget target, Failure failure) {
+    if (failure.code() == Code.MOVED) {
+      return target.toBuilder().setRoute(Forwarding.follow(target.getRoute(), failure)).build();
+    }
+    if (failure.code() == Code.NOT_FOUND) {
+      return Forwarding.mayBeElsewhere(failure)
+          ? target.toBuilder().setAskCatalog(true).build()
+          : JobPipeline.deleted(target);
+    }
+    return Forwarding.isLost(failure) ? failed(target, failure) : target;
+  }
+
+  private static JobTarget failed(JobTarget target, Failure failure) {
+    return JobPipeline.failed(target, failure.code().forClients().name(), failure.getMessage());
+  }
+
+  private static JobTarget inState(JobTarget target, TargetState state) {
+    return target.toBuilder().setState(state).build();
+  }
+}

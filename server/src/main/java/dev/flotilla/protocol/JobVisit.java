@@ -1,0 +1,28 @@
+package dev.flotilla.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What sets a job's pipeline apart from a client's. It never runs on the loop, and its answer
+ * comes without proof that this node still leads, which the job gets once for many databases.
+ *
+ * @param keepsOutOfCache no client is using the database, so its pages are not worth keeping
+ * @param afterTurn runs on the loop whenever the pipeline has left its worker
+ */
+public record JobVisit(long job, Commit commit, boolean keepsOutOfCache, Runnable afterTurn) {
+  /** What becomes of the pipeline's commit. */
+  public enum Commit {
+    /** It carries the job's mark in place of a receipt, and is logged even if it is empty. */
+    MARKED,
+    /** It meets every check, and then fails with {@code DRY_RUN}. */
+    DROPPED
+  }
+
+  public static boolean does(@Nullable JobVisit visit, Commit commit) {
+    return visit != null && visit.commit == commit;
+  }
+
+  public static boolean isOf(@Nullable JobVisit visit, long job) {
+    return visit != null && visit.job == job;
+  }
+}
