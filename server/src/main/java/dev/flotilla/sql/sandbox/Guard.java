@@ -31,9 +31,9 @@ public final class Guard {
   private static final ImmutableSet<String> BUILT_IN =
       ImmutableSet.of("dbstat", "fts3tokenize", "vector_top_k", "generate_series", "stats_seq");
 
-  /** What virtual tables ask for themselves, and the one setting that can be put back. */
+  /** What virtual tables and jobs ask for themselves, and the one setting that can be put back. */
   private static final ImmutableSet<String> HARMLESS_PRAGMAS =
-      ImmutableSet.of("data_version", "page_size", "foreign_keys");
+      ImmutableSet.of("data_version", "page_size", "foreign_key_check", "user_version", "foreign_keys");
 
   private static final int MAX_REPORTS = 50_000;
 
