@@ -2,7 +2,7 @@
 
 - **Promise:** a migration applies exactly once
 - **State:** fixed
-- **Test:** `JobsTest.aRetryGoesByWhatTheRestoredDataHasHad`, `aBranchHasHadItsSourcesJobsOnWhicheverShardItIsBorn` and `aRetryThatWaitsForARestoreSeesWhatThatBrought`
+- **Test:** `JobMarksTest.aRetryGoesByWhatTheRestoredDataHasHad`, `aBranchHasHadItsSourcesJobsOnWhicheverShardItIsBorn` and `aRetryThatWaitsForARestoreSeesWhatThatBrought`
 - **Cost:** a mark takes about 13 bytes in place of 8, and a branch copies its source's marks
 
 **Found by** an independent tester. A database failed a job, and was then restored from one that had been migrated. The retry inserted the script's row a second time.
@@ -13,4 +13,6 @@
 
 **Rejected.** Marks in the 20 spare bytes of SQLite's header would travel by themselves. But 32 random ids do not fit, counters are given out again by a restored ledger, and an exported file would carry them into another organization.
 
-The first two tests failed before the fix.
+**A second way.** A script that changed nothing made no commit, and so no mark. After `UPDATE prices SET p = p * 100` on an empty table, the app writes cents, and a retry on a copy of that data multiplies them. A migration now commits even if it is empty (`dataHasHadAJobEvenIfThatChangedNothing`).
+
+The first two tests failed before the fix, and the third fails without the second look.

@@ -5,6 +5,7 @@ import type { Created, Database } from "../support/account.js";
 import type { Status } from "../support/cluster.js";
 import { inConsole, signIn } from "../support/browser.js";
 import { ok } from "../support/http.js";
+import { runJob } from "../support/jobs.js";
 import { eventually, sleep } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
@@ -74,6 +75,33 @@ describe("the console", () => {
       });
       await page.goto(`${cluster.edge(0)}/console#database?organization=${account.slug}&name=app`);
       await page.getByText("Its account is over its storage limit.").waitFor();
+    }));
+
+  it("lists an account's jobs as they come, and their failures as text", () =>
+    inConsole(cluster, async (page) => {
+      const account = await cluster.newAccount();
+      await account.create("sound", "CREATE TABLE t (a)");
+      const broken = await account.create("broken", "CREATE TABLE t (a)");
+      const raise = `SELECT raise(ABORT, '${MARKUP.replaceAll("'", "''")}')`;
+      await broken.column(`CREATE TRIGGER refuse BEFORE INSERT ON t BEGIN ${raise}; END`, 0);
+      await signIn(page, cluster.file.admin_token);
+      await page.getByRole("link", { name: "Jobs" }).click();
+      await page.getByLabel("Account, then Enter").fill(account.slug);
+      await page.keyboard.press("Enter");
+
+      const { id } = await runJob(account, { select: {}, sql: "INSERT INTO t VALUES (1)" });
+      await eventually(async () => {
+        const row = await page.getByRole("row", { name: id }).innerText();
+        assert.match(row, /Migration\s+Done, with failures\s+2\s+1\s+1\s+0\s+INSERT INTO t/);
+      });
+      await page.getByRole("link", { name: id }).click();
+      const failures = page.getByRole("region", { name: "Databases" });
+      await failures.getByRole("link", { name: "broken" }).waitFor();
+      const [name, code = "", ...rest] = await failures.getByRole("cell").allTextContents();
+      assert.deepEqual([name, ...rest], ["broken", MARKUP]);
+      assert.match(code, /^SQLITE_CONSTRAINT/);
+      await page.getByLabel("Outcome").selectOption("skipped");
+      await failures.getByText("None.").waitFor();
     }));
 
   it("goes by keyboard from a search to a database, its branches and its rows, shown as text", () =>

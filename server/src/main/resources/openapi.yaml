@@ -257,6 +257,49 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/organizations/{org}/jobs:
+    get:
+      operationId: listJobsAsOperator
+      summary: List the latest jobs, newest first
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobList" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /admin/v1/organizations/{org}/jobs/{job}/results:
+    get:
+      operationId: listJobResultsAsOperator
+      summary: List what became of each database, in order of name
+      tags: [Operator]
+      security: [{ admin: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/job" }
+        - { name: status, in: query, schema: { type: string, enum: [done, failed, skipped] } }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 50 }
+        - { $ref: "#/components/parameters/cursor" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/JobResults" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/organizations/{org}/databases/{name}:
     get:
       operationId: locateDatabase
@@ -1469,11 +1512,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema:
-                type: object
-                required: [jobs]
-                properties:
-                  jobs: { type: array, items: { $ref: "#/components/schemas/Job" } }
+              schema: { $ref: "#/components/schemas/JobList" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Failure" }
@@ -1517,25 +1556,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema:
-                type: object
-                required: [results, next_cursor]
-                properties:
-                  next_cursor: { type: [string, "null"] }
-                  results:
-                    type: array
-                    items:
-                      type: object
-                      required: [database, status]
-                      properties:
-                        database: { type: string }
-                        status: { type: string, enum: [done, failed, skipped] }
-                        error: { type: string }
-                        code: { type: string }
-                        columns: { type: array, items: { type: string } }
-                        rows:
-                          type: array
-                          items: { type: array, items: { $ref: "#/components/schemas/Value" } }
+              schema: { $ref: "#/components/schemas/JobResults" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -2710,6 +2731,30 @@ components:
         type: { type: string, enum: ["null", integer, float, text, blob] }
         value: { type: [string, number] }
         base64: { type: string }
+    JobList:
+      type: object
+      required: [jobs]
+      properties:
+        jobs: { type: array, items: { $ref: "#/components/schemas/Job" } }
+    JobResults:
+      type: object
+      required: [results, next_cursor]
+      properties:
+        next_cursor: { type: [string, "null"] }
+        results:
+          type: array
+          items:
+            type: object
+            required: [database, status]
+            properties:
+              database: { type: string }
+              status: { type: string, enum: [done, failed, skipped] }
+              error: { type: string }
+              code: { type: string }
+              columns: { type: array, items: { type: string } }
+              rows:
+                type: array
+                items: { type: array, items: { $ref: "#/components/schemas/Value" } }
     JobAnswer:
       type: object
       required: [job]

@@ -8,7 +8,16 @@ import { numbers, pagedTable, type Column } from "./table.js";
 type Account = OrganizationPage["organizations"][number];
 
 export const ACCOUNT_COLUMNS: Record<
-  "account" | "state" | "databases" | "storage" | "limit" | "used" | "writes" | "read" | "audit",
+  | "account"
+  | "state"
+  | "databases"
+  | "storage"
+  | "limit"
+  | "used"
+  | "writes"
+  | "read"
+  | "jobs"
+  | "audit",
   Column<Account>
 > = {
   account: { title: "Account", cell: ({ slug }) => link(slug, "databases", { q: `${slug}/` }) },
@@ -24,6 +33,7 @@ export const ACCOUNT_COLUMNS: Record<
   },
   writes: numbers("Writes", (it) => it.usage?.writes),
   read: numbers("Rows read", (it) => it.usage?.rows_read),
+  jobs: { title: "Jobs", cell: ({ slug }) => link("List", "jobs", { organization: slug }) },
   audit: { title: "Audit", cell: ({ slug }) => link("Calls", "audit", { organization: slug }) },
 };
 

@@ -7,6 +7,7 @@ import { databases } from "./databases.js";
 import { html, patch } from "./dom.js";
 import { counted, time } from "./format.js";
 import { impact } from "./health.js";
+import { job, jobs } from "./jobs.js";
 import { live, poll } from "./live.js";
 import { nodes } from "./nodes.js";
 import { overview } from "./overview.js";
@@ -17,8 +18,8 @@ import { addressWithDoubts, adoptDoubts } from "./writes.js";
 /** Makes a page's content. The signal aborts when the page is left. */
 export type Page = (parameters: URLSearchParams, signal: AbortSignal) => Node[];
 
-const MENU = { overview, nodes, shards, accounts, databases, audit };
-const PAGES = new Map(Object.entries({ ...MENU, database }));
+const MENU = { overview, nodes, shards, accounts, databases, audit, jobs };
+const PAGES = new Map(Object.entries({ ...MENU, database, job }));
 const OTHER_EDGES = 5;
 const THEME = "flotilla-theme";
 

@@ -14,6 +14,7 @@ import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.host.job.JobDesk;
 import dev.flotilla.host.job.JobRunner;
+import dev.flotilla.host.job.OutcomeKeeper;
 import dev.flotilla.host.job.Reducer;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.QueryGates;
@@ -93,6 +94,7 @@ public final class Host {
   private final Readers readers;
   private final JobDesk jobs;
   private final JobRunner jobRunner;
+  private final OutcomeKeeper outcomes;
   private int phase;
 
   public Host(
@@ -136,7 +138,9 @@ public final class Host {
             services,
             new Reducer(context, sessions, sqlWorkers, awake::newContentId),
             number -> shard(number, LedgerShard.class));
-    this.jobRunner = new JobRunner(context, gates, services.quarantine(), sqlWorkers.cores());
+    this.outcomes = new OutcomeKeeper(context, shardClient);
+    this.jobRunner =
+        new JobRunner(context, gates, services.quarantine(), outcomes, sqlWorkers.cores());
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
@@ -226,6 +230,7 @@ public final class Host {
   private void serve(Network network) {
     HostPolls.serve(context, this::summary, replicas::sightings);
     jobs.serve(network);
+    network.serve(JobCalls.KEPT, (_, query) -> outcomes.read(leader(query.getShard()), query));
     network.serve(
         JobCalls.RUN, (_, job) -> jobRunner.run(leader(job.getShard(), job.getEra()), job));
     network.serve(
@@ -422,6 +427,7 @@ public final class Host {
           && data.isServing()
           && data.replica().shard() % LEADER_PHASES == phase) {
         data.leadership().tick();
+        outcomes.tick(data.leadership());
       } else if (shard instanceof LedgerShard ledger && phase == 0) {
         ledger.auditSizes(services.shards());
         jobs.resume(ledger);

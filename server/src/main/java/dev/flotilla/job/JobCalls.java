@@ -7,12 +7,13 @@ import dev.flotilla.wire.job.JobList;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.KeptQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.RunJob;
 
-/** The calls about jobs. The leader of the account's ledger shard serves all but {@link #RUN}. */
+/** The calls about jobs. The leader of the account's ledger shard serves all but the last two. */
 public final class JobCalls {
   public static final Method<NewJob, JobRecord> CREATE =
       new Method<>(800, "job.create", Lane.REQUEST, NewJob.parser(), JobRecord.parser());
@@ -43,6 +44,10 @@ public final class JobCalls {
    */
   public static final Method<RunJob, JobTargets> RUN =
       new Method<>(807, "job.run", Lane.BULK, RunJob.parser(), JobTargets.parser());
+
+  /** To a data shard, for the outcomes that some stubs stand for. See {@link PinnedOutcomes}. */
+  public static final Method<KeptQuery, JobTargets> KEPT =
+      new Method<>(808, "job.kept", Lane.BULK, KeptQuery.parser(), JobTargets.parser());
 
   private JobCalls() {}
 }

@@ -113,7 +113,8 @@ public record JobChanges(StoredJobs jobs) {
       case WAITING -> {}
       case STARTED, UNRECOGNIZED -> throw new IllegalStateException("a target has no outcome");
     }
-    job.setStarted(job.getStarted() - 1).setRowBytes(job.getRowBytes() + outcome.getRows().size());
+    int rowBytes = outcome.getRows().size() + outcome.getKept().getRowBytes();
+    job.setStarted(job.getStarted() - 1).setRowBytes(job.getRowBytes() + rowBytes);
     put(job, outcome.toBuilder(), batch);
   }
 

@@ -45,7 +45,7 @@ public record StoredJobs(View store, int shard) {
     return prefix(kind).int64(ref.getAccount()).int64(ref.getId());
   }
 
-  private Key prefix(char kind) {
+  Key prefix(char kind) {
     return new Key().int32(shard).tag('J').tag(kind);
   }
 
@@ -120,7 +120,7 @@ public record StoredJobs(View store, int shard) {
             return false;
           }
           page.addTargets(target);
-          bytes.addAndGet(target.getSerializedSize());
+          bytes.addAndGet(target.getSerializedSize() + (long) target.getKept().getRowBytes());
           return true;
         });
     return page.build();
@@ -130,7 +130,7 @@ public record StoredJobs(View store, int shard) {
     return target.getState() != TargetState.WAITING && target.getState() != TargetState.STARTED;
   }
 
-  private <T> List<T> all(Key prefix, Parser<T> parser) {
+  <T> List<T> all(Key prefix, Parser<T> parser) {
     List<T> records = new ArrayList<>();
     try (View.Scan scan = store.scanPrefix(STATE, prefix.bytes())) {
       while (scan.next()) {

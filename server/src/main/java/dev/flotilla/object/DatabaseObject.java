@@ -5,6 +5,7 @@ import dev.flotilla.protocol.JobVisit;
 
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -180,7 +181,9 @@ public final class DatabaseObject {
     return database.pages.head().number == database.pages.stored().number;
   }
 
-  /** Whether a job's commit can still come. A stopped object no longer knows whose it has logged. */
+  /**
+   * Whether a job's commit can still come. A stopped object no longer knows whose it has logged.
+   */
   public boolean mayYetCommitJob(long job) {
     return database.stopped != null
         || requests.list().stream().anyMatch(it -> JobVisit.isOf(it.job, job));

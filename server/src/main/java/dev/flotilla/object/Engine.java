@@ -108,7 +108,10 @@ final class Engine {
 
   /** Gives a request its next turn. */
   void run(Request request) {
-    if (request.job == null && request.isRestartable() && !request.started && mayBeBrief(request.requests, pages)) {
+    if (request.job == null
+        && request.isRestartable()
+        && !request.started
+        && mayBeBrief(request.requests, pages)) {
       runOnLoop(request);
     } else {
       runOnWorker(request);

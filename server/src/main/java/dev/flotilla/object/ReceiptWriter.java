@@ -28,7 +28,9 @@ final class ReceiptWriter {
   static ByteString attach(
       CommitEntry commit, Request request, List<WriteKey> keys, boolean withAnswer) {
     if (request.job != null) {
-      return commit.isTenants() ? commit.asMigration(request.job.job()).command() : commit.command();
+      return commit.isTenants()
+          ? commit.asMigration(request.job.job()).command()
+          : commit.command();
     }
     boolean isStored =
         !request.call.idempotencyKey.isEmpty() || request.turn != null || !keys.isEmpty();

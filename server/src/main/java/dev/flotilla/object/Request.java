@@ -1,7 +1,5 @@
 package dev.flotilla.object;
 
-import dev.flotilla.protocol.JobVisit;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +9,7 @@ import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.object.RequestState.OnWorker;
 import dev.flotilla.object.RequestState.Parked;
 import dev.flotilla.object.RequestState.Ready;
+import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;

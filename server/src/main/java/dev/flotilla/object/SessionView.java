@@ -2,11 +2,10 @@ package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.protocol.JobVisit;
-
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
+import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.connection.Backing;

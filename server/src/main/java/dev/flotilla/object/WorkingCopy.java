@@ -137,7 +137,9 @@ final class WorkingCopy {
     int end = Math.min(first + wanted, Math.min(version.pageCount, newest.pageCount) + 1);
     int count = Math.max(1, end - first);
     Page[] pages =
-        isUncached ? reader.stream(first, count, newest.number) : loadIntoCache(newest, first, count);
+        isUncached
+            ? reader.stream(first, count, newest.number)
+            : loadIntoCache(newest, first, count);
     if (isBehind) {
       // A commit that is not stored yet may have changed the others.
       return new Page[] {pages[0]};

@@ -3,8 +3,8 @@ package dev.flotilla.protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What sets a job's pipeline apart from a client's. It never runs on the loop, and its answer
- * comes without proof that this node still leads, which the job gets once for many databases.
+ * What sets a job's pipeline apart from a client's. It never runs on the loop, and its answer comes
+ * without proof that this node still leads, which the job gets once for many databases.
  *
  * @param keepsOutOfCache no client is using the database, so its pages are not worth keeping
  * @param afterTurn runs on the loop whenever the pipeline has left its worker

@@ -1,14 +1,13 @@
 package dev.flotilla.protocol;
 
 import dev.flotilla.limits.Tenant;
-import org.jspecify.annotations.Nullable;
-
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Grant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a pipeline, as a host takes it from its own node's edge or from another's. The

@@ -9,7 +9,6 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
-import dev.flotilla.job.JobKeys;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.Turn;
@@ -65,7 +64,8 @@ public final class Deduplicator {
 
   /** A restore may have brought a migration's mark while its request waited. */
   public void checkNotMigrated(QueryCall call) {
-    if (call.job != null && JobMarks.has(leader.state().records.require(call.route), call.job.job())) {
+    if (call.job != null
+        && JobMarks.has(leader.state().records.require(call.route), call.job.job())) {
       throw Code.CONFLICT.because("the database has had this job");
     }
   }

@@ -7,16 +7,20 @@ import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.Selection;
+import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import java.time.Duration;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a job's targets at a routing replica, which needs no central region. */
@@ -31,11 +35,26 @@ record JobCatalog(RoutingClient routing) {
   /** Gives the selected databases to {@code sink} a page at a time, in order of name. */
   CompletableFuture<Void> select(
       long account, Selection selection, Function<JobTargets, CompletableFuture<Void>> sink) {
-    Walk walk = new Walk(selection);
-    return Futures.whileTrue(
-        () -> walk.from != null,
-        () ->
-            list(account, requireNonNull(walk.from), PAGE).thenApply(walk::take).thenCompose(sink));
+    return unpinnedGroups(account)
+        .thenApply(unpinned -> new Walk(selection, unpinned))
+        .thenCompose(walk ->
+            Futures.whileTrue(
+                () -> walk.from != null,
+                () ->
+                    list(account, requireNonNull(walk.from), PAGE)
+                        .thenApply(walk::take)
+                        .thenCompose(sink)));
+  }
+
+  /** Their ids. A group that is made just after this therefore counts as pinned, which is safe. */
+  private CompletableFuture<Set<String>> unpinnedGroups(long account) {
+    AccountQuery query = AccountQuery.newBuilder().setId(account).setAfterRound(true).build();
+    return Futures.unavailableIfLost(routing.call(RoutingCalls.ACCOUNT, query, TIMEOUT))
+        .thenApply(view ->
+            view.getGroupsList().stream()
+                .filter(group -> group.getLocation().isEmpty())
+                .map(Group::getId)
+                .collect(Collectors.toSet()));
   }
 
   /** The target at the route that the catalog now has for it, or else as deleted. */
@@ -71,12 +90,14 @@ record JobCatalog(RoutingClient routing) {
   private static final class Walk {
     private final Selection selection;
     private final NavigableSet<String> names;
+    private final Set<String> unpinnedGroups;
     private int count;
 
     /** The name after which the next page starts, or null at the end. */
     @Nullable String from;
 
-    Walk(Selection selection) {
+    Walk(Selection selection, Set<String> unpinnedGroups) {
+      this.unpinnedGroups = unpinnedGroups;
       this.selection = selection;
       this.names = new TreeSet<>(selection.getNamesList());
       this.from = nextAfter(justBefore(selection.getPrefix()));
@@ -88,7 +109,11 @@ record JobCatalog(RoutingClient routing) {
       for (Database database : page.getDatabasesList()) {
         last = database.getName();
         if (isSelected(database)) {
-          found.addTargetsBuilder().setName(last).setRoute(database.getRoute());
+          found
+              .addTargetsBuilder()
+              .setName(last)
+              .setRoute(database.getRoute())
+              .setPinned(!unpinnedGroups.contains(database.getGroupId()));
         }
       }
       count += found.getTargetsCount();

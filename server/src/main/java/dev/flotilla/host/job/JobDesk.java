@@ -53,6 +53,7 @@ public final class JobDesk {
   private final NodeContext context;
   private final ShardClient shards;
   private final JobCatalog catalog;
+  private final OutcomeFetcher outcomes;
   private final Reducer reducer;
   private final IntFunction<LedgerShard> ledgers;
   private final Map<JobRef, JobDriver> drivers = new HashMap<>();
@@ -65,6 +66,7 @@ public final class JobDesk {
     this.context = services.context();
     this.shards = services.shards();
     this.catalog = new JobCatalog(services.routing());
+    this.outcomes = new OutcomeFetcher(context, shards);
     this.reducer = reducer;
     this.ledgers = ledgers;
   }
@@ -218,7 +220,7 @@ public final class JobDesk {
   private CompletableFuture<JobTargets> results(ResultsQuery query) {
     StoredJobs jobs = logOf(query.getRef()).jobs();
     return read(query.getRef(), _ -> jobs.require(query.getRef()))
-        .thenCompose(job -> context.offload(() -> jobs.results(job, query)))
+        .thenCompose(job -> outcomes.page(jobs, job, query))
         .thenApply(page -> ifKept(jobs, query.getRef(), page));
   }
 
@@ -232,7 +234,8 @@ public final class JobDesk {
           if (job.getStatus() == JobStatus.RUNNING) {
             throw Code.CONFLICT.because("the job is still running");
           }
-          return reducer.run(jobs, job, query.getSql());
+          return reducer.run(
+              job.getRef().getAccount(), () -> outcomes.allRows(jobs, job), query.getSql());
         })
         .thenApply(rows -> ifKept(jobs, query.getRef(), rows));
   }

@@ -107,7 +107,7 @@ final class JobDriver {
             "",
             target -> {
               if (!StoredJobs.isSettled(target)) {
-                targets.add(target.toBuilder().clearError().build());
+                targets.add(target.toBuilder().clearError().clearKept().build());
               }
               return true;
             });

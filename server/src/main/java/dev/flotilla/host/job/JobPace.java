@@ -1,16 +1,15 @@
 package dev.flotilla.host.job;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.function.LongSupplier;
-import dev.flotilla.runtime.Loop;
-import java.util.Map;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.flotilla.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * How many of an account's databases may be running a job's SQL on this host. The more queries the
@@ -21,7 +20,9 @@ final class JobPace {
   /** On an idle host. With so many, a worker finds its next database without the loop's help. */
   private static final int PLACES_OF_CORE = 4;
 
-  /** At this rate of queries there are half as many places, at twice the rate a third, and so on. */
+  /**
+   * At this rate of queries there are half as many places, at twice the rate a third, and so on.
+   */
   private static final double HALVING_PER_SECOND = 50;
 
   private static final long SAMPLE_MILLIS = 50;

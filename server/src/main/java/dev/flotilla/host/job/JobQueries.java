@@ -1,13 +1,10 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.protocol.JobVisit;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.query.QueryGates;
-import dev.flotilla.job.JobKeys;
-import dev.flotilla.job.JobRules;
+import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;

@@ -1,31 +1,18 @@
 package dev.flotilla.host.job;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.QueryGates;
-import dev.flotilla.host.state.JobMarks;
-import dev.flotilla.job.JobKeys;
-import dev.flotilla.object.DatabaseObject;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.EdgeInquiries;
-import dev.flotilla.shard.Forwarding;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.JobRef;
-import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.RunJob;
-import dev.flotilla.wire.job.TargetState;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Runs lots of a job's targets, on the shards that this host leads. Use it on the loop only. */
 public final class JobRunner {
@@ -33,15 +20,22 @@ public final class JobRunner {
 
   private final Loop loop;
   private final Quarantine quarantine;
+  private final OutcomeKeeper keeper;
   private final JobQueries queries;
   private final JobPace pace;
 
   /** A lot that is sent again must not overtake the first, which might then undo its verdicts. */
   private final Set<Lane> busy = new HashSet<>();
 
-  public JobRunner(NodeContext context, QueryGates gates, Quarantine quarantine, int cores) {
+  public JobRunner(
+      NodeContext context,
+      QueryGates gates,
+      Quarantine quarantine,
+      OutcomeKeeper keeper,
+      int cores) {
     this.loop = context.loop();
     this.quarantine = quarantine;
+    this.keeper = keeper;
     this.queries = new JobQueries(context, gates);
     this.pace = new JobPace(loop, cores, queries::ofClients);
   }
@@ -57,8 +51,10 @@ public final class JobRunner {
     if (!busy.add(lane)) {
       throw Code.UNAVAILABLE.because("the job's last lot is still running here");
     }
-    return new Lot(loop, quarantine, queries, pace, leader, job).run()
+    return new Lot(loop, quarantine, queries, pace, leader, job)
+        .run()
         .whenComplete((_, _) -> busy.remove(lane))
+        .thenCompose(outcomes -> keeper.keep(leader, job.getRef(), outcomes))
         // A leader that was deposed unawares may lack a mark or a write that its successor has.
         .thenCompose(outcomes -> leader.confirmLeadership().thenApply(_ -> outcomes))
         .thenApply(outcomes -> {

@@ -1,29 +1,32 @@
 package dev.flotilla.host.job;
 
-import java.util.ArrayList;
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import dev.flotilla.object.DatabaseObject;
-import java.time.Duration;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.shard.Forwarding;
-import java.util.function.Function;
-import dev.flotilla.runtime.Futures;
-import dev.flotilla.host.state.JobMarks;
-import dev.flotilla.job.JobRules;
-import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.protocol.JobVisit;
-import dev.flotilla.host.query.Leadership;
-import java.util.List;
-import dev.flotilla.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import dev.flotilla.host.disk.Quarantine;
-import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.job.RunJob;
-import dev.flotilla.wire.job.TargetState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-/** Some of a job's targets on one shard, which its leader visits in order. It belongs to the loop. */
+import dev.flotilla.host.disk.Quarantine;
+import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.job.JobRules;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.protocol.JobVisit;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.RunJob;
+import dev.flotilla.wire.job.TargetState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a job's targets on one shard, which its leader visits in order. It belongs to the loop.
+ */
 final class Lot {
   /** No database is started later than this, so that a cancel or a stop soon takes effect. */
   private static final long STARTING_NANOS = Duration.ofMillis(250).toNanos();

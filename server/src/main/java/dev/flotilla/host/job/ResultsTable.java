@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
-import dev.flotilla.job.StoredJobs;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.pipeline.Session;
@@ -16,12 +15,12 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
-import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Grant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -42,17 +41,12 @@ final class ResultsTable {
     this.deadlineNanos = deadlineNanos;
   }
 
-  void fill(StoredJobs jobs, JobRecord job) {
+  /** Takes each database's encoded rows, by its name. */
+  void fill(Map<String, ByteString> rows) {
     columns.add(DATABASE);
     addStatement("BEGIN");
     addStatement("CREATE TABLE results (" + quoted(DATABASE) + ")");
-    jobs.visit(
-        job,
-        "",
-        target -> {
-          add(target.getName(), Records.parse(StmtResult.parser(), target.getRows()));
-          return true;
-        });
+    rows.forEach((database, encoded) -> add(database, Records.parse(StmtResult.parser(), encoded)));
     addStatement("COMMIT");
     flush();
   }

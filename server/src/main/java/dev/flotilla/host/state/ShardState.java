@@ -3,8 +3,8 @@ package dev.flotilla.host.state;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.catalog.Changes;
-import dev.flotilla.job.JobKeys;
 import dev.flotilla.limits.Served;
+import dev.flotilla.job.PinnedOutcomes;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.History;
@@ -93,6 +93,7 @@ public final class ShardState {
   public final Receipts receipts;
   public final SyncSteps syncSteps;
   public final MoveState moves;
+  public final PinnedOutcomes pinnedOutcomes;
   private final Listener listener;
 
   /** {@code capacity} is how many unchanged records, and totals, to keep in memory. */
@@ -105,6 +106,7 @@ public final class ShardState {
     this.receipts = new Receipts(store, shard);
     this.syncSteps = new SyncSteps(store, shard, records);
     this.moves = new MoveState(store, shard, this);
+    this.pinnedOutcomes = new PinnedOutcomes(store, shard);
     this.listener = listener;
   }
 
@@ -311,6 +313,8 @@ public final class ShardState {
       case LOST_THROUGH -> startAnew(index, command.getLostThrough());
       case ERA -> sums.beginEra(command.getEra());
       case RECOUNT -> recount(index, command.getRecount(), batch);
+      case KEEP_OUTCOMES -> pinnedOutcomes.keep(command.getKeepOutcomes(), batch);
+      case DROP_OUTCOMES -> pinnedOutcomes.drop(command.getDropOutcomes(), batch);
       case LEASED -> setLeased(command.getLeased(), true, batch);
       case UNLEASED -> setLeased(command.getUnleased(), false, batch);
       case UNSTAGE -> unstage(command.getUnstage(), batch);

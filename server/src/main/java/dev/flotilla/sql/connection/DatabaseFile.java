@@ -1,7 +1,5 @@
 package dev.flotilla.sql.connection;
 
-import dev.flotilla.edge.query.Access;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;

@@ -33,7 +33,8 @@ public final class Guard {
 
   /** What virtual tables and jobs ask for themselves, and the one setting that can be put back. */
   private static final ImmutableSet<String> HARMLESS_PRAGMAS =
-      ImmutableSet.of("data_version", "page_size", "foreign_key_check", "user_version", "foreign_keys");
+      ImmutableSet.of(
+          "data_version", "page_size", "foreign_key_check", "user_version", "foreign_keys");
 
   private static final int MAX_REPORTS = 50_000;
 

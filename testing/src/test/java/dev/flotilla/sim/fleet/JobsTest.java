@@ -2,91 +2,29 @@ package dev.flotilla.sim.fleet;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.MessageLite;
-import dev.flotilla.auth.Claims;
-import dev.flotilla.edge.Edge;
-import dev.flotilla.edge.locate.DatabaseName;
-import dev.flotilla.edge.manage.Deadline;
-import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
-import dev.flotilla.edge.query.Access;
-import dev.flotilla.edge.query.Queries;
-import dev.flotilla.fleet.Shards;
-import dev.flotilla.hrana.Typed;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.job.JobRules;
-import dev.flotilla.job.JobScripts;
-import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
-import dev.flotilla.sim.World;
-import dev.flotilla.transport.Method;
-import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.ChangeDatabase;
-import dev.flotilla.wire.hrana.Stmt;
-import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
-import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTerms;
-import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceQuery;
-import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.job.TargetState;
-import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Jobs over the databases of one account, on five hosts. Each database has a table of one row. */
-class JobsTest {
-  private static final int DATABASES = 40;
-  private static final String INCREMENT = "UPDATE t SET n = n + 1";
-  private static final JobTerms PLAIN = JobTerms.getDefaultInstance();
-  private static final JobTerms READ_ONLY = JobTerms.newBuilder().setReadOnly(true).build();
-
-  private Fleet fleet;
-  private World world;
-  private Machine client;
-  private Claims.Api account;
-  private final List<Database> databases = new ArrayList<>();
-
-  private void boot(long seed) {
-    fleet = new Globe(1, 5, 1).boot(seed);
-    world = fleet.world();
-    client = fleet.edges().getLast();
-    OptionalLong none = OptionalLong.empty();
-    Account made = world.await(edge().management().accounts().create("org", none, none, now()));
-    account = new Claims.Api(made.getId(), "org", made.getLedgerShard());
-    for (int i = 0; i < DATABASES; i++) {
-      Edge near = fleet.edge(fleet.edges().get(i % fleet.edges().size()));
-      databases.add(world.await(NewDatabases.create(near, account, NewDatabases.empty(name(i)))));
-    }
-    JobRecord setup = run("CREATE TABLE t (n); INSERT INTO t VALUES (0)", PLAIN);
-    assertCounts(setup, JobStatus.FINISHED, DATABASES, 0, 0);
-  }
-
-  @AfterEach
-  void close() {
-    fleet.close();
-  }
-
+/** Jobs over the databases of one account. */
+class JobsTest extends JobsRig {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void aMigrationAppliesOnceThroughCrashesAndMoves(long seed) {
@@ -217,85 +155,6 @@ class JobsTest {
   }
 
   @Test
-  void aRetryGoesByWhatTheRestoredDataHasHad() {
-    boot(1);
-    Instant before = pause();
-    JobRecord job = failOn(1, 2, 3, 4, 5, 6);
-    Instant after = pause();
-
-    world.await(restore(1, name(0), Optional.empty()));
-    world.await(restore(2, name(0), Optional.of(before)));
-    // The mark comes, and goes again.
-    world.await(restore(3, name(0), Optional.empty()));
-    world.await(restore(3, name(3), Optional.of(before)));
-    // The source has since undone the job, and has moved.
-    world.await(restore(7, name(7), Optional.of(before)));
-    world.await(move(databases.get(7)));
-    pause();
-    world.await(restore(4, name(7), Optional.of(after)));
-    world.await(restore(5, name(7), Optional.empty()));
-    world.await(
-        NewDatabases.create(edge(), account, NewDatabases.restore("old", "", name(0), before)));
-    world.await(restore(6, "old", Optional.empty()));
-    world.await(restore(7, name(7), Optional.of(after)));
-
-    assertCounts(await(call(JobCalls.RETRY, job.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
-    assertThat(counters()).containsOnly(1L);
-  }
-
-  @Test
-  void aBranchHasHadItsSourcesJobsOnWhicheverShardItIsBorn() {
-    boot(1);
-    JobRecord job = failOn(1, 2);
-    List<Database> branches = new ArrayList<>();
-    for (int i = 0; i < 30; i++) {
-      NewDatabase branch = NewDatabases.branch("branch-" + i, "", name(0));
-      branches.add(world.await(NewDatabases.create(edge(), account, branch)));
-      world.runFor(ofMillis(100));
-    }
-    Database ofCopy =
-        branches.stream().filter(it -> it.getSeed().getLayer() < 0).findAny().orElseThrow();
-    world.await(restore(1, branches.getFirst().getName(), Optional.empty()));
-    world.await(restore(2, ofCopy.getName(), Optional.empty()));
-
-    assertCounts(await(call(JobCalls.RETRY, job.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
-    assertThat(counters()).containsOnly(1L);
-  }
-
-  @Test
-  void dataHasHadAJobEvenIfThatChangedNothing() {
-    boot(1);
-    sql(0, "DELETE FROM t");
-    JobRecord job = failOn(1);
-    sql(0, "INSERT INTO t VALUES (1)");
-    world.await(restore(1, name(0), Optional.empty()));
-    assertCounts(await(call(JobCalls.RETRY, job.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
-    assertThat(counters()).containsOnly(1L);
-
-    databases.add(
-        world.await(NewDatabases.create(edge(), account, NewDatabases.empty(name(DATABASES)))));
-    assertCounts(run("SELECT 1", PLAIN), JobStatus.FINISHED, DATABASES + 1, 0, 0);
-    assertThat(number(sql(DATABASES, "PRAGMA page_count"))).isZero();
-    sql(DATABASES, "CREATE TABLE t AS SELECT 7 AS n");
-    assertThat(number(sql(DATABASES, "SELECT n FROM t"))).isEqualTo(7);
-  }
-
-  @Test
-  void aRetryThatWaitsForARestoreSeesWhatThatBrought() {
-    boot(1);
-    for (int round = 1; round <= 15; round++) {
-      // The more a restore has to write, the longer requests wait for it.
-      sql(0, "CREATE TABLE ballast%s AS SELECT zeroblob(300000)".formatted(round));
-      JobRecord job = failOn(1);
-      CompletableFuture<?> restored = restore(1, name(0), Optional.empty());
-      world.runFor(ofMillis(2L * round));
-      await(call(JobCalls.RETRY, job.getRef()));
-      world.await(restored);
-      assertThat(number(sql(1, "SELECT n FROM t"))).isEqualTo(round);
-    }
-  }
-
-  @Test
   void foreignKeysAreOffWhileItRunsAndCheckedAtItsEnd() {
     boot(1);
     run(
@@ -348,140 +207,33 @@ class JobsTest {
         .isEqualTo(Code.CONFLICT);
   }
 
-  private static void assertCounts(
-      JobRecord job, JobStatus status, long done, long failed, long skipped) {
-    assertThat(List.of(job.getStatus(), job.getDone(), job.getFailed(), job.getSkipped()))
-        .isEqualTo(List.of(status, done, failed, skipped));
+  @Test
+  void largeRowsOfManyDatabasesAreAllKept() {
+    boot(1);
+    JobRecord job = run("SELECT zeroblob(200000) AS b", READ_ONLY);
+    assertCounts(job, JobStatus.FINISHED, DATABASES, 0, 0);
+    String sum = "SELECT sum(length(b)) FROM results";
+    ReduceQuery query = ReduceQuery.newBuilder().setRef(job.getRef()).setSql(sum).build();
+    assertThat(number(call(JobCalls.REDUCE, query))).isEqualTo(200_000L * DATABASES);
   }
 
-  /** Increments every counter but those of some databases, which lose their table first. */
-  private JobRecord failOn(int... indexes) {
-    IntStream.of(indexes).forEach(index -> sql(index, "DROP TABLE t"));
-    JobRecord job = run(INCREMENT, PLAIN);
-    assertCounts(job, JobStatus.FINISHED, DATABASES - indexes.length, indexes.length, 0);
-    return job;
+  @Test
+  void aJobLeavesNothingInMemoryButWhatClientsUse() {
+    boot(1);
+    sql(0, INCREMENT);
+    sql(0, "SELECT n FROM t");
+    double loads = sumOfMeters("flotilla.objects.page.loads");
+    run(INCREMENT + " WHERE n = 0", PLAIN);
+    run("SELECT n FROM t", READ_ONLY);
+    assertThat(number(sql(0, "SELECT n FROM t"))).isEqualTo(1);
+    assertThat(sumOfMeters("flotilla.objects.awake")).isEqualTo(1);
+    assertThat(sumOfMeters("flotilla.objects.page.loads")).isEqualTo(loads);
   }
 
-  private CompletableFuture<?> restore(int index, String source, Optional<Instant> at) {
-    NewDatabase.Source from = new NewDatabase.Source(source, at);
-    return edge()
-        .management()
-        .restores()
-        .restore(account, name(index), from, now(), () -> completedFuture(true));
-  }
-
-  /** Lets time pass, and gives a moment that is far from any commit. */
-  private Instant pause() {
-    world.runFor(ofSeconds(3));
-    Instant middle = Instant.ofEpochMilli(client.context().loop().wallMillis());
-    world.runFor(ofSeconds(3));
-    return middle;
-  }
-
-  private JobRecord run(String sql, JobTerms terms) {
-    return await(create(sql, terms));
-  }
-
-  private JobRecord create(String sql, JobTerms terms) {
-    NewJob.Builder job = NewJob.newBuilder().setTerms(terms).setScript(JobScripts.parse(sql));
-    job.getRefBuilder().setAccount(account.account()).setLedgerShard(account.ledgerShard());
-    return call(JobCalls.CREATE, job.build());
-  }
-
-  private JobRecord await(JobRecord job) {
-    for (int polls = 0; polls < 1_000; polls++) {
-      Optional<JobRecord> ended =
-          tryCall(JobCalls.GET, job.getRef())
-              .filter(it -> it.getStatus() != JobStatus.RUNNING && it.getStarted() == 0);
-      if (ended.isPresent()) {
-        return ended.get();
-      }
-      world.runFor(ofMillis(50));
-    }
-    throw new AssertionError("it has not ended: " + call(JobCalls.GET, job.getRef()));
-  }
-
-  private List<JobTarget> results(JobRecord job, TargetState state) {
-    ResultsQuery query =
-        ResultsQuery.newBuilder().setRef(job.getRef()).setState(state).setLimit(DATABASES).build();
-    return call(JobCalls.RESULTS, query).getTargetsList();
-  }
-
-  private TargetState stateAfter(RunJob.Builder lot) {
-    return world
-        .await(edge().shards().call(lot.getShard(), JobCalls.RUN, lot.build(), Fleet.PATIENCE))
-        .getTargets(0)
-        .getState();
-  }
-
-  private <Q extends MessageLite, A extends MessageLite> A call(Method<Q, A> method, Q request) {
-    return world.await(send(method, request));
-  }
-
-  private <Q extends MessageLite, A extends MessageLite> Optional<A> tryCall(
-      Method<Q, A> method, Q request) {
-    return world.await(send(method, request).handle((answer, _) -> Optional.ofNullable(answer)));
-  }
-
-  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> send(
-      Method<Q, A> method, Q request) {
-    return edge().shards().call(account.ledgerShard(), method, request, Fleet.PATIENCE);
-  }
-
-  private Machine coordinator() {
-    return world.machine(edge().shards().lastLeader(account.ledgerShard()));
-  }
-
-  private CompletableFuture<Database> move(Database database) {
-    List<Integer> others =
-        edge().shards().directory().known().stream()
-            .map(Placement::getShard)
-            .filter(it -> !Shards.isLedger(it) && it != database.getRoute().getShard())
-            .toList();
-    return edge().management().databases().move(account, database.getName(), any(others), now());
-  }
-
-  private List<Long> counters() {
-    return IntStream.range(0, DATABASES).mapToObj(i -> number(sql(i, "SELECT n FROM t"))).toList();
-  }
-
-  private StmtResult sql(int index, String text) {
-    Grant grant = Grant.newBuilder().setAccount(account.account()).build();
-    Access access =
-        new Access(
-            new DatabaseName(account.account(), name(index)),
-            grant,
-            databases.get(index).getRoute(),
-            0);
-    Stmt statement = Stmt.newBuilder().setSql(text).setWantRows(true).build();
-    Buffer requests = Typed.encode(List.of(Sql.chain(List.of(statement)), Sql.CLOSE));
-    Buffer answer =
-        world.await(edge().queries().run(access, "", requests, Queries.THE_EDGE)).answer();
-    return Typed.answer(answer)
-        .getResults(0)
-        .getOk()
-        .getBatch()
-        .getResult()
-        .getStepResultsOrThrow(0);
-  }
-
-  private static long number(StmtResult result) {
-    return result.getRows(0).getValues(0).getInteger();
-  }
-
-  private static String name(int index) {
-    return "app-" + index;
-  }
-
-  private <T> T any(List<T> choices) {
-    return choices.get(world.random().nextInt(choices.size()));
-  }
-
-  private Edge edge() {
-    return fleet.edge(client);
-  }
-
-  private Deadline now() {
-    return new Deadline(client.context().loop());
+  private double sumOfMeters(String name) {
+    return fleet.edges().stream()
+        .map(host -> host.context().metrics().get(name).meter())
+        .mapToDouble(meter -> meter.measure().iterator().next().getValue())
+        .sum();
   }
 }

@@ -305,6 +305,35 @@ public sealed interface Operation {
   /** A call with a field, a parameter or a header that the fleet cannot honour. */
   record Unsupported(RecordedCall exchange, String call) implements Call {}
 
+  /** Any call about an account's jobs. */
+  record JobCall(RecordedCall exchange, String account, String call) implements Call {}
+
+  /**
+   * What a migration reported once it had ended. A {@link JobCall} has it too.
+   *
+   * @param job the number that its script inserts
+   * @param status empty if the client gave up waiting
+   * @param databases how many it should reach
+   * @param results the status of each that it has reached, by name
+   */
+  record JobEnd(
+      RecordedCall exchange,
+      long job,
+      String status,
+      int databases,
+      int done,
+      Map<String, String> results)
+      implements Call {}
+
+  /**
+   * A read of a database while a job has ended.
+   *
+   * @param times how often that job has been applied to it
+   * @param repeats how often any job has been applied to it again
+   */
+  record JobRows(RecordedCall exchange, Name name, long job, long times, long repeats)
+      implements Call {}
+
   /** A call that only prepares. */
   record Chore(RecordedCall exchange, String purpose) implements Call {}
 }

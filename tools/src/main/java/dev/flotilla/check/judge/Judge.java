@@ -11,6 +11,7 @@ public enum Judge {
   BRANCHES(TransactionRules::branches),
   RESTORES(TransactionRules::restores),
   RESTORES_IN_PLACE(ContentRules::restoresInPlace),
+  JOBS(MigrationRules::exactlyOnce),
   STREAMS(ContentRules::streams),
   EXPORTS(TransactionRules::exports),
   ONE_OBJECT(CatalogRules::oneObject),

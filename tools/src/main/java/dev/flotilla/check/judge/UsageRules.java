@@ -3,6 +3,7 @@ package dev.flotilla.check.judge;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.flotilla.check.history.Micros;
+import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Transaction;
@@ -146,6 +147,7 @@ final class UsageRules {
   private static List<UsageReading> readingsOfKnownWrites(Evidence evidence) {
     Set<String> unknown = new HashSet<>(evidence.limitedAccounts());
     evidence.all(Overwrite.class).forEach(overwrite -> unknown.add(overwrite.name().account()));
+    evidence.all(Operation.JobCall.class).forEach(call -> unknown.add(call.account()));
     return evidence.all(UsageReading.class).stream()
         .filter(reading -> reading.exchange().ok() && !unknown.contains(reading.account()))
         .toList();

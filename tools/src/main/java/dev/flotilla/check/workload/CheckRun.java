@@ -24,9 +24,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in seven accounts of its own: one whose databases last, one that
+ * One run against a cluster, in eight accounts of its own: one whose databases last, one that
  * reuses names, one that keeps crossing its storage limit, one whose groups and tokens come and go,
- * one whose databases are restored in place, and two whose settings change.
+ * one whose databases are restored in place, one that runs jobs, and two whose settings change.
  */
 public final class CheckRun implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
@@ -220,6 +220,7 @@ public final class CheckRun implements AutoCloseable {
     private final CheckedAccount sized;
     private final CheckedAccount restored;
     private final Lingering lingering;
+    private final Migrating migrating;
     private final Rotation rotation;
     private final GroupRotation groupRotation;
     private final CheckedDatabase template;
@@ -239,8 +240,10 @@ public final class CheckRun implements AutoCloseable {
         settings.add(new Configuring(edges, tenant, setting, setUp));
       }
       lingering = new Lingering(edges, restored, setUp);
+      CheckedAccount migrated = new CheckedAccount(edges, adminToken, "migrated", null);
+      migrating = new Migrating(edges, migrated, setUp);
       template = withLog("template", setUp);
-      Collections.addAll(tenants, rotating, configured, sized, restored);
+      Collections.addAll(tenants, rotating, configured, sized, restored, migrated);
     }
 
     void start(Clients clients, PhaseEnd end) {
@@ -256,6 +259,8 @@ public final class CheckRun implements AutoCloseable {
       clients.start(() -> lingering.run(/* temporary= */ true, end));
       clients.start(() -> new Misunderstandings(edges, lasting, template).run(end));
       settings.forEach(setting -> clients.start(() -> setting.run(end)));
+      clients.start(() -> migrating.run(end));
+      clients.start(() -> moving.run(migrating::anyDatabase, end));
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));
       clients.start(() -> new Revocation(edges, rotating).run(end));

@@ -15,6 +15,7 @@ import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.locate.Names;
+import dev.flotilla.edge.manage.Accounts;
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
@@ -56,6 +57,7 @@ public final class JobApi {
 
   private static final String JOBS = Routes.ORGANIZATION + "/jobs";
   private static final String JOB = JOBS + "/{job}";
+  private static final String OPERATORS_JOBS = Routes.ADMIN + "/organizations/{org}/jobs";
   private static final int MAX_PAGE = 1_000;
 
   /** It covers an election, and listing the most targets that a job may have. */
@@ -64,11 +66,13 @@ public final class JobApi {
   private final NodeContext context;
   private final ShardClient shards;
   private final Groups groups;
+  private final Accounts accounts;
 
   public JobApi(NodeContext context, Management management, ShardClient shards) {
     this.context = context;
     this.shards = shards;
     this.groups = management.groups();
+    this.accounts = management.accounts();
   }
 
   public void addTo(Routes routes) {
@@ -79,8 +83,7 @@ public final class JobApi {
         Endpoint.get(JOB),
         (account, call) ->
             read(account, JobCalls.GET, ref(account, call)).thenApply(JobViews::answer));
-    routes.forAccount(
-        Endpoint.get(JOB + "/results").taking("status", "limit", "cursor"), this::results);
+    routes.forAccount(resultsOf(JOB), this::results);
     routes.forAccount(
         Endpoint.post(JOB + "/cancel").with(Trait.SLOW),
         (account, call) -> change(account, JobCalls.CANCEL, ref(account, call)));
@@ -89,6 +92,16 @@ public final class JobApi {
         (account, call) -> change(account, JobCalls.RETRY, ref(account, call)));
     routes.forAccount(
         Endpoint.post(JOB + "/reduce").with(Trait.HARMLESS), Reduce.class, this::reduce);
+    routes.forOperator(
+        Endpoint.get(OPERATORS_JOBS),
+        call -> accounts.identify(call.get("org")).thenCompose(this::list));
+    routes.forOperator(
+        resultsOf(OPERATORS_JOBS + "/{job}"),
+        call -> accounts.identify(call.get("org")).thenCompose(account -> results(account, call)));
+  }
+
+  private static Endpoint resultsOf(String job) {
+    return Endpoint.get(job + "/results").taking("status", "limit", "cursor");
   }
 
   private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {

@@ -1,0 +1,82 @@
+package dev.flotilla.job;
+
+import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
+import dev.flotilla.storage.View;
+import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.PinnedLot;
+import java.util.List;
+
+/**
+ * The rows and the errors of pinned databases. The data shard that ran the job keeps them, since
+ * the ledger shard may lie in another region. After the shard's number and a {@code J}, the keys
+ * are:
+ *
+ * <pre>
+ * r account id            the JobRef of a job that has outcomes here
+ * o account id lot name   JobTarget
+ * </pre>
+ */
+public record PinnedOutcomes(View store, int shard) {
+  private static final char REF = 'r';
+  private static final char OUTCOME = 'o';
+
+  /** Whether the outcome may show data that must not leave its region. */
+  public static boolean mustStay(JobTarget outcome) {
+    return outcome.getPinned() && (outcome.hasError() || !outcome.getRows().isEmpty());
+  }
+
+  /** What the ledger keeps in place of an outcome that is stored here. */
+  public JobTarget stub(JobTarget outcome, long lot) {
+    JobTarget.Builder stub = outcome.toBuilder().clearRows();
+    stub.getKeptBuilder().setShard(shard).setLot(lot).setRowBytes(outcome.getRows().size());
+    if (outcome.hasError()) {
+      stub.getErrorBuilder().setMessage("the shard that kept this error's text has lost it");
+    }
+    return stub.build();
+  }
+
+  public void keep(PinnedLot lot, Batch batch) {
+    batch.put(STATE, key(REF, lot.getRef()).bytes(), lot.getRef().toByteArray());
+    for (JobTarget outcome : lot.getOutcomesList()) {
+      batch.put(STATE, key(lot.getRef(), lot.getLot(), outcome), outcome.toByteArray());
+    }
+  }
+
+  public void drop(JobRef job, Batch batch) {
+    batch.delete(STATE, key(REF, job).bytes());
+    byte[] outcomes = key(OUTCOME, job).bytes();
+    batch.deleteRange(STATE, outcomes, Key.after(outcomes));
+  }
+
+  /** The outcome that a stub stands for. */
+  public JobTarget find(JobRef job, JobTarget stub) {
+    JobTarget outcome =
+        Records.get(store, STATE, key(job, stub.getKept().getLot(), stub), JobTarget.parser());
+    if (outcome == null && stub.getKept().getRowBytes() > 0) {
+      throw Code.CONFLICT.because(
+          "shard %s has lost the job's rows of %s; make the job again"
+              .formatted(shard, stub.getName()));
+    }
+    return requireNonNullElse(outcome, stub);
+  }
+
+  public List<JobRef> jobs() {
+    StoredJobs keys = new StoredJobs(store, shard);
+    return keys.all(keys.prefix(REF), JobRef.parser());
+  }
+
+  private byte[] key(JobRef job, long lot, JobTarget target) {
+    return key(OUTCOME, job).int64(lot).text(target.getName()).bytes();
+  }
+
+  private Key key(char kind, JobRef job) {
+    return new StoredJobs(store, shard).key(kind, job);
+  }
+}
