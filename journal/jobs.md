@@ -18,7 +18,7 @@ Only the chosen ones were built. The others were rejected by argument, with no f
 | How a retry finds its targets | It raises the job's round, and a failure of an earlier round counts as waiting | Rewriting 80,000 records in one entry |
 | Where `reduce` runs | An ordinary session over pages on the heap | The scratch database of imports, whose sandbox is made for dumps |
 
-The commit's format did not change. A migration is a keyed request whose key is `job:` and the id, so receipts already keep two attempts from
+In the first version the commit's format did not change. A migration was a keyed request whose key is `job:` and the id, so receipts already keep two attempts from
 racing, and applying the commit copies the id into the record. An ordinary query pays one increment, and a keyed commit one look at its key's start.
 
 A record keeps 32 ids. That is enough because only an account's latest 16 migrations may run: while one is among them, at most 15 earlier and 15
@@ -39,7 +39,7 @@ its results would have been lost each time. A lot that has waited 5 s now starts
 seeds. With the commit's key taken out, all four seeds fail, and so do the tests of a cancel during a failover and of the mark after a move.
 `e2e/src/jobs.test.ts` kills each of three hosts during a job, with the centre down.
 
-## Speed
+## Speed of the first version
 
 The target was three times the rate of the best client's script. It is missed: a job was a quarter slower. These are single runs at 1ca9668d on
 a busy machine, with five new nodes and the client on three cores. The `reduce` showed the update exactly once in all 80,000.
@@ -58,11 +58,59 @@ Nothing was profiled. The guess is that both spend their time on the same work i
 database opens one and loads its schema. A job saves only HTTP and one hop. If so, the target needs a migration to keep its connection from one
 database to the next.
 
+## Speed of the second version
+
+The target of three times a script's rate is still missed. A job now has 0.7 to 0.8 of that rate, and had 0.4 to 0.5.
+These are seconds on 80,000 databases, on a quiet machine with the two versions alternating. [The manual](../docs/use/jobs.md#speed) has the method.
+
+| Each of three runs | Before | After |
+|---|---|---|
+| A column and a row, as a job | 14.7, 14.2, 13.4 | 8.2, 9.0, 8.5 |
+| By the script | 7.0, 6.5, 6.4 | 5.3, 6.1, 6.2 |
+| A row, as a job | 17.2, 16.0, 14.8 | 5.8, 6.4, 6.5 |
+| By the script | 6.0, 6.1, 5.4 | 5.3, 5.6, 5.0 |
+| The nodes' CPU µs for a row, as a job | 1,137, 1,073, 969 | 423, 491, 511 |
+| By the script | 597, 596, 588 | 487, 453, 456 |
+| The first job with a column, after the fill or a restart | 16.1, 20.3, 21.4 | 10.9, 15.6, 15.9 |
+
+These changes were measured only together. The last helps scripts too.
+
+- A migration's commit ends with its job's id, and has no receipt. Each had cost two look-ups in the store, and a record on every replica.
+- A database gives up its place when it leaves its worker. Before, a host had at most 16 commits on their way to the disks.
+- Lots grow to 256, and a lot's reads share one proof of leadership.
+- A job's pipeline is never tried on the loop, where it had taken 12% of a host's CPU.
+- `PRAGMA foreign_key_check` no longer closes its connection, which it did for every database.
+
+The first guess was partly wrong. In a profile on a busy machine, opening and closing connections took 7% of a host, and all SQL 29%. The loop took 29%,
+compilers 13%, and writing to the store 10%. The ledger's three records for each target took 4% to apply. A script pays nearly all of this too, and what
+a job saves, HTTP and one hop, is small. So even a job whose SQL cost nothing would not be three times as fast as a script that fills the fleet.
+
+Two larger designs were rejected by argument, and not built.
+
+| Design | Why not |
+|---|---|
+| Run the script once, and copy its changes to each database whose pages, as far as the script read them, are the same | The check of foreign keys reads rows, and each new table starts at the end of its file. So only fleets of untouched copies would gain. |
+| Run sleeping databases in batches, with no object | It would need its own copy of every gate: moves, restores, quotas, listeners and copies for reads. It saves no SQL and no replication. |
+
+A job also uses only about half of the 12 cores. Each shard has one lot at a time, and waits while the ledger logs its end and the next one's start.
+That was not measured apart, and is the next thing to try.
+
+## The pace
+
+The first pace never fell below one database at a time, which on a host of one core is the whole core. The places now follow the cores, and below one
+place the job rests between two databases. Pages of a database that only a job has woken enter neither the page cache nor the store's.
+
+## Results of pinned groups
+
+| Option | Verdict |
+|---|---|
+| Put the account's ledger in its region | It fails for an account with groups in two regions. |
+| Keep every result on its data shard | Then any shard's outage would hide the results of every job. |
+| Keep those of pinned databases there, with a pointer in the ledger | Chosen. It costs one more entry for each lot. |
+
+`JobResidencyTest` searches every host's replicated state for the rows and errors. It caught one slip: a retried target kept its pointer, and showed its old error.
+
 ## What remains
 
-- A tester found two gaps, which are [known issues](../docs/reference/known-issues.md). A dry run never commits, and so misses `size_limit`. A restore
-  from another database brings its pages and not its marks.
-- A read's p99 beside a job. The pace, which follows the host's rate of queries, has been neither tuned nor tested.
-- A job's objects sleep at once, but their pages still pass through the page cache, and their schemas through the pool of connections.
-- The console's list of jobs, and a judge in `flotilla check`.
-- Tests of jobs across restores and overrides, and of the limits on rows and on kept jobs.
+- A restore of a shard, or an override, has no test with jobs.
+- A `reduce` that sorts much may write pinned rows to a temporary file on the ledger's leader, for as long as it runs.

@@ -1,8 +1,6 @@
 package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
-import dev.flotilla.protocol.JobVisit;
-
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.JobVisit;

@@ -175,7 +175,8 @@ final class Lot {
       return inState(target, TargetState.DONE);
     }
     return switch (failure.code()) {
-      case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL -> failed(target, failure);
+      case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL ->
+          failed(target, failure);
       default -> target;
     };
   }

@@ -3,8 +3,8 @@ package dev.flotilla.host.state;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.catalog.Changes;
-import dev.flotilla.limits.Served;
 import dev.flotilla.job.PinnedOutcomes;
+import dev.flotilla.limits.Served;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.History;
