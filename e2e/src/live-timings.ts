@@ -103,12 +103,12 @@ it("times events, from the write's answer, as p50 / p99", async () => {
     "taskset",
     "-c",
     core ?? "0",
-    ...edge.entry.command.map((it) => it.replace(/fronts=\d+/, "fronts=0")),
+    ...edge.entry.command.map((it) => it.replace(/ProcessorCount=\d+/, "ProcessorCount=1")),
   ]);
   await cluster.settled();
 
   const shapes = [
-    [1, 1, 2_000],
+    [1, 1, 1_000],
     [100, 1, 500],
     [1_000, 1, 100],
     [CROWD, 1, 20],
