@@ -33,18 +33,23 @@ final class Subscription {
   final NoticeLog log;
 
   private final NodeContext context;
+  private final FanOut fanOut;
   private final Function<AwaitCommits.Builder, CompletableFuture<NewCommits>> leader;
   private final Runnable onEnded;
 
   private final Set<CommitListener> listeners = new LinkedHashSet<>();
   private Database database;
+  private boolean hasUntold;
+  private boolean isTelling;
 
   Subscription(
       NodeContext context,
+      FanOut fanOut,
       NewCommits first,
       Function<AwaitCommits.Builder, CompletableFuture<NewCommits>> leader,
       Runnable onEnded) {
     this.context = context;
+    this.fanOut = fanOut;
     this.leader = leader;
     this.onEnded = onEnded;
     this.database = first.getDatabase();
@@ -87,14 +92,27 @@ final class Subscription {
     database = news.getDatabase();
     append(news);
     ask(OptionalLong.empty());
-    for (CommitListener listener : List.copyOf(listeners)) {
-      if (isReconfigured) {
-        listener.checkAgainst(database);
-      }
-      if (hasGap) {
-        listener.onGap();
-      }
-      listener.wakeIfBehind();
+    if (isReconfigured) {
+      List.copyOf(listeners).forEach(listener -> listener.checkAgainst(database));
+    }
+    if (hasGap) {
+      listeners.forEach(CommitListener::onGap);
+    }
+    hasUntold |= hasGap || news.getCommitsCount() > 0;
+    tell();
+  }
+
+  /** Commits that come while the listeners are being woken share the next round. */
+  private void tell() {
+    if (hasUntold && !isTelling) {
+      hasUntold = false;
+      isTelling = true;
+      fanOut.wake(
+          List.copyOf(listeners),
+          () -> {
+            isTelling = false;
+            tell();
+          });
     }
   }
 

@@ -32,12 +32,14 @@ public final class Subscriptions {
   private final Map<String, Subscription> open = new HashMap<>();
 
   private final ListenerRounds rounds;
+  private final FanOut fanOut;
 
   public Subscriptions(NodeContext context, Queries queries, ShardClient shards, Locator locator) {
     this.context = context;
     this.queries = queries;
     this.shards = shards;
     this.locator = locator;
+    this.fanOut = new FanOut(context.loop());
     this.rounds = new ListenerRounds(context);
     context.metrics().gaugeMapSize("flotilla.edge.subscriptions", List.of(), open);
   }
@@ -67,6 +69,7 @@ public final class Subscriptions {
             id ->
                 new Subscription(
                     context,
+                    fanOut,
                     first,
                     next ->
                         locator.call(
