@@ -80,17 +80,14 @@ public final class Trimmer {
     long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);
     Duration pause = IDLE_PAUSE;
     if (through > cursor && log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {
-      long waitMillis =
-          log.entries(cursor, through, 1).stream()
-              .mapToLong(first -> millisUntilDue(sweep, first))
-              .sum();
+      List<Entry> next = log.entries(cursor, through, STEP_SEQUENCES);
+      long waitMillis = next.isEmpty() ? 0 : millisUntilDue(sweep, next.getFirst());
       if (waitMillis > 0) {
         loop.schedule(
             Duration.ofMillis(Math.clamp(waitMillis, IDLE_PAUSE.toMillis(), LONG_PAUSE.toMillis())),
             () -> step(sweep));
         return;
       }
-      List<Entry> next = log.entries(cursor, through, STEP_SEQUENCES);
       List<Entry> due = due(sweep, horizon, next);
       if (due.size() < next.size()) {
         through = next.get(due.size()).getSequence() - 1;
