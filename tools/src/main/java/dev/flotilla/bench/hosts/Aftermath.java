@@ -37,6 +37,14 @@ record Aftermath(List<List<Sample>> seconds) {
     return samples.stream().filter(isGood).count() >= 0.99 * samples.size();
   }
 
+  /** The percentage of good queries in each five seconds. */
+  List<Long> percentagesOfFives(Predicate<Sample> isGood) {
+    return Lists.partition(seconds, 5).stream()
+        .map(five -> five.stream().flatMap(List::stream).toList())
+        .map(all -> 100 * all.stream().filter(isGood).count() / Math.max(1, all.size()))
+        .toList();
+  }
+
   /** The p99 of each ten seconds, in ms. */
   List<Long> p99sOfTens(Duration timeout) {
     List<Long> p99s = new ArrayList<>();

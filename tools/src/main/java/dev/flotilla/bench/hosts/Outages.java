@@ -1,5 +1,6 @@
 package dev.flotilla.bench.hosts;
 
+import java.util.function.Predicate;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Doors;
@@ -35,16 +36,17 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
     Thread.sleep(Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - killedNanos));
     load.stop();
     fleet.awaitHealth();
+    Predicate<Sample> isRight = sample -> sample.verdict() instanceof Verdict.Right;
     Aftermath aftermath = Aftermath.of(samples, killedNanos, seconds);
     return String.format(
         Locale.ROOT,
         "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s; p99 ms"
-            + " of each 10 s: %s",
+            + " of each 10 s: %s; %% answered in each 5 s: %s",
         rate,
         seconds,
-        aftermath.secondsUntil(sample -> sample.verdict() instanceof Verdict.Right),
+        aftermath.secondsUntil(isRight),
         aftermath.secondsUntil(sample -> !driver.isLate(sample)),
-        aftermath.p99sOfTens(driver.timeout()));
+        aftermath.p99sOfTens(driver.timeout()), aftermath.percentagesOfFives(isRight));
   }
 
   /** The host's edge dies with it, so its clients use the next edge, as behind a load balancer. */
