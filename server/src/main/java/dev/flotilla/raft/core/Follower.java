@@ -39,7 +39,7 @@ public final class Follower implements RaftRole {
   /** Otherwise, after a restart of every member, the first to start would lead every shard. */
   private boolean standsEarly;
 
-  /** The head start that it gives the leader's first successor. */
+  /** The head start that it gives the leader's first successor, or after a restart the home. */
   private int laterTicks;
 
   /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
@@ -62,6 +62,7 @@ public final class Follower implements RaftRole {
   public static Follower afterRestart(Raft raft) {
     Follower follower = new Follower(raft, "");
     follower.standsEarly = raft.isPreferredLeader();
+    follower.laterTicks = Timing.homeWaitTicks(raft.log.lastIndex() - raft.log.applied());
     return follower;
   }
 
@@ -227,7 +228,7 @@ public final class Follower implements RaftRole {
     if (hasHeardLeader) {
       return Timing.ELECTION_TICKS + raft.roundTripTicks() + laterTicks;
     }
-    return standsEarly ? Timing.HOME_ELECTION_TICKS : raft.electionTicks();
+    return standsEarly ? Timing.HOME_ELECTION_TICKS : raft.electionTicks() + laterTicks;
   }
 
   private void onAppend(Append append) {

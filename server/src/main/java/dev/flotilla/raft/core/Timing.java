@@ -22,6 +22,11 @@ public final class Timing {
   /** A preferred leader that has just started stands this soon, and so before the others. */
   static final int HOME_ELECTION_TICKS = 3;
 
+  /** About how many entries a cold node applies to one of its shards in a tick. */
+  private static final int COLD_ENTRIES_PER_TICK = 50;
+
+  private static final int MAX_HOME_WAIT_TICKS = 20;
+
   /** After a leader's death, the other followers give its first successor this head start. */
   public static final long HEAD_START_NANOS = Duration.ofMillis(25).toNanos();
 
@@ -65,6 +70,15 @@ public final class Timing {
   static final int STUCK_TICKS = 30;
 
   private Timing() {}
+
+  /**
+   * How much longer a member that has restarted waits for the preferred leader: as long as it would
+   * itself take to apply its log. Only a busy shard has much log, and only there is it costly to
+   * lead for a few seconds. See journal/cold-start.md.
+   */
+  static int homeWaitTicks(long unappliedEntries) {
+    return Math.clamp(unappliedEntries / COLD_ENTRIES_PER_TICK, 0, MAX_HOME_WAIT_TICKS);
+  }
 
   /** To the nearest tick, so a round trip under 50 ms adds nothing to any time-out. */
   static int ticksOf(long millis) {

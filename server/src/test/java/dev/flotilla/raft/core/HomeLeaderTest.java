@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class HomeLeaderTest {
   private static final List<String> NODES = List.of("a", "b", "c");
 
+  /** Entries that the followers have stored, and not applied. */
+  private static final int BURST = 1_000;
+
   @Test
   void nodesThatStartTogetherElectTheHomesAtOnce() {
     for (int seed = 0; seed < 20; seed++) {
@@ -50,6 +53,27 @@ final class HomeLeaderTest {
   }
 
   @Test
+  void busyShardsWaitForAHomeThatIsASecondLate() {
+    for (int seed = 0; seed < 5; seed++) {
+      Rig rig = stoppedUnderLoad(seed, Machine::crash, BURST);
+      rig.machine("b").restart();
+      rig.machine("c").restart();
+      rig.world.after(ofMillis(1_000), rig.machine("a")::restart);
+      rig.world.runUntil(() -> leaders(rig).size() == NODES.size());
+      assertThat(leaders(rig)).isEqualTo(NODES);
+    }
+  }
+
+  @Test
+  void theyWaitTwoSecondsAtMostForOneThatStaysAway() {
+    Rig rig = stoppedUnderLoad(1, Machine::crash, 2 * BURST);
+    rig.machine("b").restart();
+    rig.machine("c").restart();
+    rig.runSeconds(3);
+    assertThat(leaders(rig)).hasSize(3);
+  }
+
+  @Test
   void failoverIsAsQuickJustAfterTheRestart() {
     Rig rig = stoppedUnderLoad(1, Machine::crash);
     startWithin(rig, 300);
@@ -71,6 +95,10 @@ final class HomeLeaderTest {
   }
 
   private static Rig stoppedUnderLoad(int seed, Consumer<Machine> stop) {
+    return stoppedUnderLoad(seed, stop, 0);
+  }
+
+  private static Rig stoppedUnderLoad(int seed, Consumer<Machine> stop, int lastBurst) {
     Rig rig = new Rig(seed, Tuning.DEFAULT, "a", "b", "c");
     rig.found(Rig.SHARD, "a", "b", "c");
     rig.found(Rig.SHARD + 1, "b", "c", "a");
@@ -86,6 +114,12 @@ final class HomeLeaderTest {
           }
         });
     rig.world.runFor(ofMillis(200).plusNanos(rig.world.random().nextInt(5_000_000)));
+    if (lastBurst > 0) {
+      for (int i = 0; i < lastBurst; i++) {
+        rig.tally("a", Rig.SHARD).orElseThrow().write(rig.command());
+      }
+      rig.world.runFor(ofMillis(10));
+    }
     end.complete(null);
     rig.world.machines().forEach(stop);
     rig.runSeconds(2);
