@@ -25,6 +25,9 @@ final class Leaders {
    */
   private static final long DETOUR_KEPT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** Thousands may have waited for an election, and other shards' queries must get between them. */
+  private static final int RESUMED_IN_A_TURN = 16;
+
   private record Way(String follower, long workedNanos) {}
 
   private final Loop loop;
@@ -48,7 +51,7 @@ final class Leaders {
   void onFound(int shard, String node) {
     if (!node.equals(byShard.get(shard))) {
       byShard.put(shard, node);
-      loop.execute(() -> resume(shard, _ -> true));
+      loop.execute(() -> resume(shard));
     }
   }
 
@@ -96,15 +99,20 @@ final class Leaders {
     }
     scoutLater(shard);
     LeaderSearch scout = calls.remove();
-    resume(shard, call -> call.isOutOfTime() || byShard.containsKey(shard));
+    resume(shard);
     scout.resume();
   }
 
-  private void resume(int shard, Predicate<LeaderSearch> which) {
+  private void resume(int shard) {
     Deque<LeaderSearch> calls = waiting.get(shard);
     if (calls != null) {
-      List<LeaderSearch> resumed = calls.stream().filter(which).toList();
-      calls.removeAll(Set.copyOf(resumed));
+      boolean isFound = byShard.containsKey(shard);
+      List<LeaderSearch> resumed =
+          calls.stream().filter(it -> isFound || it.isOutOfTime()).limit(RESUMED_IN_A_TURN).toList();
+      resumed.forEach(calls::remove);
+      if (resumed.size() == RESUMED_IN_A_TURN) {
+        loop.schedule(Duration.ZERO, () -> resume(shard));
+      }
       resumed.forEach(LeaderSearch::resume);
     }
   }
