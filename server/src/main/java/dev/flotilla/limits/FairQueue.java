@@ -156,6 +156,10 @@ public final class FairQueue<T> {
     }
   }
 
+  int accounts() {
+    return rotation.size();
+  }
+
   public int size() {
     return size;
   }

@@ -74,6 +74,7 @@ public final class QueryScheduler {
   private final Runnable serve = this::serve;
 
   private final FairQueue<Waiting> waiting = new FairQueue<>(QUANTUM_NANOS);
+  private final WarmUp warmUp;
   private int longest;
   private boolean inTurn;
   private long turnStartNanos;
@@ -89,6 +90,7 @@ public final class QueryScheduler {
   public QueryScheduler(Loop loop) {
     this.loop = loop;
     this.crowdedNanos = loop.nanoTime();
+    this.warmUp = new WarmUp(crowdedNanos);
     this.patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, crowdedNanos);
   }
 
@@ -104,6 +106,13 @@ public final class QueryScheduler {
    */
   public boolean admitsForwarded(Entry entry) {
     return waiting.size() < 2 * CROWD || admits(entry.tenant());
+  }
+
+  /** Throws {@code OVERLOADED} if new databases must give way. See {@link WarmUp}. */
+  public void checkRoomForCreate() {
+    if (warmUp.isShortOfTime(loop.nanoTime())) {
+      throw Code.OVERLOADED.because("the node has just started, and queries are waiting for it");
+    }
   }
 
   /** Never call it from within an entry. */
@@ -137,6 +146,7 @@ public final class QueryScheduler {
       patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, nowNanos);
     }
     crowdedNanos = nowNanos;
+    warmUp.onCrowd(waiting.accounts(), nowNanos);
     patience.take(1, nowNanos);
     updateShare(nowNanos);
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.bench.hosts;
 
+import dev.flotilla.bench.measure.Sample.Kind;
 import com.google.common.collect.Lists;
 import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.bench.measure.Waits;
@@ -10,14 +11,18 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The queries that followed an outage, by the second in which they were due. */
+/** The queries or other calls that followed an outage, by the second in which they were due. */
 record Aftermath(List<List<Sample>> seconds) {
   static Aftermath of(Collection<Sample> samples, long fromNanos, int length) {
+    return of(samples, Kind::isQuery, fromNanos, length);
+  }
+
+  static Aftermath of(Collection<Sample> samples, Predicate<Kind> counts, long fromNanos, int length) {
     List<List<Sample>> seconds =
         Stream.<List<Sample>>generate(ArrayList::new).limit(length).toList();
     for (Sample sample : samples) {
       long second = Math.floorDiv(sample.dueNanos() - fromNanos, 1_000_000_000);
-      if (sample.kind().isQuery() && second >= 0 && second < length) {
+      if (counts.test(sample.kind()) && second >= 0 && second < length) {
         seconds.get((int) second).add(sample);
       }
     }

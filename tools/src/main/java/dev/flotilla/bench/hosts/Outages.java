@@ -1,5 +1,6 @@
 package dev.flotilla.bench.hosts;
 
+import dev.flotilla.bench.measure.Sample.Kind;
 import java.util.function.Predicate;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
@@ -38,14 +39,15 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
     fleet.awaitHealth();
     Predicate<Sample> isRight = sample -> sample.verdict() instanceof Verdict.Right;
     Aftermath aftermath = Aftermath.of(samples, killedNanos, seconds);
+    Aftermath creates = Aftermath.of(samples, Kind.CREATE::equals, killedNanos, seconds);
     return String.format(
         Locale.ROOT,
-        "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s; p99 ms"
+        "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s, creates from %s; p99 ms"
             + " of each 10 s: %s; %% answered in each 5 s: %s",
         rate,
         seconds,
         aftermath.secondsUntil(isRight),
-        aftermath.secondsUntil(sample -> !driver.isLate(sample)),
+        aftermath.secondsUntil(sample -> !driver.isLate(sample)), creates.secondsUntil(isRight),
         aftermath.p99sOfTens(driver.timeout()), aftermath.percentagesOfFives(isRight));
   }
 

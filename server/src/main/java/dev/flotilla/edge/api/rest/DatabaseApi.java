@@ -1,5 +1,6 @@
 package dev.flotilla.edge.api.rest;
 
+import dev.flotilla.limits.QueryScheduler;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
 import static java.util.Objects.requireNonNullElse;
@@ -93,8 +94,10 @@ public final class DatabaseApi {
   private final RestoreCalls restores;
   private final Groups groups;
   private final Urls urls;
+  private final QueryScheduler scheduler;
 
-  public DatabaseApi(Management management, Urls urls) {
+  public DatabaseApi(Management management, Urls urls, QueryScheduler scheduler) {
+    this.scheduler = scheduler;
     this.databases = management.databases();
     this.restores = management.restores();
     this.groups = management.groups();
@@ -126,6 +129,7 @@ public final class DatabaseApi {
             firstConfiguration(body),
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
+    scheduler.checkRoomForCreate();
     return checkLocation(
             account, wanted.group().orElse(AccountMap.DEFAULT_GROUP), nullToEmpty(body.location()))
         .handle((_, thrown) ->

@@ -1,0 +1,36 @@
+package dev.flotilla.limits;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * A node's first minute, in which its code is slow and its databases asleep. If it cannot keep up
+ * then, it puts off new databases, since each costs as much as some thirty queries. Lasting
+ * overload must not starve creates, so this ends with the minute. See journal/cold-start.md.
+ */
+final class WarmUp {
+  private static final long LENGTH_NANOS = SECONDS.toNanos(60);
+
+  /** Creates wait this long after a crowd, so that it has been worked off. */
+  private static final long RESPITE_NANOS = SECONDS.toNanos(2);
+
+  /** A crowd of fewer accounts is their own flood, for which the others must not pay. */
+  private static final int MANY_ACCOUNTS = 16;
+
+  private final long endNanos;
+  private long shortUntilNanos;
+
+  WarmUp(long startNanos) {
+    this.endNanos = startNanos + LENGTH_NANOS;
+    this.shortUntilNanos = startNanos;
+  }
+
+  void onCrowd(int accounts, long nowNanos) {
+    if (accounts >= MANY_ACCOUNTS && endNanos - nowNanos > 0) {
+      shortUntilNanos = nowNanos + RESPITE_NANOS;
+    }
+  }
+
+  boolean isShortOfTime(long nowNanos) {
+    return shortUntilNanos - nowNanos > 0;
+  }
+}
