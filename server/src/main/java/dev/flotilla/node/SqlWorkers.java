@@ -38,6 +38,8 @@ final class SqlWorkers implements TurnRunners {
   /** When no worker has come for a task in this long, those at work have heavy ones. */
   private static final long STALL_NANOS = 500_000;
 
+  private static final int MAX_STALL_STEPS = 2;
+
   /** How often the loop looks at a queue that is not empty. */
   private static final Duration WATCH = Duration.ofMillis(1);
 
@@ -174,7 +176,7 @@ final class SqlWorkers implements TurnRunners {
         awaitsRoom = tasks.size() > 0;
         return false;
       }
-      boolean stalled = awake == 0 || now - progressNanos > STALL_NANOS;
+      boolean stalled = awake == 0 || now - progressNanos > stallNanos();
       boolean behind = awake < CORES - 1 && now - first.nanos() > 2 * WATCH.toNanos();
       if ((stalled || behind) && (!sleepers.isEmpty() || workers.size() < maxThreads)) {
         wakeOne(now);
@@ -184,6 +186,14 @@ final class SqlWorkers implements TurnRunners {
     } finally {
       lock.unlock();
     }
+  }
+
+  /**
+   * With more workers than cores, they may only be waiting for one. Each further worker then takes
+   * time from the loop, so it has to be wanted for four times as long.
+   */
+  private long stallNanos() {
+    return STALL_NANOS << 2 * Math.clamp(awake - (long) CORES, 0, MAX_STALL_STEPS);
   }
 
   /** The one that slept last, whose stack and caches are warm. */
