@@ -193,7 +193,7 @@ final class SqlWorkers implements TurnRunners {
    * time from the loop, so it has to be wanted for four times as long.
    */
   private long stallNanos() {
-    return STALL_NANOS << 2 * Math.clamp(awake - (long) CORES, 0, MAX_STALL_STEPS);
+    return STALL_NANOS << (2 * Math.clamp(awake - (long) CORES, 0, MAX_STALL_STEPS));
   }
 
   /** The one that slept last, whose stack and caches are warm. */

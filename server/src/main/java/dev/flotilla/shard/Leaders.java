@@ -11,8 +11,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The member of each shard that last answered as its leader, and the calls that wait for one. */
@@ -108,7 +106,10 @@ final class Leaders {
     if (calls != null) {
       boolean isFound = byShard.containsKey(shard);
       List<LeaderSearch> resumed =
-          calls.stream().filter(it -> isFound || it.isOutOfTime()).limit(RESUMED_IN_A_TURN).toList();
+          calls.stream()
+              .filter(it -> isFound || it.isOutOfTime())
+              .limit(RESUMED_IN_A_TURN)
+              .toList();
       resumed.forEach(calls::remove);
       if (resumed.size() == RESUMED_IN_A_TURN) {
         loop.schedule(Duration.ZERO, () -> resume(shard));

@@ -1,6 +1,8 @@
 package dev.flotilla.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
@@ -232,6 +234,36 @@ class QuerySchedulerTest implements Loop {
     offer(2, Duration.ofSeconds(1));
     assertThat(greedy.longestWait).isEqualTo(2 * (READ_NANOS + greedy.serveNanos));
     assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void aYoungLoopPutsOffCreatesWhileManyAccountsCrowdIt() {
+    crowd(100);
+    assertThatThrownBy(scheduler::checkRoomForCreate).hasMessageContaining("has just started");
+
+    offer(1, Duration.ofSeconds(3));
+    assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aFloodOfFewAccountsPutsOffNoCreate() {
+    crowd(10);
+    assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+  }
+
+  @Test
+  void afterItsFirstMinuteALoopPutsOffNoCreate() {
+    now += Duration.ofMinutes(1).toNanos();
+    crowd(100);
+    assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+  }
+
+  private void crowd(int accounts) {
+    for (int id = 0; id < accounts; id++) {
+      Account account = new Account(100 + id);
+      account.unsent = 1_000 / accounts;
+      account.send();
+    }
   }
 
   private void offer(int greedyPerMilli, Duration time) {

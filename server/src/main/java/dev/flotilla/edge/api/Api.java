@@ -57,7 +57,8 @@ public final class Api {
     new MintApi(edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new JobApi(context, edge.management(), edge.shards()).addTo(routes);
-    new DatabaseApi(edge.management(), urls, edge.queries().deliveries.port.scheduler()).addTo(routes);
+    new DatabaseApi(edge.management(), urls, edge.queries().deliveries.port.scheduler())
+        .addTo(routes);
   }
 
   /** The service for the connections of one client loop. */

@@ -1,8 +1,8 @@
 package dev.flotilla.bench.hosts;
 
-import dev.flotilla.bench.measure.Sample.Kind;
 import com.google.common.collect.Lists;
 import dev.flotilla.bench.measure.Sample;
+import dev.flotilla.bench.measure.Sample.Kind;
 import dev.flotilla.bench.measure.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +17,8 @@ record Aftermath(List<List<Sample>> seconds) {
     return of(samples, Kind::isQuery, fromNanos, length);
   }
 
-  static Aftermath of(Collection<Sample> samples, Predicate<Kind> counts, long fromNanos, int length) {
+  static Aftermath of(
+      Collection<Sample> samples, Predicate<Kind> counts, long fromNanos, int length) {
     List<List<Sample>> seconds =
         Stream.<List<Sample>>generate(ArrayList::new).limit(length).toList();
     for (Sample sample : samples) {

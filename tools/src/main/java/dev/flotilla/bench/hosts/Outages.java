@@ -1,13 +1,12 @@
 package dev.flotilla.bench.hosts;
 
-import dev.flotilla.bench.measure.Sample.Kind;
-import java.util.function.Predicate;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Doors;
 import dev.flotilla.bench.load.Load;
 import dev.flotilla.bench.load.Population;
 import dev.flotilla.bench.measure.Sample;
+import dev.flotilla.bench.measure.Sample.Kind;
 import dev.flotilla.bench.measure.Waits;
 import dev.flotilla.bench.scenario.LocalFleet;
 import dev.flotilla.client.ClusterFile;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Kills nodes under the load, and says how the queries fared. */
@@ -42,13 +42,15 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
     Aftermath creates = Aftermath.of(samples, Kind.CREATE::equals, killedNanos, seconds);
     return String.format(
         Locale.ROOT,
-        "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s, creates from %s; p99 ms"
-            + " of each 10 s: %s; %% answered in each 5 s: %s",
+        "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s, creates"
+            + " from %s; p99 ms of each 10 s: %s; %% answered in each 5 s: %s",
         rate,
         seconds,
         aftermath.secondsUntil(isRight),
-        aftermath.secondsUntil(sample -> !driver.isLate(sample)), creates.secondsUntil(isRight),
-        aftermath.p99sOfTens(driver.timeout()), aftermath.percentagesOfFives(isRight));
+        aftermath.secondsUntil(sample -> !driver.isLate(sample)),
+        creates.secondsUntil(isRight),
+        aftermath.p99sOfTens(driver.timeout()),
+        aftermath.percentagesOfFives(isRight));
   }
 
   /** The host's edge dies with it, so its clients use the next edge, as behind a load balancer. */

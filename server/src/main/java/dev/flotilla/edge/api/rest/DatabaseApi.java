@@ -1,6 +1,5 @@
 package dev.flotilla.edge.api.rest;
 
-import dev.flotilla.limits.QueryScheduler;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
 import static java.util.Objects.requireNonNullElse;
@@ -26,6 +25,7 @@ import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.RestoreCalls;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
