@@ -66,6 +66,7 @@ describe("a database's configuration", () => {
       block_reads: false,
       block_writes: true,
       delete_protection: true,
+      read_regions: null,
       ...NO_LIMITS,
     };
     assert.deepEqual(await configure(database, { block_writes: true }), expected);

@@ -1324,6 +1324,7 @@ paths:
               properties:
                 size_limit: { type: [string, integer] }
                 block_reads: { type: boolean }
+                read_regions: { $ref: "#/components/schemas/ReadRegions" }
                 block_writes: { type: boolean }
                 delete_protection: { type: boolean }
                 requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
@@ -2346,10 +2347,17 @@ components:
         rows_written: { type: [integer, "null"], description: It refuses only writes. }
         cpu_ms: { type: [integer, "null"] }
         egress_bytes: { type: [integer, "null"] }
+    ReadRegions:
+      description: The regions whose edges answer reads without leaving the region. Writes wait for them. With auto, regions come and go with their reads.
+      oneOf:
+        - { type: array, items: { type: string }, maxItems: 64 }
+        - { type: string, enum: [all, auto] }
+        - { type: "null" }
     Configuration:
       type: object
       required: [size_limit, block_reads, block_writes, delete_protection]
       properties:
+        read_regions: { $ref: "#/components/schemas/ReadRegions" }
         size_limit: { type: string, description: In bytes. 0 means the fleet's limit. }
         block_reads: { type: boolean }
         block_writes: { type: boolean }
@@ -2463,7 +2471,7 @@ components:
         reads_by_copy:
           type: object
           additionalProperties: { type: integer }
-          description: While it is hot, the reads a second that each host besides its leader serves.
+          description: While it is hot or has read regions, the reads a second that each host besides its leader serves.
         history_from: { type: string, format: date-time }
         configuration: { $ref: "#/components/schemas/Configuration" }
         usage: { $ref: "#/components/schemas/Usage" }

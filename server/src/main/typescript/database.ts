@@ -134,6 +134,7 @@ function describe(it: LocatedDatabase) {
         ["Shard", shardLink(it.shard)],
         ["Leader", link(it.leader, "nodes", { filter: it.leader })],
         ["Replicas", it.replicas.join(", ")],
+        ["Read regions", [configuration.read_regions ?? "none"].flat().join(", ")],
         ["Reads served by", readers(it)],
         ["History from", time(it.history_from)],
       ]),

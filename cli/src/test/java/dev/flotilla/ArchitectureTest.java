@@ -130,7 +130,7 @@ class ArchitectureTest {
                 "host.read",
                 "host.live",
                 "host.sync"),
-            List.of("host.services"),
+            List.of("host.services", "host.region"),
             List.of("host.usage"),
             List.of("host.query"),
             List.of("host.job")));

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -135,6 +136,13 @@ final class DbCommand {
           @Nullable Boolean blockWrites,
       @Option(names = "--delete-protection", negatable = true, description = "Refuse to delete it.")
           @Nullable Boolean deleteProtection,
+      @Option(
+              names = "--read-regions",
+              paramLabel = "REGIONS",
+              description =
+                  "Where it is read with no trip to its leader: names with commas between, all,"
+                      + " auto or none. Writes wait for those regions.")
+          @Nullable String readRegions,
       @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
           @Nullable String expiration,
       @Mixin LimitOptions limits,
@@ -148,6 +156,16 @@ final class DbCommand {
             .put("expiration", expiration)
             .removeNulls();
     limits.addTo(changes);
+    switch (readRegions) {
+      case null -> {}
+      case "none" -> changes.putNull("read_regions");
+      case "all", "auto" -> changes.put("read_regions", readRegions);
+      default ->
+          Splitter.on(',')
+              .trimResults()
+              .split(readRegions)
+              .forEach(changes.putArray("read_regions")::add);
+    }
     if (sizeLimit != null) {
       Long bytes = Sizes.parseLimit(sizeLimit);
       changes.put("size_limit", bytes == null ? "0" : bytes.toString());
@@ -155,6 +173,7 @@ final class DbCommand {
     ManagementClient configuration = target.account().at("databases", name, "configuration");
     JsonNode answer = changes.isEmpty() ? configuration.get() : configuration.patch(changes);
     long limit = answer.path("size_limit").asLong();
+    JsonNode regions = answer.path("read_regions");
     target.print(
         answer,
         LimitOptions.show(
@@ -163,6 +182,11 @@ final class DbCommand {
                 .row("Size limit", limit == 0 ? "none" : Sizes.format(limit))
                 .row("Block reads", text(answer, "block_reads"))
                 .row("Block writes", text(answer, "block_writes"))
+                .row(
+                    "Read regions",
+                    regions.isArray()
+                        ? String.join(", ", regions.valueStream().map(JsonNode::asText).toList())
+                        : regions.asText("none"))
                 .row("Delete protection", text(answer, "delete_protection"))
                 .row("Expires", expiry(answer))));
   }

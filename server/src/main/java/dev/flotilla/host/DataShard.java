@@ -180,6 +180,11 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
+  protected CompletableFuture<Void> makeWayFor(Entry entry) {
+    return leadership().farReads.withdrawFor(entry);
+  }
+
+  @Override
   protected void beforeFeedEntry(Entry entry) {
     leadership().billing.start();
     if (entry.hasDatabaseDeleted()) {
@@ -199,7 +204,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       serve();
     } else {
       eraStart = new EraStart(context, this, state.summary().getEra(), this::serve);
-      eraStart.start();
+      eraStart.start(/* hasOutposts= */ state.summary().getOutpostsCount() > 0);
     }
   }
 
@@ -233,6 +238,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     }
     resumeFeed();
     leadership = new Leadership(services, this, state, recentWrites, agedNanos, markedNanos);
+    leadership.farReads.start();
     if (cursor() > 0) {
       leadership.billing.start();
     }
@@ -298,6 +304,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       leadership.restrictions.onWritten(account, commit.command().size());
       leadership.moves.outgoing.onCommit(commit);
       leadership.hot.onCommit(commit);
+      leadership.farReads.onCommit(commit);
       leadership.feeds.onCommit(commit);
       leadership.uploads.restores.onCommit(commit);
     }

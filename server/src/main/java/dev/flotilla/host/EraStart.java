@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.region.Leases;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Futures;
@@ -47,7 +48,19 @@ final class EraStart {
     this.onCaughtUp = onCaughtUp;
   }
 
-  void start() {
+  /** It logs deletes and changes with no word to the outposts, so their leases must have ended. */
+  void start(boolean hasOutposts) {
+    if (hasOutposts) {
+      Futures.on(
+          context.loop(),
+          Leases.outwait(context, shard.replica()::members, () -> !ended),
+          _ -> ask());
+    } else {
+      ask();
+    }
+  }
+
+  private void ask() {
     if (ended || catchingUp) {
       return;
     }
@@ -66,7 +79,7 @@ final class EraStart {
             _ -> asked.remove(control.name()));
       }
     }
-    context.loop().schedule(PAUSE, this::start);
+    context.loop().schedule(PAUSE, this::ask);
   }
 
   /** Call it when the term ends. */

@@ -21,6 +21,7 @@ import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.read.ReadHost;
 import dev.flotilla.host.read.Readers;
+import dev.flotilla.host.region.Leases;
 import dev.flotilla.host.services.HostUsageGate;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
@@ -231,6 +232,8 @@ public final class Host {
     HostPolls.serve(context, this::summary, replicas::sightings);
     jobs.serve(network);
     network.serve(JobCalls.KEPT, (_, query) -> outcomes.read(leader(query.getShard()), query));
+    readers.serve(network);
+    Leases.serve(context);
     network.serve(
         JobCalls.RUN, (_, job) -> jobRunner.run(leader(job.getShard(), job.getEra()), job));
     network.serve(

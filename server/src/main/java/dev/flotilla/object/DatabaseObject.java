@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.pages.Header;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
@@ -173,6 +174,28 @@ public final class DatabaseObject {
     if (!request.hasEnded()) {
       keep(request, stream == null ? 0 : stream.storedSqlBytes);
     }
+  }
+
+  /**
+   * Whether a commit that is not stored yet is known to keep the schema, and the header's settings.
+   */
+  @SuppressWarnings("ReferenceEquality") // A memo is its identity.
+  public boolean changesOnlyRows(long number) {
+    Version version = database.pages.head();
+    for (Version.Changes changes;
+        (changes = version.changes) != null;
+        version = changes.previous()) {
+      if (version.number == number) {
+        byte[] before = changes.previous().header;
+        byte[] after = version.header;
+        return database.stopped == null
+            && version.schema == changes.previous().schema
+            && before != null
+            && after != null
+            && Header.sameSettings(before, after);
+      }
+    }
+    return false;
   }
 
   public boolean hasNothingInLog() {

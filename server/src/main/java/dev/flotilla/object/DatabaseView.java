@@ -25,6 +25,14 @@ public interface DatabaseView extends SqlThread.Subject {
   /** See {@link Backing#header}. It is kept, so {@code reader} seldom reads page 1. */
   byte[] header(Backing reader);
 
+  /**
+   * Whether the file's length and its count of free pages may be out of date, so that no answer may
+   * show them.
+   */
+  default boolean hidesSizes() {
+    return false;
+  }
+
   /** Whether its pages stay in memory for as long as it is held, so that a long read can use it. */
   boolean keepsPages();
 

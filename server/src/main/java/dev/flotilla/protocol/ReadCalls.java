@@ -3,9 +3,14 @@ package dev.flotilla.protocol;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
+import dev.flotilla.wire.order.Moment;
 import dev.flotilla.wire.read.Fetch;
+import dev.flotilla.wire.read.Heard;
+import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.read.Notice;
 import dev.flotilla.wire.read.Question;
 import dev.flotilla.wire.read.ReadPlan;
 import dev.flotilla.wire.read.ReadReport;
@@ -37,6 +42,30 @@ public final class ReadCalls {
   /** One-way, from a leader to an edge. */
   public static final Method<ReadPlan, Empty> PLAN =
       new Method<>(374, "read.plan", Lane.REQUEST, ReadPlan.parser(), Empty.parser());
+
+  /**
+   * To a host of an outpost, which answers with its clock. It leaves that out if it has no room.
+   */
+  public static final Method<Notice, Moment> NOTIFY =
+      new Method<>(375, "read.notify", Lane.REQUEST, Notice.parser(), Moment.parser());
+
+  /** To a host of an outpost, which gives up its lease. */
+  public static final Method<Route, Empty> WITHDRAW =
+      new Method<>(376, "read.withdraw", Lane.REQUEST, Route.parser(), Empty.parser());
+
+  /** Between the hosts of an outpost. It fails unless the receiver has a lease. */
+  public static final Method<Inquiry, Heard> INQUIRE =
+      new Method<>(377, "read.inquire", Lane.REQUEST, Inquiry.parser(), Heard.parser());
+
+  /** To any host, which answers once any lease that was running has ended by its clock. */
+  public static final Method<Empty, Empty> OUTWAIT =
+      new Method<>(378, "read.outwait", Lane.REQUEST, Empty.parser(), Empty.parser());
+
+  /** How long a host of an outpost serves with no word from a confirmed leader. */
+  public static final Duration LEASE = Duration.ofMillis(2_500);
+
+  /** See {@link #PLAN_RENEWAL}. An outpost's plan goes to every edge of its region, so seldom. */
+  public static final Duration REGIONAL_PLAN_RENEWAL = Duration.ofSeconds(30);
 
   /** A leader repeats each plan this often, and an edge drops one that has missed two turns. */
   public static final Duration PLAN_RENEWAL = Duration.ofSeconds(4);

@@ -82,6 +82,13 @@ public abstract class Shard implements StateMachine {
     return true;
   }
 
+  /**
+   * On the leader, perhaps many times. The entry is proposed only when this is complete at once.
+   */
+  protected CompletableFuture<Void> makeWayFor(Entry entry) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** On the leader, which is about to propose a feed entry. */
   protected void beforeFeedEntry(Entry entry) {}
 
@@ -107,9 +114,17 @@ public abstract class Shard implements StateMachine {
     if (!takesFeed()) {
       return CompletableFuture.completedFuture(cursor);
     }
+    CompletableFuture<Void> obstacle = null;
     for (Entry entry : entries) {
       checkState(entry.getShard() == replica.shard(), "given another shard's entry");
-      if (entry.getPreviousInShard() == proposedCursor) {
+      if (entry.getPreviousInShard() < proposedCursor) {
+        continue;
+      }
+      // Way is made for later entries meanwhile, so that their waits do not add up.
+      CompletableFuture<Void> way = makeWayFor(entry);
+      if (entry.getPreviousInShard() == proposedCursor && !way.isDone()) {
+        obstacle = way;
+      } else if (entry.getPreviousInShard() == proposedCursor) {
         beforeFeedEntry(entry);
         proposedCursor = entry.getSequence();
         ByteString command = Command.newBuilder().setEntry(entry).build().toByteString();
@@ -119,7 +134,9 @@ public abstract class Shard implements StateMachine {
                 : replica.propose(command);
       }
     }
-    return lastProposal.thenApply(_ -> cursor);
+    return obstacle == null
+        ? lastProposal.thenApply(_ -> cursor)
+        : obstacle.thenCompose(_ -> follow(entries));
   }
 
   /**

@@ -80,6 +80,7 @@ public final class Machine {
 
   /** Kills the process, if there is one. Peers soon see its connections close. */
   public void crash() {
+    suspendedAtNanos = -1;
     if (isUp()) {
       loop.stop();
       disk.onCrash();

@@ -25,6 +25,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Expiry;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
@@ -305,10 +306,17 @@ public final class DatabaseCommands {
           moves.end(latest, "its configuration or tokens were changed"),
           () -> change(request, change));
     } else {
+      checkReadRegions(Changes.database(latest), change.getReadRegions());
       Database changed = changed(Changes.database(latest), change);
       request.carryOut(
           succeeding(latest).setDatabaseChanged(changed).setShard(latest.getShard()), changed);
     }
+  }
+
+  private void checkReadRegions(Database database, ReadRegions wanted) {
+    Group group = group(database.getAccount(), database.getGroup());
+    ReadRegionRules.check(
+        epoch.context.topology(), group == null ? "" : group.getLocation(), wanted);
   }
 
   private Expiry expiryAfter(long seconds) {
@@ -346,6 +354,12 @@ public final class DatabaseCommands {
     }
     LimitChanges.apply(change.getLimits(), configuration.getLimits())
         .ifPresentOrElse(configuration::setLimits, configuration::clearLimits);
+    if (change.hasReadRegions()) {
+      configuration.clearReadRegions();
+    }
+    if (!change.getReadRegions().equals(ReadRegions.getDefaultInstance())) {
+      configuration.setReadRegions(change.getReadRegions());
+    }
     Database.Builder after = before.toBuilder();
     if (change.hasLifetimeSeconds() && (before.hasExpiry() || change.getLifetimeSeconds() != 0)) {
       after.setExpiry(expiryAfter(change.getLifetimeSeconds()));

@@ -4,6 +4,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.ReadPlan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,10 +15,18 @@ import java.util.concurrent.atomic.AtomicInteger;
  * old costs time, and never an answer. It belongs to the node's loop.
  */
 final class ReadPlans {
-  private static final long LIFE_NANOS = ReadCalls.PLAN_RENEWAL.toNanos() * 5 / 2;
 
   private record Plan(
-      List<String> hosts, boolean isOwnHost, long receivedNanos, AtomicInteger turns) {}
+      List<String> hosts,
+      boolean isOwnHost,
+      boolean isRegional,
+      long receivedNanos,
+      AtomicInteger turns) {
+    boolean hasExpired(long nowNanos) {
+      Duration renewal = isRegional ? ReadCalls.REGIONAL_PLAN_RENEWAL : ReadCalls.PLAN_RENEWAL;
+      return nowNanos - receivedNanos > renewal.toNanos() * 5 / 2;
+    }
+  }
 
   private final NodeContext context;
 
@@ -48,6 +57,10 @@ final class ReadPlans {
   }
 
   private void take(ReadPlan plan) {
+    Plan last = plans.get(plan.getDatabaseId());
+    if (last != null && last.isRegional && !plan.getIsRegional()) {
+      return;
+    }
     List<String> hosts = List.copyOf(plan.getHostsList());
     if (hosts.isEmpty()) {
       plans.remove(plan.getDatabaseId());
@@ -59,6 +72,7 @@ final class ReadPlans {
         new Plan(
             hosts,
             isOwnHost,
+            plan.getIsRegional(),
             context.loop().nanoTime(),
             new AtomicInteger(context.random().nextInt())));
     sweepLater();
@@ -73,7 +87,7 @@ final class ReadPlans {
 
   private void sweep() {
     long now = context.loop().nanoTime();
-    plans.values().removeIf(plan -> now - plan.receivedNanos > LIFE_NANOS);
+    plans.values().removeIf(plan -> plan.hasExpired(now));
     sweeping = false;
     sweepLater();
   }

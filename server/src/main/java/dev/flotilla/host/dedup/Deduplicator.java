@@ -1,7 +1,5 @@
 package dev.flotilla.host.dedup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
@@ -163,7 +161,11 @@ public final class Deduplicator {
                 .map(reply ->
                     reply.handle((answer, thrown) ->
                         thrown == null ? answered(answer) : failed(settle, thrown)))
-                .orElseGet(() -> completedFuture(unanswered(settle))));
+                // An object that has stopped may have left a commit of the attempt outside the log.
+                .orElseGet(() ->
+                    leader
+                        .afterAnnounced(settle.getRoute().getSequence())
+                        .thenApply(_ -> unanswered(settle))));
   }
 
   public void tick() {

@@ -85,6 +85,10 @@ final class CutOver {
     if (idleStreamsOf(sequence).isEmpty()) {
       return completedFuture(TIED);
     }
+    CompletableFuture<Void> withdrawn = leader.withdrawOutposts(sequence);
+    if (!withdrawn.isDone()) {
+      return withdrawn.thenApply(_ -> "");
+    }
     gate.close(sequence);
     long closedNanos = loop.nanoTime();
     attempt =

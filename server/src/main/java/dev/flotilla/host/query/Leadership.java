@@ -18,6 +18,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.live.CommitFeeds;
 import dev.flotilla.host.move.Moves;
 import dev.flotilla.host.read.HotDatabases;
+import dev.flotilla.host.region.FarReads;
 import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.ObjectRecords;
@@ -96,6 +97,7 @@ public final class Leadership implements ShardPort, ShardLeader {
   public final SlowStatements slowStatements;
 
   public final HotDatabases hot;
+  public final FarReads farReads;
   public final CommitFeeds feeds;
   public final SyncPlanner syncs;
 
@@ -105,7 +107,7 @@ public final class Leadership implements ShardPort, ShardLeader {
   private final DateLog dates;
   private final SharedRun<Long> catchUp;
   private final DeleteCeilings deleteCeilings = new DeleteCeilings();
-  private final Unstaging unstaging = new Unstaging(this, this::log);
+  private final Unstaging unstaging = new Unstaging(this, this::announceAndLog);
 
   /** By the sequence number of the create. */
   private final LongObjectMap<DatabaseObject> awake = new LongObjectHashMap<>();
@@ -150,6 +152,14 @@ public final class Leadership implements ShardPort, ShardLeader {
         new HotDatabases(services.context(), this, this::openObject, services.hotReadsPerSecond());
     this.feeds = new CommitFeeds(services.context().loop(), this);
     this.syncs = new SyncPlanner(this, snapshots);
+    this.farReads =
+        new FarReads(
+            new FarReads.Term(
+                services.context(),
+                this,
+                this::openObject,
+                hot::lineage,
+                Math.toIntExact(shard.replica().era())));
     this.descriptions = new Descriptions(services.context().name(), this, hot);
     this.moves = new Moves(services.context(), services.shards(), this, gate);
     this.handoff = new StreamHandoff(services.context(), shard.replica().shard(), awake, moves);
@@ -265,6 +275,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     List<DatabaseObject> objects = List.copyOf(awake.values());
     awake.clear();
     objects.forEach(object -> object.stop(cause));
+    farReads.stop(cause);
     moves.stop();
     uploads.restores.stop();
     handoff.stop();
@@ -289,9 +300,13 @@ public final class Leadership implements ShardPort, ShardLeader {
       throw Forwarding.to(destination.get());
     }
     hot.onReport(copy, report);
-    report
-        .getArrivedMap()
-        .forEach((edge, count) -> load.origins.onQueries(route.getSequence(), edge, count));
+    farReads.onReport(route, report.getArrivedMap());
+    // The reads of an outpost would gain nothing if the database moved toward them.
+    if (hot.isNear(copy)) {
+      report
+          .getArrivedMap()
+          .forEach((edge, count) -> load.origins.onQueries(route.getSequence(), edge, count));
+    }
     billing.countOfCopy(database, Served.in(report.getServed()));
     for (ReadReport.Slow slow : report.getSlowList()) {
       onSlow(database, slow.getSql(), slow.getNanos(), slow.getRowsRead());
@@ -318,6 +333,7 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   public void onChanged(Database database) {
+    farReads.onChanged(database);
     feeds.onRecordChanged(database.getRoute().getSequence());
     DatabaseObject object = awake.get(database.getRoute().getSequence());
     if (object != null) {
@@ -426,6 +442,20 @@ public final class Leadership implements ShardPort, ShardLeader {
     if (!ended) {
       propose(DataCommand.newBuilder().setDateMark(mark));
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> withdrawOutposts(long sequence) {
+    return farReads.withdraw(sequence);
+  }
+
+  @Override
+  public CompletableFuture<Void> afterAnnounced(long sequence) {
+    return farReads.afterAnnounced(sequence);
+  }
+
+  private CompletableFuture<Void> announceAndLog(CommitEntry part) {
+    return farReads.announce(part, this::log);
   }
 
   private CompletableFuture<Void> log(ByteString entry) {

@@ -131,8 +131,11 @@ public final class QueryGates implements QueryCall.Handler {
       Futures.on(loop, leader.refuse(refusal), _ -> {}, call::fail);
       return;
     }
-    leader.load.origins.onQueries(sequence, call.edgeNode, 1);
+    if (!leader.farReads.onQuery(call, object.database())) {
+      leader.load.origins.onQueries(sequence, call.edgeNode, 1);
+    }
     leader.hot.onQuery(call);
+
     object.query(call);
   }
 

@@ -1,6 +1,5 @@
 package dev.flotilla.host.query;
 
-import com.google.protobuf.ByteString;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Volumes;
@@ -21,12 +20,12 @@ import java.util.function.Function;
  */
 final class Unstaging {
   private final ShardLeader leader;
-  private final Function<ByteString, CompletableFuture<Void>> log;
+  private final Function<CommitEntry, CompletableFuture<Void>> log;
 
   /** By the sequence number of the database's create, the turns of the parts that wait. */
   private final Map<Long, Queue<CompletableFuture<Void>>> waiting = new HashMap<>();
 
-  Unstaging(ShardLeader leader, Function<ByteString, CompletableFuture<Void>> log) {
+  Unstaging(ShardLeader leader, Function<CommitEntry, CompletableFuture<Void>> log) {
     this.leader = leader;
     this.log = log;
   }
@@ -34,10 +33,10 @@ final class Unstaging {
   CompletableFuture<Void> replicate(CommitEntry part) {
     Queue<CompletableFuture<Void>> turns = waiting.isEmpty() ? null : waiting.get(part.layer());
     if (turns == null && !wouldRemoveMany(part)) {
-      return log.apply(part.command());
+      return log.apply(part);
     }
     CompletableFuture<Void> turn = new CompletableFuture<>();
-    CompletableFuture<Void> logged = turn.thenCompose(_ -> log.apply(part.command()));
+    CompletableFuture<Void> logged = turn.thenCompose(_ -> log.apply(part));
     waiting.computeIfAbsent(part.layer(), _ -> new ArrayDeque<>()).add(turn);
     if (turns == null) {
       makeWayFor(part);

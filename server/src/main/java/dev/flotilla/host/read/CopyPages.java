@@ -46,6 +46,7 @@ final class CopyPages {
   private final ShardClient shards;
   private final Route route;
   private final IntSupplier allowedPages;
+  private final int eagerPages;
   private final Runnable onFetched;
 
   /** The first page of each. */
@@ -62,7 +63,13 @@ final class CopyPages {
   private @Nullable List<PagePatch> sinceFetch;
 
   CopyPages(
-      Loop loop, ShardClient shards, Route route, IntSupplier allowedPages, Runnable onFetched) {
+      Loop loop,
+      ShardClient shards,
+      Route route,
+      IntSupplier allowedPages,
+      int eagerPages,
+      Runnable onFetched) {
+    this.eagerPages = eagerPages;
     this.loop = loop;
     this.shards = shards;
     this.route = route;
@@ -114,7 +121,9 @@ final class CopyPages {
     tree = PageTree.EMPTY;
     sinceFetch = null;
     startedNanos = loop.nanoTime();
-    want(1);
+    for (int first = 1; first <= Math.min(eagerPages, news.getPageCount()); first += RUN_PAGES) {
+      want(first);
+    }
   }
 
   private void apply(PagePatch patch) {
@@ -127,7 +136,7 @@ final class CopyPages {
     }
   }
 
-  private void fetchIfWanted() {
+  void fetchIfWanted() {
     if (sinceFetch != null || wantedRuns.isEmpty() || isFull()) {
       return;
     }

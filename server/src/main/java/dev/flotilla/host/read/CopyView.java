@@ -21,9 +21,11 @@ final class CopyView implements DatabaseView {
   static final class Content {
     final long id;
     final SchemaMemo schema;
+    final HiddenPages hidden;
     private volatile byte @Nullable [] header;
 
-    Content(long id, SchemaMemo schema) {
+    Content(long id, SchemaMemo schema, HiddenPages hidden) {
+      this.hidden = hidden;
       this.id = id;
       this.schema = schema;
     }
@@ -73,6 +75,9 @@ final class CopyView implements DatabaseView {
 
   @Override
   public boolean copyPage(int number, MemorySegment memory, long offset) {
+    if (content.hidden.hides(number)) {
+      return false;
+    }
     byte[] page = tree.get(number);
     if (page == null) {
       pages.want(number);
@@ -90,6 +95,11 @@ final class CopyView implements DatabaseView {
       content.header = header;
     }
     return header;
+  }
+
+  @Override
+  public boolean hidesSizes() {
+    return content.hidden.hidesSizes();
   }
 
   @Override

@@ -1,20 +1,14 @@
 package dev.flotilla.host.read;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.usage.Excess;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's notes on one database that is hot, or may be. */
@@ -41,13 +35,11 @@ final class HotDatabase {
   private Loop.Timer windowEnd;
 
   /** Null until a copy has asked, so that a database which is only written keeps none. */
-  private @Nullable RecentCommits commits;
+  private @Nullable NewsDesk newsDesk;
 
   /** Set once it has moved, and its record has left this shard. */
   @Nullable Route movedTo;
 
-  private @Nullable SchemaMemo schema;
-  private long schemaNumber;
   private int coolWindows;
 
   /** {@code onCooled} hears that the notes can go. */
@@ -62,8 +54,8 @@ final class HotDatabase {
   }
 
   void onCommit(CommitEntry commit) {
-    if (commits != null) {
-      commits.add(commit);
+    if (newsDesk != null) {
+      newsDesk.onCommit(commit);
     }
   }
 
@@ -94,32 +86,14 @@ final class HotDatabase {
     }
   }
 
-  /** What has become of the database since a question's version. */
-  @SuppressWarnings("ReferenceEquality") // A memo is its identity.
   News newsFor(Question question, DatabaseView view, long lineage) {
     coolWindows = 0;
-    if (commits == null) {
-      commits = new RecentCommits();
+    if (newsDesk == null) {
+      newsDesk = new NewsDesk(lineage);
     }
-    if (view.schema() != schema) {
-      schema = view.schema();
-      // No other content has this id, so neither can notes that are begun afresh have the number.
-      schemaNumber = view.contentId();
-    }
-    List<ByteString> missed =
-        question.getLineage() == lineage
-            ? commits.between(question.getVersion(), view.version())
-            : null;
-    return News.newBuilder()
-        .setExcess(requireNonNullElse(view.activity().excess(), Excess.getDefaultInstance()))
-        .setDatabase(view.record())
-        .setLineage(lineage)
-        .setVersion(view.version())
-        .setPageCount(view.pageCount())
-        .setSchema(schemaNumber)
+    return newsDesk
+        .since(question.getLineage(), question.getVersion(), view)
         .setPauseMicros(MICROS_PER_QUESTION * planner.copies())
-        .setStartsOver(missed == null)
-        .addAllCommits(missed == null ? List.of() : missed)
         .build();
   }
 }

@@ -112,7 +112,9 @@ public final class HotDatabases {
 
   public void onReport(String copy, ReadReport report) {
     HotDatabase database = watch(report.getDatabase().getRoute());
-    report.getArrivedMap().forEach(database::onReads);
+    if (isNear(copy)) {
+      report.getArrivedMap().forEach(database::onReads);
+    }
     database.heat.byCopy.add(copy, report.getServed().getRequests());
     database.planner.onHeardFrom(copy);
   }
@@ -138,7 +140,15 @@ public final class HotDatabases {
 
   /** A copy checks no page against a later version, so they must be of its own lineage. */
   public CompletableFuture<Pages> fetch(String copy, Fetch fetch) {
-    checkNear(copy);
+    if (!leader
+        .state()
+        .records
+        .require(fetch.getRoute())
+        .getDatabase()
+        .getConfiguration()
+        .hasReadRegions()) {
+      checkNear(copy);
+    }
     int count = fetch.getRunsList().stream().mapToInt(Fetch.Run::getCount).sum();
     checkArgument(count <= CopyCalls.MAX_PAGES, "too many pages");
     PageReader reader =
@@ -182,8 +192,13 @@ public final class HotDatabases {
             context.loop());
   }
 
+  /** False for the host of an outpost. */
+  public boolean isNear(String copy) {
+    return context.topology().siteIfFar(copy, context.self()) == null;
+  }
+
   private void checkNear(String copy) {
-    if (context.topology().siteIfFar(copy, context.self()) != null) {
+    if (!isNear(copy)) {
       throw Code.UNAVAILABLE.because("a copy must be in its leader's region");
     }
   }
@@ -197,7 +212,8 @@ public final class HotDatabases {
     return volume;
   }
 
-  private long lineage() {
+  /** See {@link News}. */
+  public long lineage() {
     while (lineage == 0) {
       lineage = context.random().nextLong();
     }

@@ -1,28 +1,18 @@
 package dev.flotilla.host.read;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.DatabaseView;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.runtime.Loop;
-import dev.flotilla.shard.ShardClient;
-import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
-import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,32 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While it is new, and after any failure, it turns reads away at once and asks on its own.
  */
-final class ReadCopy implements ReadSource {
-  /** What a host's copies share. */
-  record Node(
-      NodeContext context,
-      ShardClient shards,
-      ReadHost host,
-      LongSupplier contentIds,
-      IntSupplier allowedPages,
-      Counter questions) {}
-
+final class ReadCopy extends Copy {
   /** Reads are better off looking for a new leader by themselves. */
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
-
-  private final Node node;
-  private final Loop loop;
-  private final Route route;
-  private final CopyPages pages;
-
-  // They are null until the first news.
-  private @Nullable CopyUsage usage;
-  private CopyView.@Nullable Content content;
-
-  private List<String> members = List.of();
-  private volatile @Nullable CopyView view;
 
   /** They wait for the next question. */
   private List<Consumer<ReadSource>> waiting = new ArrayList<>();
@@ -72,46 +41,23 @@ final class ReadCopy implements ReadSource {
   private long pauseNanos;
 
   private boolean isPausing;
-  private long usedNanos;
 
   ReadCopy(Node node, Route route) {
-    this.node = node;
-    this.loop = node.context.loop();
-    this.route = route;
-    this.pages = new CopyPages(loop, node.shards, route, node.allowedPages, this::onFetched);
+    super(node, route, /* eagerPages= */ 1);
     this.askedNanos = loop.nanoTime();
   }
 
   @Override
-  public @Nullable DatabaseView latest() {
-    return view;
-  }
-
-  /** {@code next} may be called at once. */
   void confirm(List<QueryCall> reads, int knownEra, Consumer<ReadSource> next) {
-    usedNanos = loop.nanoTime();
+    keep();
     era = Math.max(era, knownEra);
-    if (view == null || usage == null) {
+    if (latest() == null) {
       next.accept(NONE);
     } else {
-      for (QueryCall read : reads) {
-        usage.onArrived(read.edgeNode);
-      }
+      count(reads);
       waiting.add(next);
     }
     askWhenDue();
-  }
-
-  long idleNanos() {
-    return loop.nanoTime() - usedNanos;
-  }
-
-  int heldPages() {
-    return pages.tree().size();
-  }
-
-  CompletableFuture<?> report() {
-    return usage == null ? completedFuture(null) : usage.report();
   }
 
   private void askWhenDue() {
@@ -137,36 +83,20 @@ final class ReadCopy implements ReadSource {
         Question.newBuilder()
             .setRoute(route)
             .setEra(era)
-            .setTestimony(node.host.testify(shard, node.shards.lastLeader(shard)))
-            .setLineage(pages.news().getLineage())
-            .setVersion(pages.news().getVersion())
+            .setTestimony(node.host().testify(shard, node.shards().lastLeader(shard)))
+            .setLineage(news().getLineage())
+            .setVersion(news().getVersion())
             .build();
-    node.questions.increment();
+    node.questions().increment();
     Futures.on(
         loop,
-        node.shards.call(shard, ReadCalls.ASK, question, TIMEOUT),
+        node.shards().call(shard, ReadCalls.ASK, question, TIMEOUT),
         this::onNews,
         _ -> onFailure());
   }
 
   private void onNews(News news) {
-    News last = pages.news();
-    boolean isSameLineage = news.getLineage() == last.getLineage();
-    if (content == null || !isSameLineage || news.getSchema() != last.getSchema()) {
-      content = new CopyView.Content(node.contentIds.getAsLong(), new SchemaMemo());
-      node.shards
-          .directory()
-          .placement(route.getShard())
-          .thenAccept(it -> members = it.getMembersList());
-    } else if (news.getVersion() != last.getVersion()) {
-      content = new CopyView.Content(node.contentIds.getAsLong(), content.schema);
-    }
-    if (usage == null) {
-      usage = new CopyUsage(node.shards, news.getDatabase());
-    }
-    usage.activity.setExcess(news.getExcess());
-    pages.update(news);
-    publish();
+    update(news, HiddenPages.NONE);
     List<Consumer<ReadSource>> confirmed = requireNonNull(asked);
     asked = null;
     pauseNanos = MICROSECONDS.toNanos(news.getPauseMicros());
@@ -176,22 +106,12 @@ final class ReadCopy implements ReadSource {
     confirmed.forEach(next -> next.accept(this));
   }
 
-  private void onFetched() {
-    if (view != null) {
-      publish();
-    }
-  }
-
-  private void publish() {
-    view = new CopyView(pages, requireNonNull(content), requireNonNull(usage), members);
-  }
-
   private void onFailure() {
     List<Consumer<ReadSource>> failed = requireNonNull(asked);
     failed.addAll(waiting);
     asked = null;
     waiting = new ArrayList<>();
-    view = null;
+    hide();
     pauseNanos = RETRY_NANOS;
     failed.forEach(next -> next.accept(NONE));
   }

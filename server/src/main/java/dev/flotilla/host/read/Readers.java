@@ -1,13 +1,18 @@
 package dev.flotilla.host.read;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.transport.Network;
 import java.util.concurrent.CompletableFuture;
 
 /** A host's engines for reads, one for each loop, and its copies. */
@@ -31,6 +36,19 @@ public final class Readers {
     ReadSources sources = new ReadSources(context.loop(), shards, host, copies);
     LongReads longReads = new LongReads(context, sessions, workers, sources, host);
     this.node = new ReadEngine.Node(context, sessions, workers, awake, host, sources, longReads);
+  }
+
+  /** Serves the calls to the hosts of outposts. */
+  public void serve(Network network) {
+    ReadCopies copies = node.sources().copies;
+    network.serve(ReadCalls.NOTIFY, (_, notice) -> completedFuture(copies.take(notice)));
+    network.serve(ReadCalls.INQUIRE, (_, inquiry) -> completedFuture(copies.answer(inquiry)));
+    network.serve(
+        ReadCalls.WITHDRAW,
+        (_, route) -> {
+          copies.withdraw(route);
+          return completedFuture(Empty.getDefaultInstance());
+        });
   }
 
   /** For that loop alone. */

@@ -100,6 +100,10 @@ final class ViewSession implements Backing {
     if (progress != Session.Progress.FINISHED) {
       return Outcome.NEEDS_WORKER;
     }
+    if (view().hidesSizes() && session.isSpent()) {
+      // It may have read them, as pragma_page_count does.
+      return Outcome.NEEDS_LEADER;
+    }
     if (!session.closedStream()) {
       if (!StreamState.getDefaultInstance().equals(session.pack())) {
         return Outcome.NEEDS_LEADER;

@@ -319,6 +319,8 @@ public final class ShardState {
       case UNLEASED -> setLeased(command.getUnleased(), false, batch);
       case UNSTAGE -> unstage(command.getUnstage(), batch);
       case ADD_SYNC_STEP -> syncSteps.add(command.getAddSyncStep(), batch);
+      case ADD_OUTPOST -> sums.addOutpost(command.getAddOutpost());
+      case REMOVE_OUTPOST -> sums.removeOutpost(command.getRemoveOutpost());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }

@@ -10,6 +10,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.OutpostRecord;
 import dev.flotilla.wire.host.Summary;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.pages.DateMark;
@@ -111,6 +112,18 @@ final class ShardSums {
     List<Database> others =
         sums.getUnbornList().stream().filter(it -> !it.getRoute().equals(route)).toList();
     sums.clearUnborn().addAllUnborn(others);
+    changed = true;
+  }
+
+  void addOutpost(OutpostRecord outpost) {
+    sums.addOutposts(outpost);
+    changed = true;
+  }
+
+  void removeOutpost(OutpostRecord outpost) {
+    List<OutpostRecord> others =
+        sums.getOutpostsList().stream().filter(it -> !it.equals(outpost)).toList();
+    sums.clearOutposts().addAllOutposts(others);
     changed = true;
   }
 

@@ -696,6 +696,10 @@ public final class Runner {
     return sandbox.guard().tiesStream();
   }
 
+  public boolean isSpent() {
+    return sandbox.guard().isSpent();
+  }
+
   public void unpack(StreamState state) {
     sandbox.guard().setForeignKeysOn(!state.getForeignKeysOff());
     connection.setHistory(

@@ -99,6 +99,9 @@ public interface Session extends AutoCloseable {
    */
   boolean isTied();
 
+  /** Whether it has done more than query and change rows, such as run a pragma. */
+  boolean isSpent();
+
   /** Goes on with a stream that was packed. Call it on a new or reset session, before it starts. */
   void unpack(StreamState state);
 

@@ -165,6 +165,11 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public boolean isSpent() {
+    return runner != null && runner.isSpent();
+  }
+
+  @Override
   public boolean isTied() {
     return runner != null && runner.isTied();
   }

@@ -49,7 +49,9 @@ final class Client {
 
   /** A call whose time runs from now, even if its edge is paused. */
   <T> CompletableFuture<Reply<T>> change(
-      Machine edge, String what, BiFunction<Edge, Deadline, CompletableFuture<T>> action) {
+      Machine chosen, String what, BiFunction<Edge, Deadline, CompletableFuture<T>> action) {
+    // Deadlines rest on their edge's clock, as the fault model says, and reads do not.
+    Machine edge = chosen.name().equals(Scenario.UNSTEADY) ? fleet.edges().getFirst() : chosen;
     Deadline deadline = edge.isUp() ? new Deadline(edge.context().loop()) : null;
     return call(edge, what, CHANGE_DEADLINE, it -> action.apply(it, deadline));
   }

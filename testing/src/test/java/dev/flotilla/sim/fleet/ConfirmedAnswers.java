@@ -12,6 +12,8 @@ import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.Testimonies;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.raft.TestimonyRequest;
+import dev.flotilla.wire.read.Heard;
+import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.Question;
 import dev.flotilla.wire.shard.Query;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.Map;
 /**
  * Demands that some follower spoke for its leader while each answered query was under way. A read
  * that skips this is stale only if a new leader has written just then, which few runs would meet.
+ * An outpost asks no leader, so for its reads another of its hosts must have spoken.
  */
 final class ConfirmedAnswers {
   /** {@link Client#stamp} may be this far ahead of the true time. */
@@ -34,6 +37,9 @@ final class ConfirmedAnswers {
   private final Map<Member, Long> lastVotes = new HashMap<>();
   private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
   private final Map<Integer, Long> lastWordNanos = new HashMap<>();
+
+  private final SetMultimap<String, Integer> shardsByInquirer = HashMultimap.create();
+  private final Map<Member, Long> lastHeardNanos = new HashMap<>();
 
   private ConfirmedAnswers(World world) {
     this.world = world;
@@ -52,7 +58,10 @@ final class ConfirmedAnswers {
     if (reply.value() instanceof Queries.Result result) {
       int shard = result.database().getShard();
       ANSWERS_ARE_CONFIRMED.require(
-          lastWordNanos.getOrDefault(shard, 0L) >= reply.sentAt() - NUDGE_NANOS,
+          Math.max(
+                  lastWordNanos.getOrDefault(shard, 0L),
+                  lastHeardNanos.getOrDefault(new Member(result.servedBy(), shard), 0L))
+              >= reply.sentAt() - NUDGE_NANOS,
           "no follower in shard %s spoke for its leader during %s",
           shard,
           reply);
@@ -76,6 +85,11 @@ final class ConfirmedAnswers {
       case Query query when query.hasTestimony() -> onVouchedQuery(message, query);
       case Question question when question.getTestimony().getTerm() != 0 ->
           onWord(question.getRoute().getShard());
+      case Inquiry inquiry -> shardsByInquirer.put(message.from(), inquiry.getRoute().getShard());
+      case Heard _ ->
+          shardsByInquirer
+              .get(message.to())
+              .forEach(shard -> lastHeardNanos.put(new Member(message.to(), shard), world.nanos()));
       default -> {}
     }
   }

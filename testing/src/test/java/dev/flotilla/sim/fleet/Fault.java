@@ -16,6 +16,11 @@ enum Fault {
   ISOLATE_SITE,
   /** One region or two are cut off together. Only fleets of three or more regions have this. */
   ISOLATE_REGIONS,
+  /**
+   * A region is cut off for longer than a lease, and one of its nodes is suspended, with its clock.
+   * Only runs with read regions have this.
+   */
+  STOPPED_CLOCK,
   /** Some single directions between nodes are cut, so partitions are one-way and not transitive. */
   CUT_LINKS,
   /** Two nodes are cut off from each other, and a third that both can reach restarts at once. */

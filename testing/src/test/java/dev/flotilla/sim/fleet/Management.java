@@ -12,6 +12,7 @@ import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.routing.DatabasePage;
@@ -103,6 +104,15 @@ final class Management {
           name.onDelete(change, reply);
           return reply;
         });
+  }
+
+  void setReadRegions(Machine edge, Name name, ReadRegions regions) {
+    ChangeDatabase.Builder change = ChangeDatabase.newBuilder().setReadRegions(regions);
+    client.change(
+        edge,
+        "give " + name + " the read regions " + regions.getChoice(),
+        (it, deadline) ->
+            it.management().databases().change(name.tenant.claims, name.text, change, deadline));
   }
 
   void rotateTokens(Machine edge, Name name) {

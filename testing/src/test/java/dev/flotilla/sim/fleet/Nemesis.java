@@ -163,6 +163,7 @@ final class Nemesis {
         List<String> regions = List.of(target.node().region(), any(_ -> true).node().region());
         isolate(machine -> regions.contains(machine.node().region()));
       }
+      case STOPPED_CLOCK -> stopClock();
       case CUT_LINKS -> cutLinks(target);
       case BRIDGE_RESTART -> restartBridge();
       case LOSS ->
@@ -282,6 +283,16 @@ final class Nemesis {
   private void pause(Machine machine) {
     if (machine.isUp()) {
       timetable.during(machine::pause, machine::resume);
+    }
+  }
+
+  private void stopClock() {
+    Machine unsteady = world.machine(Scenario.UNSTEADY);
+    Duration stop = ofMillis(random.nextInt(3_000, 6_000));
+    timetable.undoAfter(stop.plusSeconds(2), cutOff(it -> !it.node().isFarFrom(unsteady.node())));
+    if (unsteady.isUp() && !unsteady.isPaused()) {
+      unsteady.suspend();
+      timetable.undoAfter(stop, unsteady::resume);
     }
   }
 

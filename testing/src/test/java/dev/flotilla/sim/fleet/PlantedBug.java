@@ -84,13 +84,39 @@ enum PlantedBug {
   COPY_OUTLIVES_A_DELETE(
       "host/read/ReadCopy",
       "_ -> onFailure());",
-      "failure -> { if (view != null && failure.code().httpStatus() == 404) {"
-          + " onNews(pages.news().toBuilder().clearCommits().clearStartsOver().build());"
+      "failure -> { if (latest() != null && failure.code().httpStatus() == 404) {"
+          + " onNews(news().toBuilder().clearCommits().clearStartsOver().build());"
           + " } else { onFailure(); } });"),
   COPY_IGNORES_A_ROTATION(
       "host/read/ReadEngine", "!node.host.admits(call.grant, view.record())", "false"),
   QUESTION_IS_NOT_CONFIRMED(
       "host/read/HotDatabases", "leader.isConfirmedBy(copy, question.getTestimony())", "true"),
+  OUTPOST_SHOWS_A_HIDDEN_PAGE("host/read/CopyView", "content.hidden.hides(number)", "false"),
+  OUTPOST_KEEPS_SQLITES_CACHE(
+      "host/read/Copy",
+      "new CopyView.Content(node.contentIds.getAsLong(), content.schema,",
+      "new CopyView.Content(news.getVersion() == last.getVersion() ? content.id :"
+          + " node.contentIds.getAsLong(), content.schema,"),
+  /** One region can then see a write before another has heard of it. */
+  OUTPOST_OF_ONE_REGION_IS_ENOUGH(
+      "host/region/FarDatabase",
+      ".allMatch(it -> it.hasHeard(count))",
+      ".anyMatch(it -> it.hasHeard(count))"),
+  OUTPOST_OUTLIVES_A_DELETE(
+      "host/region/FarReads",
+      "withdraw(entry.getDatabaseDeleted().getRoute().getSequence())",
+      "completedFuture(null)"),
+  OUTPOST_IGNORES_A_ROTATION(
+      "host/region/FarReads",
+      "withdraw(entry.getDatabaseChanged().getRoute().getSequence())",
+      "completedFuture(null)"),
+  OUTPOST_OUTLIVES_A_MOVE(
+      "host/move/CutOver", "leader.withdrawOutposts(sequence)", "completedFuture(null)"),
+  OUTPOST_OUTLIVES_ITS_LEADER("host/DataShard", "leadership.farReads.start();", ""),
+  OUTPOST_IGNORES_THE_SECOND_HOSTS_NEWS(
+      "host/read/OutpostCopy", "announced.reaching(heard.getAnnounced())", "announced.reaching(0)"),
+  OUTPOST_TRUSTS_ONE_CLOCK("host/read/OutpostCopy", "return hasLease() ?", "return !isWithdrawn ?"),
+  OUTPOST_IS_DROPPED_EARLY("host/region/Leases", "multipliedBy(5).dividedBy(4)", "dividedBy(10)"),
   RESTART_FORGETS_VOTE_HOLD(
       "raft/core/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),

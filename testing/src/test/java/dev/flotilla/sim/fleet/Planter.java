@@ -44,6 +44,9 @@ final class Planter implements Callable<Integer> {
   @Option(names = "--set-backs", description = "Try only runs that set disks back.")
   private boolean setBacks;
 
+  @Option(names = "--read-regions", description = "Try only runs with read regions.")
+  private boolean readRegions;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logs.hide();
@@ -72,7 +75,7 @@ final class Planter implements Callable<Integer> {
 
   private boolean isClean(long seed) {
     try {
-      Simulate.run(seed, setBacks);
+      Simulate.run(seed, setBacks, readRegions);
       return true;
     } catch (AssertionError violation) {
       return false;
@@ -105,6 +108,7 @@ final class Planter implements Callable<Integer> {
             "--seeds=" + seeds,
             "--reshaping=" + reshaping,
             "--set-backs=" + setBacks,
+            "--read-regions=" + readRegions,
             "--threads=" + threads));
     Process simulator = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);

@@ -40,8 +40,30 @@ record Scenario(
   /** Short time-outs, so that a run of seconds meets them. */
   static final Limits LIMITS = shortened(Limits.DEFAULT);
 
+  /** The one node whose clock may stop. Two such could cause a stale read. */
+  static final String UNSTEADY = "site-1-unsteady";
+
   static Scenario draw(RandomGenerator random) {
-    Scenario scenario = drawWithNoOverride(random);
+    return draw(random, drawTopology(random));
+  }
+
+  /** Two or three regions, of two to four hosts each. */
+  static Scenario drawWithReadRegions(RandomGenerator random) {
+    List<Node> nodes = new ArrayList<>();
+    int regions = random.nextInt(2, 4);
+    addSites(
+        nodes,
+        random.nextInt(2 * regions, 3 * regions + 1),
+        regions,
+        List.of(EnumSet.of(EDGE, ROUTING, HOST)));
+    nodes.add(new Node(UNSTEADY, "site-1", "region-1", EnumSet.of(EDGE, HOST)));
+    Scenario scenario = draw(random, withCentre(nodes, random));
+    scenario.faults.add(Fault.STOPPED_CLOCK);
+    return scenario;
+  }
+
+  private static Scenario draw(RandomGenerator random, Topology topology) {
+    Scenario scenario = drawWithNoOverride(random, topology);
     // Overrides have many steps for other faults to hit, so they get a share of their own.
     if (!scenario.sparesSites() && random.nextInt(4) == 0) {
       scenario.faults.add(Fault.OVERRIDE);
@@ -66,19 +88,23 @@ record Scenario(
         isLong);
   }
 
+  boolean hasReadRegions() {
+    return faults.contains(Fault.STOPPED_CLOCK);
+  }
+
   /** Whether callers can make a database hot. */
   boolean spreadsReads() {
     return hotReadsPerSecond < HotDatabases.HOT_PER_SECOND;
   }
 
-  private static Scenario drawWithNoOverride(RandomGenerator random) {
-    Topology topology = drawTopology(random);
+  private static Scenario drawWithNoOverride(RandomGenerator random, Topology topology) {
     Set<Fault> allowed =
         random.nextInt(8) == 0 ? EnumSet.copyOf(Fault.CENTRAL) : EnumSet.allOf(Fault.class);
     if (topology.sitesWith(ROUTING).size() < 3) {
       allowed.removeAll(Fault.NEED_THREE_SITES);
     }
     allowed.remove(Fault.OVERRIDE);
+    allowed.remove(Fault.STOPPED_CLOCK);
     allowed.remove(Fault.ISOLATE_REGIONS);
     List<Fault> choices = List.copyOf(allowed);
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
@@ -126,6 +152,10 @@ record Scenario(
       case 9 -> addSites(nodes, random.nextInt(6, 9), 5, List.of(all));
       default -> addSites(nodes, 3, 1, List.of(all));
     }
+    return withCentre(nodes, random);
+  }
+
+  private static Topology withCentre(List<Node> nodes, RandomGenerator random) {
     for (int i = random.nextInt(4) == 0 ? 1 : 2; i > 0; i--) {
       nodes.add(new Node("control-" + i, "central", "central", EnumSet.of(CONTROL)));
     }

@@ -45,6 +45,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--set-backs", description = "Give each seed only a run that sets disks back.")
   private boolean setBacks;
 
+  @Option(names = "--read-regions", description = "Give each seed only a run with read regions.")
+  private boolean readRegions;
+
   private final long startNanos = System.nanoTime();
   private long clean;
   private long failed;
@@ -62,7 +65,7 @@ public final class Simulate implements Callable<Integer> {
   public Integer call() {
     if (replay != null) {
       Logs.show(messages ? Level.TRACE : Level.DEBUG);
-      System.out.println(run(replay, setBacks));
+      System.out.println(run(replay, setBacks, readRegions));
       return 0;
     }
     Logs.hide();
@@ -76,14 +79,22 @@ public final class Simulate implements Callable<Integer> {
     return failed == 0 ? 0 : 1;
   }
 
-  /** One seed in eight also has a run that sets disks back, which its summary leaves out. */
-  static Summary run(long seed, boolean onlySetBack) {
+  /**
+   * One seed in eight also has a run that sets disks back, and another one with read regions. Its
+   * summary leaves that out.
+   */
+  static Summary run(long seed, boolean onlySetBack, boolean onlyReadRegions) {
+    if (onlyReadRegions) {
+      return Simulation.runWithReadRegions(seed);
+    }
     if (onlySetBack) {
       return SetBack.run(seed);
     }
     Summary summary = Simulation.run(seed);
     if (seed % 8 == 0) {
       SetBack.run(seed);
+    } else if (seed % 8 == 4) {
+      Simulation.runWithReadRegions(seed);
     }
     return summary;
   }
@@ -92,7 +103,7 @@ public final class Simulate implements Callable<Integer> {
     for (long seed; !hasEnough() && (seed = next.getAndIncrement()) < from + seeds; ) {
       try {
         if (!reshaping || Simulation.reshapes(seed)) {
-          onClean(run(seed, setBacks));
+          onClean(run(seed, setBacks, readRegions));
         }
       } catch (RuntimeException | Error thrown) {
         onFailed(seed, thrown);

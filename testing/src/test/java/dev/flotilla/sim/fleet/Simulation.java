@@ -1,9 +1,11 @@
 package dev.flotilla.sim.fleet;
 
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.sim.World;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +32,9 @@ final class Simulation implements AutoCloseable {
   private final Audit audit;
   private final MoveInvariants moves;
 
-  private Simulation(long seed) {
-    this.scenario = scenario(seed);
-    this.reshaping = reshaping(seed);
+  private Simulation(long seed, Scenario scenario) {
+    this.scenario = scenario;
+    this.reshaping = reshaping(seed, scenario);
     this.world = new World(seed, reshaping.everyNode(), Scenario.LIMITS);
     this.random = world.random();
     this.fleet = new Fleet(world, scenario, reshaping.policy());
@@ -52,21 +54,30 @@ final class Simulation implements AutoCloseable {
 
   /** Throws an {@link AssertionError} if a check fails or a node has a bug. */
   static Summary run(long seed) {
-    try (Simulation simulation = new Simulation(seed)) {
+    return run(seed, scenario(seed));
+  }
+
+  /** The same, on a fleet of several regions whose databases are given read regions. */
+  static Summary runWithReadRegions(long seed) {
+    return run(seed, Scenario.drawWithReadRegions(new SplittableRandom(~seed)));
+  }
+
+  private static Summary run(long seed, Scenario scenario) {
+    try (Simulation simulation = new Simulation(seed, scenario)) {
       return simulation.run();
     }
   }
 
   static boolean reshapes(long seed) {
-    return !reshaping(seed).isEmpty();
+    return !reshaping(seed, scenario(seed)).isEmpty();
   }
 
   private static Scenario scenario(long seed) {
     return Scenario.draw(new SplittableRandom(~seed));
   }
 
-  private static Reshaping reshaping(long seed) {
-    return Reshaping.draw(new SplittableRandom(seed).split(), scenario(seed));
+  private static Reshaping reshaping(long seed, Scenario scenario) {
+    return Reshaping.draw(new SplittableRandom(seed).split(), scenario);
   }
 
   @Override
@@ -76,6 +87,9 @@ final class Simulation implements AutoCloseable {
 
   private Summary run() {
     LOG.debug("{}, {}", scenario, reshaping);
+    if (scenario.hasReadRegions()) {
+      world.network().setLatency(Simulation::unevenLatencyNanos);
+    }
     fleet.boot();
     // The other runs have faults from the first instant, while shards are being founded.
     if (scenario.sparesSites() || random.nextInt(5) > 0) {
@@ -95,6 +109,16 @@ final class Simulation implements AutoCloseable {
         client.successes(),
         nemesis.struck(),
         world.traceHash());
+  }
+
+  /** One region hears of a commit long before another. */
+  private static long unevenLatencyNanos(Topology.Node from, Topology.Node to) {
+    if (!from.isFarFrom(to)) {
+      return from.equals(to) ? 5_000 : 1_000_000;
+    }
+    return Stream.of(from, to).anyMatch(it -> it.region().equals("region-0"))
+        ? 30_000_000
+        : 5_000_000;
   }
 
   private void storm() {

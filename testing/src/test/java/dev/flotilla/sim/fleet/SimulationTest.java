@@ -32,6 +32,13 @@ class SimulationTest {
     assertThat(SetBack.run(seed).successes()).isPositive();
   }
 
+  /** To look into a failure, add {@code --read-regions} to the replay. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void everyCheckHoldsWithReadRegions(long seed) {
+    assertThat(Simulation.runWithReadRegions(seed).successes()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {101, 102, 103, 104, 105, 106, 107, 108})
   void aSeedReplaysExactly(long seed) {

@@ -52,6 +52,11 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
+      public boolean isSpent() {
+        return session.isSpent();
+      }
+
+      @Override
       public boolean isTied() {
         return session.isTied();
       }

@@ -4,10 +4,13 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.ReadRegions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -40,6 +43,7 @@ final class Workload {
   /** Creates and deletes whose outcome is unknown, and whose callers mean to ask again. */
   private final List<Supplier<CompletableFuture<Reply<Database>>>> unsettled = new ArrayList<>();
 
+  private final Set<Life> withReadRegions = new HashSet<>();
   private final int names;
   private final boolean branches;
   private final int largestRow;
@@ -93,8 +97,11 @@ final class Workload {
       Mover mover = new Mover(fleet, client);
       weigh(1, 8, () -> mover.move(anyName(0)));
     }
+    if (scenario.hasReadRegions()) {
+      weigh(1, 1, this::changeReadRegions);
+    }
     arrive();
-    if (scenario.spreadsReads()) {
+    if (scenario.spreadsReads() || scenario.hasReadRegions()) {
       readFavourite();
     }
   }
@@ -270,6 +277,20 @@ final class Workload {
       boolean byToken = life.route != null && random.nextBoolean();
       Machine edge = fleet.anyEdge();
       transactions.read(edge, byToken ? Target.byToken(life) : Target.byName(life.name));
+    }
+  }
+
+  /** Each change closes the outposts, so most names are left alone once they have some. */
+  private void changeReadRegions() {
+    Name name = favourite == null || random.nextBoolean() ? anyName(0) : favourite;
+    ReadRegions.Builder regions = ReadRegions.newBuilder();
+    switch (random.nextInt(8)) {
+      case 0 -> {}
+      case 1 -> regions.setChoice(ReadRegions.Choice.AUTO);
+      default -> regions.setChoice(ReadRegions.Choice.ALL);
+    }
+    if (withReadRegions.addAll(name.lives()) || random.nextInt(4) == 0) {
+      management.setReadRegions(fleet.anyEdge(), name, regions.build());
     }
   }
 

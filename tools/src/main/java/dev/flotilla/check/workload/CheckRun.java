@@ -275,14 +275,19 @@ public final class CheckRun implements AutoCloseable {
       clients.start(() -> moving.run(limitCycle::anyDatabase, end));
       clients.start(() -> Heating.run(edges, databases::getFirst, end));
       clients.start(() -> Heating.run(edges, () -> byName(anyOddity()), end));
+      clients.start(() -> FarReading.run(() -> anyDatabase().name(), this::ownerOf, end));
+      clients.start(() -> FarReading.run(this::anyOddity, this::ownerOf, end));
     }
 
     private CheckedDatabase byName(Name name) {
+      return ownerOf(name).byName(name, "");
+    }
+
+    private CheckedAccount ownerOf(Name name) {
       return tenants.stream()
           .filter(tenant -> tenant.name(name.database()).equals(name))
           .findFirst()
-          .orElseThrow()
-          .byName(name, "");
+          .orElseThrow();
     }
 
     /** A database to which something besides queries is likely to happen soon. */

@@ -76,6 +76,7 @@ public final class DatabaseApi {
       Fields.@Nullable Size sizeLimit,
       @Nullable Boolean blockReads,
       @Nullable Boolean blockWrites,
+      @Nullable ReadRegionsField readRegions,
       @Nullable Boolean deleteProtection,
       Fields.@Nullable Setting requestsPerSecond,
       Fields.@Nullable Setting requestMillis,
@@ -298,6 +299,7 @@ public final class DatabaseApi {
             .setLimits(
                 LimitFields.change(body.requestsPerSecond(), body.requestMillis(), body.quota()));
     Optional.ofNullable(body.sizeLimit()).ifPresent(size -> change.setSizeLimitBytes(size.bytes()));
+    Optional.ofNullable(body.readRegions()).ifPresent(it -> change.setReadRegions(it.value()));
     Optional.ofNullable(body.blockReads()).ifPresent(change::setBlockReads);
     Optional.ofNullable(body.blockWrites()).ifPresent(change::setBlockWrites);
     Optional.ofNullable(body.deleteProtection()).ifPresent(change::setDeleteProtection);

@@ -69,7 +69,10 @@ final class Views {
   }
 
   static ObjectNode configuration(Database database) {
-    return settings(database).setAll(LimitFields.view(database.getConfiguration().getLimits()));
+    return settings(database)
+        .<ObjectNode>set(
+            "read_regions", ReadRegionsField.view(database.getConfiguration().getReadRegions()))
+        .setAll(LimitFields.view(database.getConfiguration().getLimits()));
   }
 
   private static ObjectNode settings(Database database) {

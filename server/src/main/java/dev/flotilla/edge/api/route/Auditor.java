@@ -42,7 +42,11 @@ public final class Auditor {
           "expiration",
           "block_reads",
           "block_writes",
+          "read_regions",
           "delete_protection");
+
+  /** Of a field that is a list. */
+  private static final int MAX_ELEMENTS = 8;
 
   private static final List<String> PARAMETERS = List.of("authorization", "expiration");
 
@@ -109,7 +113,11 @@ public final class Auditor {
       }
       JsonNode fields = ApiJson.parse(body);
       for (String field : DETAILS) {
-        addDetail(entry, field, fields.path(field).asText());
+        JsonNode value = fields.path(field);
+        addDetail(entry, field, value.asText());
+        for (int i = 0; value.isArray() && i < Math.min(value.size(), MAX_ELEMENTS); i++) {
+          addDetail(entry, field + "." + i, value.get(i).asText());
+        }
       }
       addDetail(entry, "seed", fields.at("/seed/name").asText(fields.at("/seed/value").asText()));
     } catch (Failure malformed) {

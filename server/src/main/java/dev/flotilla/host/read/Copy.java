@@ -1,0 +1,141 @@
+package dev.flotilla.host.read;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.DatabaseView;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.News;
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One database on a host that does not lead it. It belongs to the loop, but for {@link #latest}.
+ */
+abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
+  /** What a host's copies share. */
+  record Node(
+      NodeContext context,
+      ShardClient shards,
+      ReadHost host,
+      LongSupplier contentIds,
+      IntSupplier allowedPages,
+      Counter questions) {}
+
+  final Node node;
+  final Loop loop;
+  final Route route;
+
+  private final CopyPages pages;
+
+  // They are null until the first news.
+  private @Nullable CopyUsage usage;
+  private CopyView.@Nullable Content content;
+
+  private List<String> members = List.of();
+  private volatile @Nullable CopyView view;
+  private long keptNanos;
+
+  /** The first {@code eagerPages} are fetched before any read has missed them. */
+  Copy(Node node, Route route, int eagerPages) {
+    this.node = node;
+    this.loop = node.context.loop();
+    this.route = route;
+    this.pages =
+        new CopyPages(loop, node.shards, route, node.allowedPages, eagerPages, this::onFetched);
+  }
+
+  /**
+   * Calls {@code next} once a read here cannot miss anything that was acknowledged before this
+   * call, or with {@link #NONE}. That may be at once.
+   */
+  abstract void confirm(List<QueryCall> reads, int knownEra, Consumer<ReadSource> next);
+
+  @Override
+  public final @Nullable DatabaseView latest() {
+    return view;
+  }
+
+  /** Puts off the copy's end. */
+  final void keep() {
+    keptNanos = loop.nanoTime();
+  }
+
+  final long idleNanos() {
+    return loop.nanoTime() - keptNanos;
+  }
+
+  final int heldPages() {
+    return pages.tree().size();
+  }
+
+  final CompletableFuture<?> report() {
+    return usage == null ? completedFuture(null) : usage.report();
+  }
+
+  /** The news that the pages are those of. */
+  final News news() {
+    return pages.news();
+  }
+
+  /** Call it only after the first news. */
+  final void count(List<QueryCall> reads) {
+    for (QueryCall read : reads) {
+      requireNonNull(usage).onArrived(read.edgeNode);
+    }
+  }
+
+  /** Takes news that follows on from the last, or that starts over. */
+  final void update(News news, HiddenPages hidden) {
+    News last = pages.news();
+    boolean isSameLineage = news.getLineage() == last.getLineage();
+    if (content == null || !isSameLineage || news.getSchema() != last.getSchema()) {
+      content = new CopyView.Content(node.contentIds.getAsLong(), new SchemaMemo(), hidden);
+      node.shards
+          .directory()
+          .placement(route.getShard())
+          .thenAccept(it -> members = it.getMembersList());
+    } else if (news.getVersion() != last.getVersion() || !hidden.equals(content.hidden)) {
+      // A new id empties SQLite's cache, which may have a page that is now hidden.
+      content = new CopyView.Content(node.contentIds.getAsLong(), content.schema, hidden);
+    }
+    if (usage == null) {
+      usage = new CopyUsage(node.shards, news.getDatabase());
+    }
+    usage.activity.setExcess(news.getExcess());
+    pages.update(news);
+    publish();
+  }
+
+  final void fetchMissedPages() {
+    pages.fetchIfWanted();
+  }
+
+  /** No read runs here until the next news. */
+  final void hide() {
+    view = null;
+  }
+
+  private void onFetched() {
+    if (view != null) {
+      publish();
+    }
+  }
+
+  private void publish() {
+    view =
+        requireNonNull(content).hidden.areAll()
+            ? null
+            : new CopyView(pages, content, requireNonNull(usage), members);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.flotilla.host.read;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.object.DatabaseView;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.usage.Excess;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the news of one database, on its leader. */
+public final class NewsDesk {
+  private final long lineage;
+  private final RecentCommits commits = new RecentCommits();
+  private @Nullable SchemaMemo schema;
+  private long schemaNumber;
+
+  public NewsDesk(long lineage) {
+    this.lineage = lineage;
+  }
+
+  public void onCommit(CommitEntry commit) {
+    commits.add(commit);
+  }
+
+  /** What has become of the database since the version of some earlier news. */
+  @SuppressWarnings("ReferenceEquality") // A memo is its identity.
+  public News.Builder since(long itsLineage, long version, DatabaseView view) {
+    if (view.schema() != schema) {
+      schema = view.schema();
+      // No other content has this id, so neither can a later desk give the number to another
+      // schema.
+      schemaNumber = view.contentId();
+    }
+    List<ByteString> missed =
+        itsLineage == lineage ? commits.between(version, view.version()) : null;
+    return News.newBuilder()
+        .setDatabase(view.record())
+        .setLineage(lineage)
+        .setVersion(view.version())
+        .setPageCount(view.pageCount())
+        .setSchema(schemaNumber)
+        .setExcess(requireNonNullElse(view.activity().excess(), Excess.getDefaultInstance()))
+        .setStartsOver(missed == null)
+        .addAllCommits(missed == null ? List.of() : missed);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.flotilla.host.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.ObjectRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's leader, as the databases with read regions need it, for one term. While none is read
+ * from afar, it costs a query one look at its record, and a commit one at an empty map.
+ */
+public final class FarReads {
+  /**
+   * What its databases share.
+   *
+   * @param openObject throws if a read of the database would now be held back or refused
+   * @param lineage see {@link dev.flotilla.wire.read.News}
+   */
+  public record Term(
+      NodeContext context,
+      ShardLeader leader,
+      Function<Route, DatabaseObject> openObject,
+      LongSupplier lineage,
+      int era) {}
+
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  /** The others are read at their leader, until one of these is idle. */
+  private static final int MAX_DATABASES = 256;
+
+  private final Term term;
+  private final NodeContext context;
+  private final PipelinePeek peek = new PipelinePeek();
+
+  /** By sequence number. */
+  private final Map<Long, FarDatabase> databases = new TreeMap<>();
+
+  public FarReads(Term term) {
+    this.term = term;
+    this.context = term.context;
+  }
+
+  /** Call it before the term logs anything about a database. */
+  public void start() {
+    term.leader.state().summary().getOutpostsList().forEach(it -> watch(it.getRoute()).inherit(it));
+  }
+
+  /** Call it with each query that goes to an object. True if it is one for an outpost. */
+  public boolean onQuery(QueryCall call, Database record) {
+    if (!record.getConfiguration().hasReadRegions() || !peek.isLoneRead(call)) {
+      return false;
+    }
+    Optional<FarDatabase> database = count(record, call.edgeNode, 1);
+    database.ifPresent(it -> it.onStrayRead(regionOf(call.edgeNode), call.edgeNode));
+    return database.isPresent();
+  }
+
+  /** Call it with the reads that have reached a copy, by their edges. */
+  public void onReport(Route route, Map<String, Integer> arrived) {
+    term.leader
+        .state()
+        .records
+        .find(route)
+        .map(ObjectRecord::getDatabase)
+        .filter(record -> record.getConfiguration().hasReadRegions())
+        .ifPresent(record -> arrived.forEach((edge, reads) -> count(record, edge, reads)));
+  }
+
+  /** The regions that are named get their outposts without waiting for a read. */
+  public void onChanged(Database record) {
+    if (record.getConfiguration().hasReadRegions()) {
+      for (Topology.Node edge : context.topology().with(Role.EDGE)) {
+        count(record, edge.name(), 0).ifPresent(FarDatabase::endRest);
+      }
+    }
+  }
+
+  /** Calls {@code log} once no outpost can serve a read that would miss the part, and in order. */
+  public CompletableFuture<Void> announce(
+      CommitEntry part, Function<ByteString, CompletableFuture<Void>> log) {
+    FarDatabase database = find(part.layer());
+    return database == null
+        ? log.apply(part.command())
+        : database.announce(part, () -> log.apply(part.command()));
+  }
+
+  /** Completes once the parts that are being announced have been applied. */
+  public CompletableFuture<Void> afterAnnounced(long sequence) {
+    FarDatabase database = find(sequence);
+    return database == null ? completedFuture(null) : database.lastLogged();
+  }
+
+  public void onCommit(CommitEntry commit) {
+    FarDatabase database = find(commit.layer());
+    if (database != null) {
+      database.onCommit(commit);
+    }
+  }
+
+  /**
+   * Closes a database's outposts, and completes once none can serve. An entry that is proposed in
+   * that very task is applied before any new outpost serves.
+   */
+  public CompletableFuture<Void> withdraw(long sequence) {
+    FarDatabase database = find(sequence);
+    return database == null ? completedFuture(null) : database.withdraw();
+  }
+
+  /** The same, for the database whose record an entry of the feed would change or remove. */
+  public CompletableFuture<Void> withdrawFor(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case DATABASE_CHANGED -> withdraw(entry.getDatabaseChanged().getRoute().getSequence());
+      case DATABASE_DELETED -> withdraw(entry.getDatabaseDeleted().getRoute().getSequence());
+      case OBJECT_REMOVED -> withdraw(entry.getObjectRemoved().getRoute().getSequence());
+      default -> completedFuture(null);
+    };
+  }
+
+  /** The term has ended. */
+  public void stop(Failure cause) {
+    List.copyOf(databases.values()).forEach(database -> database.stop(cause));
+  }
+
+  private Optional<FarDatabase> count(Database record, String edge, int reads) {
+    if (context.topology().siteIfFar(edge, context.self()) == null
+        || !RegionDemand.allows(record.getConfiguration(), regionOf(edge))
+        || (find(record.getRoute().getSequence()) == null && databases.size() >= MAX_DATABASES)) {
+      return Optional.empty();
+    }
+    FarDatabase database = watch(record.getRoute());
+    database.demand.onReads(regionOf(edge), reads);
+    return Optional.of(database);
+  }
+
+  private String regionOf(String node) {
+    return context.topology().node(node).region();
+  }
+
+  private @Nullable FarDatabase find(long sequence) {
+    return databases.isEmpty() ? null : databases.get(sequence);
+  }
+
+  private FarDatabase watch(Route route) {
+    if (databases.isEmpty()) {
+      context.loop().schedule(Duration.ZERO, this::tick);
+    }
+    return databases.computeIfAbsent(route.getSequence(), _ -> new FarDatabase(term, route));
+  }
+
+  /** All tick together, so that their leases share one round. */
+  private void tick() {
+    if (term.leader.hasEnded()) {
+      return;
+    }
+    for (Map.Entry<Long, FarDatabase> each : ImmutableMap.copyOf(databases).entrySet()) {
+      if (!each.getValue().tick()) {
+        databases.remove(each.getKey());
+      }
+    }
+    if (!databases.isEmpty()) {
+      context.loop().schedule(TICK, this::tick);
+    }
+  }
+}
