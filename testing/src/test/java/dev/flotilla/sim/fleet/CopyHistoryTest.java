@@ -1,14 +1,11 @@
 package dev.flotilla.sim.fleet;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A database's history is replaced under a copy, whose host holds no part of its shard. */
@@ -57,9 +54,7 @@ class CopyHistoryTest extends ReadRig {
     assertThat(fromCopy(copy, "SELECT y FROM t")).isEqualTo(7);
 
     copy.suspend();
-    var past = new NewDatabase.Source("app", Optional.of(before));
-    var restores = fleet.edge(home).management().restores();
-    world.await(restores.restore(account, "app", past, deadline(), () -> completedFuture(true)));
+    restoreTo(before);
     ask(home, "ALTER TABLE t ADD COLUMN y DEFAULT 8");
     copy.resume();
 

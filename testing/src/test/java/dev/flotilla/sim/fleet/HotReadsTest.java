@@ -2,10 +2,8 @@ package dev.flotilla.sim.fleet;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
@@ -16,7 +14,6 @@ import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,9 +160,7 @@ class HotReadsTest extends ReadRig {
     ask(home, "INSERT INTO t VALUES (2)");
     assertThat(fromCopy(COUNT)).isEqualTo(2);
 
-    var past = new NewDatabase.Source("app", Optional.of(before));
-    var restores = fleet.edge(home).management().restores();
-    world.await(restores.restore(account, "app", past, deadline(), () -> completedFuture(true)));
+    restoreTo(before);
 
     assertThat(fromCopy(COUNT)).isEqualTo(1);
   }

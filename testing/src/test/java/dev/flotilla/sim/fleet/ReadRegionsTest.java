@@ -1,10 +1,10 @@
 package dev.flotilla.sim.fleet;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
@@ -13,7 +13,6 @@ import dev.flotilla.wire.control.ChangeDatabase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,9 +79,7 @@ class ReadRegionsTest extends ReadRig {
     assertThat(fromCopy(far, "SELECT * FROM pragma_user_version")).isEqualTo(5);
     ask(home, "INSERT INTO t (x) VALUES (randomblob(1500000))");
     assertThat(fromCopy(far, COUNT)).isEqualTo(3);
-    var past = new NewDatabase.Source("app", Optional.of(before));
-    var restores = fleet.edge(home).management().restores();
-    world.await(restores.restore(account, "app", past, deadline(), () -> completedFuture(true)));
+    restoreTo(before);
     assertThat(fromCopy(far, COUNT)).isEqualTo(1);
   }
 
@@ -145,6 +142,51 @@ class ReadRegionsTest extends ReadRig {
     world.network().heal();
     world.runFor(Duration.ofSeconds(6));
     assertThat(fromCopy(far, COUNT)).isEqualTo(3);
+  }
+
+  @Test
+  void aHostThatAloneMissesAnAnnouncementLearnsOfItFromTheSecond() {
+    serveEverywhere();
+    world
+        .network()
+        .dropIf(it -> it.method().equals(ReadCalls.NOTIFY) && it.to().equals(far.name()));
+
+    assertThat(took(ask(home, INSERT))).isLessThan(LONGEST_WRITE);
+
+    Reply<Queries.Result> read = ask(far, COUNT);
+    assertThat(read.ok() ? read.value().servedBy() : "").isNotEqualTo(far.name());
+  }
+
+  @Test
+  void aMoveWaitsForARegionThatIsCutOff() {
+    serveEverywhere();
+    int shard = otherShards().getFirst();
+    world.network().partition(SECOND_REGION);
+
+    world.await(fleet.edge(home).management().databases().move(account, "app", shard, deadline()));
+    for (int i = 0; i < 500 && describe().getDatabase().getRoute().getShard() != shard; i++) {
+      world.runFor(PAUSE);
+    }
+
+    assertThat(ask(home, INSERT).value().database().getShard()).isEqualTo(shard);
+    assertThat(ask(far, COUNT).ok()).isFalse();
+    assertThat(fromCopy(other, COUNT)).isEqualTo(2);
+  }
+
+  /** A restore stops the object, and the write's edge then asks what has become of it. */
+  @Test
+  void aWriteThatLosesItsObjectWhileItIsAnnouncedIsAppliedOnce() {
+    serveEverywhere();
+    Instant before = Instant.ofEpochMilli(home.context().loop().wallMillis());
+    world.runFor(PAUSE);
+    world.network().partition(SECOND_REGION);
+
+    var write = send(home, INSERT);
+    world.runFor(PAUSE);
+    assertThatThrownBy(() -> restoreTo(before)).hasMessageContaining("busy");
+
+    assertThat(world.await(write).ok()).isTrue();
+    assertThat(fromCopy(other, COUNT)).isEqualTo(2);
   }
 
   @Test

@@ -2,11 +2,13 @@ package dev.flotilla.sim.fleet;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
@@ -23,11 +25,13 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.ObjectInfo;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +132,12 @@ abstract class ReadRig {
         Stream.of(statements)
             .map(sql -> Stmt.newBuilder().setSql(sql).setWantRows(true).build())
             .toList());
+  }
+
+  void restoreTo(Instant before) {
+    var past = new NewDatabase.Source("app", Optional.of(before));
+    var restores = fleet.edge(home).management().restores();
+    world.await(restores.restore(account, "app", past, deadline(), () -> completedFuture(true)));
   }
 
   List<Integer> otherShards() {
