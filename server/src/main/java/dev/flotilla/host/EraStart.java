@@ -3,7 +3,7 @@ package dev.flotilla.host;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.host.region.Leases;
+import dev.flotilla.host.region.LeaseWait;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Futures;
@@ -53,7 +53,7 @@ final class EraStart {
     if (hasOutposts) {
       Futures.on(
           context.loop(),
-          Leases.outwait(context, shard.replica()::members, () -> !ended),
+          LeaseWait.outwait(context, shard.replica()::members, () -> !ended),
           _ -> ask());
     } else {
       ask();

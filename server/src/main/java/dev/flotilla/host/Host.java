@@ -21,7 +21,7 @@ import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.read.ReadHost;
 import dev.flotilla.host.read.Readers;
-import dev.flotilla.host.region.Leases;
+import dev.flotilla.host.region.LeaseWait;
 import dev.flotilla.host.services.HostUsageGate;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
@@ -233,7 +233,7 @@ public final class Host {
     jobs.serve(network);
     network.serve(JobCalls.KEPT, (_, query) -> outcomes.read(leader(query.getShard()), query));
     readers.serve(network);
-    Leases.serve(context);
+    LeaseWait.serve(context);
     network.serve(
         JobCalls.RUN, (_, job) -> jobRunner.run(leader(job.getShard(), job.getEra()), job));
     network.serve(

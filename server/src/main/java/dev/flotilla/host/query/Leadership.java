@@ -1,5 +1,6 @@
 package dev.flotilla.host.query;
 
+import dev.flotilla.host.region.RegionTerm;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -154,7 +155,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     this.syncs = new SyncPlanner(this, snapshots);
     this.farReads =
         new FarReads(
-            new FarReads.Term(
+            new RegionTerm(
                 services.context(),
                 this,
                 this::openObject,

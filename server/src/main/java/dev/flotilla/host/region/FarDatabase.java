@@ -36,7 +36,7 @@ final class FarDatabase implements Outpost.Listener {
 
   final RegionDemand demand;
 
-  private final FarReads.Term term;
+  private final RegionTerm term;
   private final NodeContext context;
   private final Route route;
   private final NewsDesk newsDesk;
@@ -54,7 +54,7 @@ final class FarDatabase implements Outpost.Listener {
   private long notifiedNanos;
   private boolean isNoticeDue;
 
-  FarDatabase(FarReads.Term term, Route route) {
+  FarDatabase(RegionTerm term, Route route) {
     this.term = term;
     this.context = term.context();
     this.route = route;

@@ -32,39 +32,26 @@ import org.jspecify.annotations.Nullable;
  * from afar, it costs a query one look at its record, and a commit one at an empty map.
  */
 public final class FarReads {
-  /**
-   * What its databases share.
-   *
-   * @param openObject throws if a read of the database would now be held back or refused
-   * @param lineage see {@link dev.flotilla.wire.read.News}
-   */
-  public record Term(
-      NodeContext context,
-      ShardLeader leader,
-      Function<Route, DatabaseObject> openObject,
-      LongSupplier lineage,
-      int era) {}
-
   private static final Duration TICK = Duration.ofMillis(500);
 
   /** The others are read at their leader, until one of these is idle. */
   private static final int MAX_DATABASES = 256;
 
-  private final Term term;
+  private final RegionTerm term;
   private final NodeContext context;
   private final PipelinePeek peek = new PipelinePeek();
 
   /** By sequence number. */
   private final Map<Long, FarDatabase> databases = new TreeMap<>();
 
-  public FarReads(Term term) {
+  public FarReads(RegionTerm term) {
     this.term = term;
-    this.context = term.context;
+    this.context = term.context();
   }
 
   /** Call it before the term logs anything about a database. */
   public void start() {
-    term.leader.state().summary().getOutpostsList().forEach(it -> watch(it.getRoute()).inherit(it));
+    term.leader().state().summary().getOutpostsList().forEach(it -> watch(it.getRoute()).inherit(it));
   }
 
   /** Call it with each query that goes to an object. True if it is one for an outpost. */
@@ -79,7 +66,7 @@ public final class FarReads {
 
   /** Call it with the reads that have reached a copy, by their edges. */
   public void onReport(Route route, Map<String, Integer> arrived) {
-    term.leader
+    term.leader()
         .state()
         .records
         .find(route)
@@ -171,7 +158,7 @@ public final class FarReads {
 
   /** All tick together, so that their leases share one round. */
   private void tick() {
-    if (term.leader.hasEnded()) {
+    if (term.leader().hasEnded()) {
       return;
     }
     for (Map.Entry<Long, FarDatabase> each : ImmutableMap.copyOf(databases).entrySet()) {

@@ -160,7 +160,7 @@ final class Outpost {
         plans.end();
         askToWithdraw();
         after(
-            Leases.outwait(context, leader::replicas, () -> !hasEnded() && !leader.hasEnded()),
+            LeaseWait.outwait(context, leader::replicas, () -> !hasEnded() && !leader.hasEnded()),
             _ -> drop());
       }
       case CLOSING, ENDED -> {}
@@ -227,7 +227,7 @@ final class Outpost {
 
   private void drop() {
     wasDropped = true;
-    context.metrics().counter(Leases.DROPPED).increment();
+    context.metrics().counter(LeaseWait.DROPPED).increment();
     end();
   }
 

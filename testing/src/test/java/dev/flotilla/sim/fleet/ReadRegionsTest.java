@@ -185,8 +185,7 @@ class ReadRegionsTest extends ReadRig {
     world.runFor(PAUSE);
     assertThatThrownBy(() -> restoreTo(before)).hasMessageContaining("busy");
 
-    assertThat(world.await(write).ok()).isTrue();
-    assertThat(fromCopy(other, COUNT)).isEqualTo(2);
+    assertThat(world.await(write).failure()).isNull(); assertThat(fromCopy(other, COUNT)).isEqualTo(2);
   }
 
   @Test

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Waits for outposts' leases to end. */
-public final class Leases {
+public final class LeaseWait {
   /** A clock may run a fifth slower than another, which then counts a quarter more. */
   private static final Duration WAIT = ReadCalls.LEASE.multipliedBy(5).dividedBy(4);
 
@@ -20,7 +20,7 @@ public final class Leases {
   /** It counts the outposts whose leases were waited out. */
   static final String DROPPED = "flotilla.reads.outposts.dropped";
 
-  private Leases() {}
+  private LeaseWait() {}
 
   public static void serve(NodeContext context) {
     context.metrics().counter(DROPPED);
