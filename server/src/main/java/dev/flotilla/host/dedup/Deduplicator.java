@@ -1,5 +1,7 @@
 package dev.flotilla.host.dedup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
@@ -161,11 +163,7 @@ public final class Deduplicator {
                 .map(reply ->
                     reply.handle((answer, thrown) ->
                         thrown == null ? answered(answer) : failed(settle, thrown)))
-                // An object that has stopped may have left a commit of the attempt outside the log.
-                .orElseGet(() ->
-                    leader
-                        .afterAnnounced(settle.getRoute().getSequence())
-                        .thenApply(_ -> unanswered(settle))));
+                .orElseGet(() -> completedFuture(unanswered(settle))));
   }
 
   public void tick() {

@@ -44,9 +44,6 @@ public interface ShardLeader {
   /** Logs an entry that is already encoded. */
   CompletableFuture<Void> replicate(ByteString entry);
 
-  /** Completes once the database's commits that wait for its read regions have been applied. */
-  CompletableFuture<Void> afterAnnounced(long sequence);
-
   /** Completes once no read region serves the database. None begins to while it is leaving. */
   CompletableFuture<Void> withdrawOutposts(long sequence);
 

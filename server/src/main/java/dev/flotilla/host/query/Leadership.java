@@ -1,6 +1,5 @@
 package dev.flotilla.host.query;
 
-import dev.flotilla.host.region.RegionTerm;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,6 +19,7 @@ import dev.flotilla.host.live.CommitFeeds;
 import dev.flotilla.host.move.Moves;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.region.FarReads;
+import dev.flotilla.host.region.RegionTerm;
 import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.ObjectRecords;
@@ -448,11 +448,6 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public CompletableFuture<Void> withdrawOutposts(long sequence) {
     return farReads.withdraw(sequence);
-  }
-
-  @Override
-  public CompletableFuture<Void> afterAnnounced(long sequence) {
-    return farReads.afterAnnounced(sequence);
   }
 
   private CompletableFuture<Void> announceAndLog(CommitEntry part) {

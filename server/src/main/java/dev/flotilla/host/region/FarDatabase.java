@@ -49,7 +49,7 @@ final class FarDatabase implements Outpost.Listener {
   private final Set<String> restingRegions = new HashSet<>();
   private long restsUntilNanos;
   private CompletableFuture<Void> withdrawal = completedFuture(null);
-  private CompletableFuture<Void> lastLogged = completedFuture(null);
+
   private Notice last = Notice.getDefaultInstance();
   private long notifiedNanos;
   private boolean isNoticeDue;
@@ -95,15 +95,10 @@ final class FarDatabase implements Outpost.Listener {
             .isPresent();
     CompletableFuture<Void> logged =
         announcements.add(part, changesOnlyRows).thenCompose(_ -> log.get());
-    lastLogged = logged;
+
     onNoticeDue();
     onProgress();
     return logged;
-  }
-
-  /** That of the last part which was held. */
-  CompletableFuture<Void> lastLogged() {
-    return lastLogged;
   }
 
   void onCommit(CommitEntry commit) {
@@ -153,7 +148,7 @@ final class FarDatabase implements Outpost.Listener {
       }
     }
     wanted.stream().filter(this::mayOpen).forEach(this::open);
-    return !outposts.isEmpty() || !demand.isEmpty() || !lastLogged.isDone();
+    return !outposts.isEmpty() || !demand.isEmpty();
   }
 
   @Override

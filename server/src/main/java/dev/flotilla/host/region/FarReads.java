@@ -7,8 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
@@ -24,7 +22,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +48,11 @@ public final class FarReads {
 
   /** Call it before the term logs anything about a database. */
   public void start() {
-    term.leader().state().summary().getOutpostsList().forEach(it -> watch(it.getRoute()).inherit(it));
+    term.leader()
+        .state()
+        .summary()
+        .getOutpostsList()
+        .forEach(it -> watch(it.getRoute()).inherit(it));
   }
 
   /** Call it with each query that goes to an object. True if it is one for an outpost. */
@@ -91,12 +92,6 @@ public final class FarReads {
     return database == null
         ? log.apply(part.command())
         : database.announce(part, () -> log.apply(part.command()));
-  }
-
-  /** Completes once the parts that are being announced have been applied. */
-  public CompletableFuture<Void> afterAnnounced(long sequence) {
-    FarDatabase database = find(sequence);
-    return database == null ? completedFuture(null) : database.lastLogged();
   }
 
   public void onCommit(CommitEntry commit) {

@@ -116,7 +116,8 @@ enum PlantedBug {
   OUTPOST_IGNORES_THE_SECOND_HOSTS_NEWS(
       "host/read/OutpostCopy", "announced.reaching(heard.getAnnounced())", "announced.reaching(0)"),
   OUTPOST_TRUSTS_ONE_CLOCK("host/read/OutpostCopy", "return hasLease() ?", "return !isWithdrawn ?"),
-  OUTPOST_IS_DROPPED_EARLY("host/region/LeaseWait", "multipliedBy(5).dividedBy(4)", "dividedBy(10)"),
+  OUTPOST_IS_DROPPED_EARLY(
+      "host/region/LeaseWait", "multipliedBy(5).dividedBy(4)", "dividedBy(10)"),
   RESTART_FORGETS_VOTE_HOLD(
       "raft/core/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
   LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),

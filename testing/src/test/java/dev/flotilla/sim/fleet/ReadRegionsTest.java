@@ -185,7 +185,9 @@ class ReadRegionsTest extends ReadRig {
     world.runFor(PAUSE);
     assertThatThrownBy(() -> restoreTo(before)).hasMessageContaining("busy");
 
-    assertThat(world.await(write).failure()).isNull(); assertThat(fromCopy(other, COUNT)).isEqualTo(2);
+    assertThat(world.await(write).unknown()).isTrue();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(fromCopy(other, COUNT)).isEqualTo(2);
   }
 
   @Test
