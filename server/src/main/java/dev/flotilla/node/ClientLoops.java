@@ -58,6 +58,7 @@ final class ClientLoops {
               transfers);
       servers.put(loops.get(i), new HttpServer(clientLoop.context(), service, connectionLimit));
     }
+    loops.stream().filter(loop -> !loop.equals(own)).forEach(HomeCore::keep);
     this.acceptor = loops.getFirst();
   }
 

@@ -22,8 +22,6 @@ final class Niceness {
   /** Each step of niceness divides a thread's share of a busy core by this. */
   private static final double STEP = 1.25;
 
-  private static final MethodHandle GET_THREAD_ID =
-      Libc.function("gettid", FunctionDescriptor.of(JAVA_INT));
   private static final MethodHandle SET_PRIORITY =
       Libc.function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
@@ -46,7 +44,7 @@ final class Niceness {
 
   /** Of the calling thread. */
   Niceness() {
-    this(Libc.call(GET_THREAD_ID));
+    this(Libc.threadId());
   }
 
   Niceness(int threadId) {

@@ -166,6 +166,7 @@ public final class Node {
       serveClients(roles.edge().get());
     }
     MemoryCeilings.publish(fleet, metrics);
+    HomeCore.keep(loop);
     probeLag(metrics.timer("flotilla.loop.lag"));
     NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();

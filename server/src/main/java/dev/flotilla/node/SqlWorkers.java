@@ -249,6 +249,7 @@ final class SqlWorkers implements TurnRunners {
     }
 
     private void work() {
+      HomeCore.leave();
       SELF.set(this);
       Niceness own = new Niceness();
       for (Queued next; (next = take(own)) != null; ) {

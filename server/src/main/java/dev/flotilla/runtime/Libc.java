@@ -2,11 +2,20 @@ package dev.flotilla.runtime;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** The C library, for what the JDK cannot ask of Linux. */
 public final class Libc {
+  private static final MethodHandle GET_THREAD_ID =
+      function("gettid", FunctionDescriptor.of(ValueLayout.JAVA_INT));
+
   private Libc() {}
+
+  /** The kernel's id for the calling thread. */
+  public static int threadId() {
+    return call(GET_THREAD_ID);
+  }
 
   public static MethodHandle function(
       String name, FunctionDescriptor descriptor, Linker.Option... options) {

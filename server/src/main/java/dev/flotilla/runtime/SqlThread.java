@@ -1,10 +1,6 @@
 package dev.flotilla.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import com.google.common.collect.MapMaker;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.invoke.MethodHandle;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -31,8 +27,6 @@ public final class SqlThread {
    */
   public static final long STACK_BYTES = 256L << 20;
 
-  private static final MethodHandle GET_THREAD_ID =
-      Libc.function("gettid", FunctionDescriptor.of(JAVA_INT));
   private static final ThreadLocal<SqlThread> CURRENT = ThreadLocal.withInitial(SqlThread::new);
   private static final Map<Integer, SqlThread> BY_ID = new MapMaker().weakValues().makeMap();
   private static volatile boolean stopped;
@@ -41,7 +35,7 @@ public final class SqlThread {
   private @Nullable Subject subject;
 
   private SqlThread() {
-    BY_ID.put(Libc.call(GET_THREAD_ID), this);
+    BY_ID.put(Libc.threadId(), this);
   }
 
   /** The calling thread's. A loop may keep it in a field. */

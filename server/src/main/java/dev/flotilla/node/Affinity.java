@@ -1,0 +1,56 @@
+package dev.flotilla.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.flotilla.runtime.Libc;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
+
+/** The cores on which Linux may run one thread. */
+record Affinity(int threadId) {
+  /** A bit for each of the most cores that Linux supports. */
+  private static final long MASK_BYTES = 1_024;
+
+  private static final FunctionDescriptor WITH_MASK =
+      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle GET = Libc.function("sched_getaffinity", WITH_MASK);
+  private static final MethodHandle SET = Libc.function("sched_setaffinity", WITH_MASK);
+  private static final MethodHandle GET_CORE =
+      Libc.function("sched_getcpu", FunctionDescriptor.of(JAVA_INT));
+
+  /** That of the first thread, which only the operator changes. */
+  static Affinity ofProcess() {
+    return new Affinity((int) ProcessHandle.current().pid());
+  }
+
+  static Affinity ofThisThread() {
+    return new Affinity(Libc.threadId());
+  }
+
+  /** Negative if Linux does not say. */
+  static int currentCore() {
+    return Libc.call(GET_CORE);
+  }
+
+  /** Empty if the thread has ended, or Linux does not say. */
+  BitSet cores() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
+      Libc.call(GET, threadId, mask.byteSize(), mask);
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  /** It does nothing if the thread has ended, or may not have any of these cores. */
+  void set(BitSet cores) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      Libc.call(SET, threadId, mask.byteSize(), mask);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.flotilla.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import dev.flotilla.runtime.Loop;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps a busy loop on one core. Linux moves a thread whenever its last core is taken for a moment,
+ * and the loop then needs milliseconds to fill the new core's cache. A loop that has to wait for
+ * its core lets Linux choose again. The figures are in journal/thinner-path.md.
+ */
+final class HomeCore {
+  private static final Duration PERIOD = Duration.ofMillis(100);
+
+  /** A loop that runs for less than this part of the time finds its cache cold anyway. */
+  private static final double BUSY = 0.3;
+
+  /** The wait for the core, as a part of the time on it, that costs more than moving does. */
+  private static final double CROWDED = 0.2;
+
+  private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
+  private static final File THREADS = new File("/proc/self/task");
+  private static final ThreadMXBean JVM = ManagementFactory.getThreadMXBean();
+  private static final Set<Affinity> LOOPS = ConcurrentHashMap.newKeySet();
+
+  private final Affinity own = Affinity.ofThisThread();
+  private boolean isHeld;
+  private long startedThreads;
+
+  // As of the last review.
+  private long nanos = System.nanoTime();
+  private long ranNanos = JVM.getCurrentThreadCpuTime();
+  private long waitedNanos;
+
+  private HomeCore() {
+    LOOPS.add(own);
+  }
+
+  static void keep(Loop loop) {
+    if (Affinity.ofProcess().cores().cardinality() > 1) {
+      loop.execute(() -> loop.repeat(PERIOD, PERIOD, new HomeCore()::review));
+    }
+  }
+
+  /**
+   * A thread is born with the cores of the one that started it. The next review sees to that, and a
+   * thread that cannot wait so long calls this.
+   */
+  static void leave() {
+    Affinity.ofThisThread().set(Affinity.ofProcess().cores());
+  }
+
+  private void review() {
+    long elapsed = System.nanoTime() - nanos;
+    long ran = JVM.getCurrentThreadCpuTime() - ranNanos;
+    nanos += elapsed;
+    ranNanos += ran;
+    if (isHeld) {
+      freeNewThreads();
+    }
+    if (ran > BUSY * elapsed && !isCrowded(ran)) {
+      hold();
+    } else if (isHeld) {
+      isHeld = false;
+      leave();
+    }
+  }
+
+  /** It also says so if Linux does not count the wait. */
+  private boolean isCrowded(long ran) {
+    try {
+      long before = waitedNanos;
+      waitedNanos =
+          Long.parseLong(Splitter.on(' ').splitToList(Files.readString(SCHEDULING)).get(1));
+      return waitedNanos == 0 || waitedNanos - before > CROWDED * ran;
+    } catch (IOException uncounted) {
+      return true;
+    }
+  }
+
+  private void hold() {
+    int core = isHeld ? -1 : Affinity.currentCore();
+    if (core >= 0) {
+      BitSet home = new BitSet();
+      home.set(core);
+      isHeld = true;
+      startedThreads = JVM.getTotalStartedThreadCount();
+      own.set(home);
+    }
+  }
+
+  private void freeNewThreads() {
+    long before = startedThreads;
+    startedThreads = JVM.getTotalStartedThreadCount();
+    if (startedThreads == before) {
+      return;
+    }
+    BitSet home = own.cores();
+    for (String id : requireNonNullElse(THREADS.list(), new String[0])) {
+      Affinity thread = new Affinity(Integer.parseInt(id));
+      if (!LOOPS.contains(thread) && thread.cores().equals(home)) {
+        thread.set(Affinity.ofProcess().cores());
+      }
+    }
+  }
+}
