@@ -85,13 +85,13 @@ final class TestimonyCalls {
     final String peer;
     final List<Round> rounds = new ArrayList<>();
     private final long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
-    private final Loop.Timer lateness;
+    private Loop.Timer lateness;
 
     Question(Progress witness) {
       this.peer = witness.follower();
       this.lateness =
           loop.schedule(
-              Duration.ofNanos(PATIENCE_NANOS + 2 * witness.roundTripNanos()), this::askOthers);
+              Duration.ofNanos(PATIENCE_NANOS + 2 * witness.roundTripNanos()), this::lookOnceMore);
     }
 
     @Override
@@ -134,6 +134,11 @@ final class TestimonyCalls {
     public void onFailure(Failure failure) {
       lateness.cancel();
       askOthers();
+    }
+
+    /** On a busy loop the answer is often in the socket, and a timer waits until that is read. */
+    private void lookOnceMore() {
+      lateness = loop.schedule(Duration.ZERO, this::askOthers);
     }
 
     private void askOthers() {
