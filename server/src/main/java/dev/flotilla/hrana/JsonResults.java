@@ -202,8 +202,10 @@ final class JsonResults {
     out.put('{');
     columns(StmtResult.COLS_FIELD_NUMBER);
     out.put(ROWS);
-    rows(result.rewind());
+    int rowsEnd = rows(result.rewind());
     out.put(']');
+    // The counts come after the rows, so no search for one need pass those again.
+    result.open(at.array(), Math.max(at.from(), rowsEnd), at.until());
     changes(StmtResult.AFFECTED_ROW_COUNT_FIELD_NUMBER, StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER);
     out.put(ROWS_READ).integer(result.number(StmtResult.ROWS_READ_FIELD_NUMBER));
     out.put(ROWS_WRITTEN).integer(result.number(StmtResult.ROWS_WRITTEN_FIELD_NUMBER));
@@ -213,12 +215,16 @@ final class JsonResults {
 
   /**
    * Takes a reader that is open on a {@code StmtResult}, and writes no brackets around its rows.
+   * Gives the offset at which the last row ends, or 0 if there is none.
    */
-  void rows(WireReader fields) {
+  int rows(WireReader fields) {
+    int end = 0;
     for (int index = 0; fields.next(StmtResult.ROWS_FIELD_NUMBER); index++) {
       out.element(index);
       row(fields);
+      end = fields.until();
     }
+    return end;
   }
 
   private void changes(int affectedField, int rowidField) {

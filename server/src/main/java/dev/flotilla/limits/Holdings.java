@@ -1,8 +1,7 @@
 package dev.flotilla.limits;
 
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * #countedFor}, which is the one rule for accounts and their databases. Thread-safe.
  */
 public final class Holdings {
-  private final AtomicLong total = new AtomicLong();
-  private final Map<Long, Long> byAccount = new ConcurrentHashMap<>();
-  private final Map<Tenant, Long> byTenant = new ConcurrentHashMap<>();
+  // Most queries come and go here. One lock costs them less than concurrent maps would.
+  private final Map<Long, Long> byAccount = new HashMap<>();
+  private final Map<Tenant, Long> byTenant = new HashMap<>();
+  private volatile long total;
 
   /** A negative amount gives it back. */
-  public void add(Tenant tenant, long amount) {
+  public synchronized void add(Tenant tenant, long amount) {
     if (amount != 0) {
-      total.addAndGet(amount);
+      total += amount;
       byAccount.merge(tenant.account(), amount, Holdings::sumUnlessZero);
       byTenant.merge(tenant, amount, Holdings::sumUnlessZero);
     }
@@ -28,16 +28,16 @@ public final class Holdings {
    * that has taken its whole share leaves room for the next one, and yet an account cannot take
    * everything by using many.
    */
-  public long countedFor(Tenant tenant) {
+  public synchronized long countedFor(Tenant tenant) {
     return Math.ceilDiv(heldBy(tenant) + byAccount.getOrDefault(tenant.account(), 0L), 2);
   }
 
-  public long heldBy(Tenant tenant) {
+  public synchronized long heldBy(Tenant tenant) {
     return byTenant.getOrDefault(tenant, 0L);
   }
 
   public long total() {
-    return total.get();
+    return total;
   }
 
   private static @Nullable Long sumUnlessZero(long held, long more) {

@@ -7,10 +7,9 @@ import dev.flotilla.object.Request.Mode;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +27,10 @@ final class ActiveRequests {
   private final Resources node;
   private final RequestShares shares;
   private final OpenDatabase database;
-  private final Set<Request> requests = new LinkedHashSet<>(2);
 
-  /** Their number, so that a query which ends at once need not fetch the set from memory. */
+  // The requests hold the links of their list, so keeping one fetches nothing more from memory.
+  private @Nullable Request oldest;
+  private @Nullable Request newest;
   private int count;
 
   ActiveRequests(Resources node, RequestShares shares, OpenDatabase database) {
@@ -101,15 +101,32 @@ final class ActiveRequests {
   /** Its stream is no longer among the idle ones, which were charged for its stored SQL. */
   void add(Request request, long storedSqlBytes) {
     request.weight = shares.draw(database.tenant, request.requests.size() + storedSqlBytes);
-    requests.add(request);
+    join(newest, request);
+    join(request, null);
     count++;
   }
 
   void remove(Request request) {
     if (request.weight > 0) {
-      requests.remove(request);
+      join(request.older, request.newer);
+      request.older = null;
+      request.newer = null;
       count--;
       shares.giveBack(database.tenant, request.weight);
+      request.weight = 0;
+    }
+  }
+
+  private void join(@Nullable Request older, @Nullable Request newer) {
+    if (older == null) {
+      oldest = newer;
+    } else {
+      older.newer = newer;
+    }
+    if (newer == null) {
+      newest = older;
+    } else {
+      newer.older = older;
     }
   }
 
@@ -119,7 +136,11 @@ final class ActiveRequests {
 
   /** A copy, so the caller may end them. */
   List<Request> list() {
-    return List.copyOf(requests);
+    List<Request> all = new ArrayList<>(count);
+    for (Request each = oldest; each != null; each = each.newer) {
+      all.add(each);
+    }
+    return all;
   }
 
   boolean anyMatch(Predicate<Request> condition) {
@@ -127,6 +148,10 @@ final class ActiveRequests {
   }
 
   Optional<Request> find(Predicate<Request> condition) {
-    return isEmpty() ? Optional.empty() : requests.stream().filter(condition).findFirst();
+    Request each = oldest;
+    while (each != null && !condition.test(each)) {
+      each = each.newer;
+    }
+    return Optional.ofNullable(each);
   }
 }

@@ -75,6 +75,10 @@ public final class DatabaseObject {
     return database.record;
   }
 
+  public String id() {
+    return database.id();
+  }
+
   public Activity activity() {
     return database.activity;
   }

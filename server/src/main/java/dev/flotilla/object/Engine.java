@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.RequestState.Dropped;
@@ -375,7 +376,7 @@ final class Engine {
             || unpublished.stream().anyMatch(it -> it.parts().getLast().isTenants()))) {
       return request.refusalOfWrites;
     }
-    if (!unpublished.isEmpty() && unpublished.stream().anyMatch(listener::repeatsKey)) {
+    if (!unpublished.isEmpty() && Iterables.any(unpublished, listener::repeatsKey)) {
       return Code.BAD_REQUEST.because(
           "the transaction was rolled back, since another has committed one of its writes, with"
               + " the same Idempotency-Key and statements");

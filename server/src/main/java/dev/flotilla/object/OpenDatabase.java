@@ -51,7 +51,7 @@ final class OpenDatabase implements SqlThread.Subject {
 
   @Override
   public String id() {
-    return record.getRoute().getId();
+    return tenant.database();
   }
 
   @Override

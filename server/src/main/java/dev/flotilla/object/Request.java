@@ -83,8 +83,12 @@ final class Request {
   private Mode mode;
   private Client client = Client.WATCHED;
 
-  /** How many small requests it counts as, once it has outlasted its admission. */
+  /** How many small requests it counts as, while {@link ActiveRequests} keeps it. */
   int weight;
+
+  // Its neighbours there.
+  @Nullable Request older;
+  @Nullable Request newer;
 
   /** Whether its session has begun the pipeline, and has not been rewound since. */
   boolean started;

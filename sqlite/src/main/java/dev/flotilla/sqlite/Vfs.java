@@ -27,6 +27,13 @@ final class Vfs {
   private static final int OPEN_JOURNALS = /* main */ 0x800 | /* of a statement */ 0x2000;
   private static final int FCNTL_COMMIT_PHASETWO = 22;
 
+  /**
+   * No journal is read after a crash. So SQLite need not order its writes, which would have it read
+   * and write the journal's header again at each commit, nor pad that header to a page.
+   */
+  private static final int NEVER_TORN =
+      /* safe append */ 0x200 | /* sequential */ 0x400 | /* power-safe overwrite */ 0x1000;
+
   /** A {@code sqlite3_file} is its methods, then its slot in the connection's table of files. */
   private static final int FILE_BYTES = 2 * WORD_BYTES;
 
@@ -46,7 +53,7 @@ final class Vfs {
           UPCALLS.pointer("checkReservedLock", IOERR),
           UPCALLS.pointer("control", IOERR),
           UPCALLS.pointer("sectorSize", SECTOR_BYTES),
-          /* xDeviceCharacteristics */ DO_NOTHING);
+          UPCALLS.pointer("deviceCharacteristics", NEVER_TORN));
 
   private Vfs() {}
 
@@ -178,6 +185,10 @@ final class Vfs {
 
   static int sectorSize() {
     return SECTOR_BYTES;
+  }
+
+  static int deviceCharacteristics() {
+    return NEVER_TORN;
   }
 
   private static Access access(int level) {

@@ -66,13 +66,7 @@ public final class Locator {
    */
   public <T> CompletableFuture<T> call(
       DatabaseName name, Route known, Function<Route, CompletableFuture<T>> attempt) {
-    Route cached = routes.getIfPresent(name);
-    Route route =
-        cached != null
-                && cached.getSequence() > known.getSequence()
-                && cached.getId().equals(known.getId())
-            ? cached
-            : known;
+    Route route = latest(name, known);
     return attempt
         .apply(route)
         .exceptionallyCompose(thrown -> {
@@ -81,6 +75,16 @@ public final class Locator {
               ? new Search<>(this, name, known.getId(), attempt).afterCachedRoute(route, failure)
               : failedFuture(failure);
         });
+  }
+
+  /** Where a database that was at {@code known} has last been seen. Any thread may ask. */
+  public Route latest(DatabaseName name, Route known) {
+    Route cached = routes.getIfPresent(name);
+    return cached != null
+            && cached.getSequence() > known.getSequence()
+            && cached.getId().equals(known.getId())
+        ? cached
+        : known;
   }
 
   /** Notes a database whose create has been acknowledged. */

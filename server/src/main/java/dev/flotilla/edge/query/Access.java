@@ -20,7 +20,7 @@ public final class Access {
   private final int groupGeneration;
   private final Tokens.@Nullable Verified token;
 
-  /** Only the node's loop writes it. */
+  /** Once it is shared, only the node's loop writes it. */
   volatile @Nullable Route lastRoute;
 
   /**

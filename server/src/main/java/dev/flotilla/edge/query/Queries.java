@@ -115,14 +115,17 @@ public final class Queries {
         if (!address.name().isEmpty() && !address.name().equals(database.name())) {
           throw Code.FORBIDDEN.because("the token belongs to another database");
         }
-        yield new Access(
-            new DatabaseName(claims.account(), database.name()),
-            limit(grant, database.readOnly(), database.tableRules())
-                .setTokenGeneration(database.generation())
-                .build(),
-            database.route(),
-            0,
-            verified);
+        Access access =
+            new Access(
+                new DatabaseName(claims.account(), database.name()),
+                limit(grant, database.readOnly(), database.tableRules())
+                    .setTokenGeneration(database.generation())
+                    .build(),
+                database.route(),
+                0,
+                verified);
+        access.lastRoute = locator.latest(access.name(), database.route());
+        yield access;
       }
       case Claims.ForGroup group -> {
         if (address.name().isEmpty()) {

@@ -587,7 +587,7 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public DatabaseObject objectAt(Route route) {
     DatabaseObject object = awake.get(route.getSequence());
-    if (object != null && object.database().getRoute().getId().equals(route.getId())) {
+    if (object != null && object.id().equals(route.getId())) {
       return object;
     }
     if (isBehind(route.getSequence())) {

@@ -2,7 +2,6 @@ package dev.flotilla.raft.log;
 
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
@@ -17,9 +16,7 @@ import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +33,9 @@ public final class Log {
   private final Entries entries;
 
   /** Each term and each membership, by the index where it starts. Both start at the base. */
-  private final NavigableMap<Long, Long> terms = new TreeMap<>();
+  private final Stretches<Long> terms = new Stretches<>();
 
-  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+  private final Stretches<Membership> memberships = new Stretches<>();
 
   /** Milestones for measuring the log. About a segment's bytes lie between two of them. */
   private final NavigableSet<Long> segmentEnds = new TreeSet<>();
@@ -126,7 +123,7 @@ public final class Log {
   }
 
   public Membership membershipAt(long index) {
-    return atOrBefore(memberships, index);
+    return memberships.at(index);
   }
 
   /** Whether this log has a leader's entry, or had it before it was truncated. */
@@ -147,7 +144,8 @@ public final class Log {
    */
   public Position lastPossibleMatch(Position other) {
     long index = Math.min(other.getIndex(), lastIndex());
-    for (Map.Entry<Long, Long> run : terms.headMap(index, true).descendingMap().entrySet()) {
+    for (Map.Entry<Long, Long> run :
+        terms.byStart().headMap(index, true).descendingMap().entrySet()) {
       if (run.getValue() <= other.getTerm()) {
         return Positions.of(run.getValue(), index);
       }
@@ -171,7 +169,7 @@ public final class Log {
 
   /** The id is in the entry that opened the term, and in the state once that has been applied. */
   public long termIdAt(long index) {
-    Long first = terms.floorKey(index);
+    Long first = terms.byStart().floorKey(index);
     if (first == null || first <= applied) {
       return Terms.idAt(store, shard, index);
     }
@@ -187,8 +185,8 @@ public final class Log {
   public void deleteFrom(long index) {
     checkState(index > commit, "a committed entry would be deleted");
     entries.deleteFrom(index);
-    terms.tailMap(index, true).clear();
-    memberships.tailMap(index, true).clear();
+    terms.dropFrom(index);
+    memberships.dropFrom(index);
     segmentEnds.tailSet(index, true).clear();
   }
 
@@ -301,7 +299,7 @@ public final class Log {
    * for that, so the membership that begins an era proves nothing.
    */
   private long provenCommit() {
-    return memberships.descendingKeySet().stream()
+    return memberships.byStart().descendingKeySet().stream()
         .dropWhile(index -> HardState.beginsEra(termAt(index)))
         .skip(1)
         .findFirst()
@@ -315,11 +313,7 @@ public final class Log {
   }
 
   private long termAt(long index) {
-    return atOrBefore(terms, index);
-  }
-
-  private static <T> T atOrBefore(NavigableMap<Long, T> runs, long index) {
-    return requireNonNull(runs.floorEntry(index)).getValue();
+    return terms.at(index);
   }
 
   private void note(long index, Entry entry) {
@@ -341,9 +335,9 @@ public final class Log {
     entries.release(index);
     base = positionAt(index);
     terms.put(index, base.getTerm());
-    terms.headMap(index, false).clear();
+    terms.dropBefore(index);
     memberships.put(index, membershipAt(index));
-    memberships.headMap(index, false).clear();
+    memberships.dropBefore(index);
     segmentEnds.headSet(index, true).clear();
   }
 }
