@@ -6,13 +6,14 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
 
 /**
- * Netty's epoll, with every open socket kept in the set. Netty 4.2.21 removes one that waits for
- * nothing, as a half-closed one does, and never adds it again. So a write that then fills the
- * socket fails, where it should wait for room.
+ * Netty's epoll, with a {@link DirectSocket} before each channel, and every open socket kept in the
+ * set. Netty 4.2.21 removes one that waits for nothing, as a half-closed one does, and never adds
+ * it again. So a write that then fills the socket fails, where it should wait for room.
  */
 record WatchedSockets(IoHandler epoll) implements IoHandler {
   static IoHandlerFactory newFactory() {
@@ -21,7 +22,8 @@ record WatchedSockets(IoHandler epoll) implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return new Registration(epoll.register(handle));
+    DirectSocket socket = new DirectSocket((EpollIoHandle) handle);
+    return new Registration(epoll.register(socket), socket);
   }
 
   @Override
@@ -54,10 +56,11 @@ record WatchedSockets(IoHandler epoll) implements IoHandler {
     epoll.destroy();
   }
 
-  private record Registration(IoRegistration inner) implements IoRegistration {
+  private record Registration(IoRegistration inner, DirectSocket socket) implements IoRegistration {
     /** That flag alone asks for no event, and has a hang-up reported only once. */
     @Override
     public long submit(IoOps wanted) {
+      socket.onSubmitted((EpollIoOps) wanted);
       return inner.submit(wanted.equals(EpollIoOps.NONE) ? EpollIoOps.EPOLLET : wanted);
     }
 

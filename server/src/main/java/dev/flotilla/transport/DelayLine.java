@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.runtime.DirectSocket;
 import dev.flotilla.runtime.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -41,6 +42,10 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
     // Netty would otherwise close the channel, and remove its handlers, with bytes still held.
     channel.config().setAutoClose(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.pipeline().addFirst(line);
+    DirectSocket socket = DirectSocket.of(channel);
+    if (socket != null) {
+      socket.stopReading();
+    }
     return line;
   }
 
@@ -49,12 +54,10 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    // The loop reads all its sockets into one buffer.
-    ByteBuf read = (ByteBuf) message;
-    ByteBuf bytes = context.alloc().directBuffer(read.readableBytes()).writeBytes(read);
-    read.release();
-    hold(bytes.capacity(), () -> context.fireChannelRead(bytes).fireChannelReadComplete());
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    hold(
+        ((ByteBuf) bytes).capacity(),
+        () -> context.fireChannelRead(bytes).fireChannelReadComplete());
   }
 
   @Override

@@ -4,8 +4,8 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.DirectSocket;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.PlainSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,7 +14,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * kind does not use are 0. A large call or answer may come as {@link #PART} frames, which {@link
  * Parts} reads, and then a frame of its own kind with the rest.
  */
-final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecords.Ends {
+final class FrameSocket extends ChannelInboundHandlerAdapter
+    implements DirectSocket.Receiver, TlsRecords.Ends {
   static final byte HELLO = 1;
   static final byte WELCOME = 2;
   static final byte PROOF = 3;
@@ -47,6 +47,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
   static final int HEADER_BYTES = 15;
   static final String CLOSED = "the connection was closed";
   private static final int MAX_HANDSHAKE_BYTES = 1024;
+  private static final int READS_PER_TURN = 16;
 
   /** By then the kernel waits over a second between tries, and a new dial would be quicker. */
   private static final int MAX_UNANSWERED_RESENDS = 3;
@@ -75,7 +76,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
   private final FrameWriter writer;
   private final Parts parts;
   private final SocketBuffers buffers = SocketBuffers.ofThisThread();
-  private final @Nullable Socket socket;
+  private final @Nullable DirectSocket socket;
   private final Remainder partOfFrame = new Remainder();
   private @Nullable TlsRecords tls;
 
@@ -88,7 +89,10 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
     this.owner = owner;
     this.parts = new Parts(endpoint);
     this.writer = new FrameWriter(endpoint.loop(), channel, buffers, this::send);
-    this.socket = buffers.reads.adopt(channel);
+    this.socket = DirectSocket.of(channel);
+    if (socket != null && channel.pipeline().get(DelayLine.class) == null) {
+      socket.readFor(this, READS_PER_TURN);
+    }
   }
 
   /** Puts the connection under TLS. Call it before anything is read or written. */
@@ -165,6 +169,12 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    onReceived(bytes);
+    bytes.release();
+  }
+
+  @Override
+  public void onReceived(ByteBuf bytes) {
     try {
       if (tls == null) {
         onDecrypted(bytes);
@@ -175,8 +185,6 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
       end(e instanceof SSLException ? explain(e) : String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error broken) {
       endpoint.loop().halt(broken);
-    } finally {
-      bytes.release();
     }
   }
 
@@ -206,7 +214,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
     ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
     if (socket != null && bytes.isReadable() && backlog != null && backlog.isEmpty()) {
       ByteBuffer unsent = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
-      bytes.skipBytes(PlainSockets.send(socket, unsent, unsent.position(), unsent.limit()));
+      bytes.skipBytes(socket.send(unsent, unsent.position(), unsent.limit()));
     }
     if (bytes.isReadable()) {
       ByteBuf rest = channel.alloc().directBuffer(bytes.readableBytes()).writeBytes(bytes);
@@ -281,6 +289,11 @@ final class FrameSocket extends ChannelInboundHandlerAdapter implements TlsRecor
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    onBroken(cause);
+  }
+
+  @Override
+  public void onBroken(Throwable cause) {
     end(explain(cause));
   }
 

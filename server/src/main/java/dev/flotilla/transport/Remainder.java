@@ -1,6 +1,6 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.runtime.PlainSockets;
+import dev.flotilla.runtime.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ final class Remainder {
   /** Keeps what has not been read, with room for {@code missingBytes} more. */
   void keep(ByteBuf joined, int missingBytes) {
     // The read that ends a large frame goes on into the next, and must not have it copied.
-    int roomBytes = missingBytes + Math.min(missingBytes, PlainSockets.BUFFER_BYTES);
+    int roomBytes = missingBytes + Math.min(missingBytes, DirectSocket.BUFFER_BYTES);
     if (!joined.isReadable()) {
       clear();
     } else if (kept == null) {

@@ -1,6 +1,5 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.runtime.PlainSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -16,7 +15,6 @@ final class SocketBuffers {
   private static final int SCRATCH_BYTES = 128 << 10;
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int MAX_SPARE_BLOCKS = 16;
-  private static final int READS_PER_TURN = 16;
 
   private static final FastThreadLocal<SocketBuffers> OF_THREAD =
       new FastThreadLocal<>() {
@@ -44,7 +42,6 @@ final class SocketBuffers {
     }
   }
 
-  final PlainSockets reads = new PlainSockets(READS_PER_TURN);
   final Scratchpad decrypted = new Scratchpad();
   final Scratchpad encrypted = new Scratchpad();
 

@@ -3,9 +3,9 @@ package dev.flotilla.edge.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.DirectSocket;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.PlainSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,7 +13,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
@@ -28,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * One client's requests, taken strictly one after another. While one is being answered, later ones
  * wait and the socket is not read, so pipelined requests keep their order and cost no memory.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter implements Occupant {
+final class HttpConnection extends ChannelInboundHandlerAdapter
+    implements Occupant, DirectSocket.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   /** A request of up to this size may still take a shortcut if it comes in several reads. */
@@ -61,7 +61,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
 
   private final HttpServer server;
   private final Channel channel;
-  private final @Nullable Socket plain;
+  private final @Nullable DirectSocket plain;
   private final boolean admitted;
   private final Patience patience;
   private final ShortExchange shortExchange;
@@ -87,19 +87,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
   HttpConnection(HttpServer server, Channel channel, boolean admitted) {
     this.server = server;
     this.channel = channel;
-    this.plain = server.plainSockets().adopt(channel);
+    this.plain = DirectSocket.of(channel);
     this.admitted = admitted;
     this.patience = new Patience(server.loop());
     this.shortExchange = new ShortExchange(server, this);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    if (plain != null) {
+      plain.readFor(this, HttpServer.READS_PER_TURN);
+    }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    try {
+      onReceived(bytes);
+    } finally {
+      bytes.release();
+    }
+  }
+
+  @Override
+  public void onReceived(ByteBuf bytes) {
     Buffer input = unread == null ? server.input().clear() : unread;
     int at = input.extend(bytes.readableBytes());
-    bytes.readBytes(input.array(), at, input.size() - at).release();
+    bytes.readBytes(input.array(), at, input.size() - at);
     consume(input);
   }
 
@@ -121,6 +133,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    onBroken(cause);
+  }
+
+  @Override
+  public void onBroken(Throwable cause) {
     if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.error("Closing a client's connection after an unexpected exception", cause);
     }
@@ -220,7 +237,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
 
   /** Gives the number of a response's bytes that could go straight to the kernel. */
   int sendAtOnce(ByteBuffer bytes, int from, int until) {
-    return plain == null || probe != null ? 0 : PlainSockets.send(plain, bytes, from, until);
+    return plain == null || probe != null ? 0 : plain.send(bytes, from, until);
   }
 
   /** Writes the first bytes of a response, which the caller flushes. */
@@ -263,7 +280,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Occup
     channel.pipeline().remove(this).addLast(new HttpServerCodec());
     occupant = upgrade.take(channel, request.toHandshake());
     if (plain != null) {
-      PlainSockets.copyReads(channel);
+      plain.stopReading();
     }
   }
 

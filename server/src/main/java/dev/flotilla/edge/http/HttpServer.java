@@ -4,7 +4,6 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.PlainSockets;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
@@ -19,7 +18,7 @@ import java.util.function.Predicate;
 /** Serves the connections of one loop, and holds what they share. Use it on that loop only. */
 public final class HttpServer {
   /** Each is up to 64 KiB. With Netty's sixteen, a few uploads would make every turn long. */
-  private static final int READS_PER_TURN = 2;
+  static final int READS_PER_TURN = 2;
 
   /** Past its capacity, the server takes this share more connections, only to refuse them. */
   static final int REFUSAL_DIVISOR = 4;
@@ -46,7 +45,6 @@ public final class HttpServer {
 
   // What the connections take turns to use, so that it stays in the processor's cache.
   private final ResponseOutbox outbox;
-  private final PlainSockets plainSockets = new PlainSockets(READS_PER_TURN);
   private final Head parser = new Head();
   private final Buffer input = new Buffer();
   private final Buffer body = new Buffer();
@@ -138,10 +136,6 @@ public final class HttpServer {
 
   ResponseOutbox outbox() {
     return outbox;
-  }
-
-  PlainSockets plainSockets() {
-    return plainSockets;
   }
 
   Head parser() {
