@@ -1,5 +1,6 @@
 package dev.flotilla.runtime;
 
+import java.util.function.Consumer;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,6 +27,10 @@ public final class NumberedTable<V> {
 
   public int size() {
     return values.size();
+  }
+
+  public void forEach(Consumer<V> action) {
+    values.values().forEach(action);
   }
 
   /** Gives what it has removed, in an order that depends only on the calls made so far. */

@@ -16,11 +16,18 @@ final class OpenCalls {
   private final String node;
   private long lastTag;
 
+  /** No call is due before this, so most sweeps look at none. */
+  private long firstDeadlineNanos;
+
   OpenCalls(String node) {
     this.node = node;
   }
 
   long add(Call call) {
+    if (calls.size() == 0) {
+      firstDeadlineNanos = call.deadlineNanos();
+    }
+    noteDeadline(call);
     calls.put(++lastTag, call);
     return lastTag;
   }
@@ -48,9 +55,15 @@ final class OpenCalls {
   }
 
   void failOverdue(long nowNanos) {
-    if (calls.size() > 0) {
+    if (calls.size() > 0 && nowNanos - firstDeadlineNanos >= 0) {
       fail(call -> nowNanos - call.deadlineNanos() >= 0, "the time ran out");
+      firstDeadlineNanos = nowNanos + Long.MAX_VALUE / 2;
+      calls.forEach(this::noteDeadline);
     }
+  }
+
+  private void noteDeadline(Call call) {
+    firstDeadlineNanos += Math.min(0, call.deadlineNanos() - firstDeadlineNanos);
   }
 
   void failAll(String reason) {
