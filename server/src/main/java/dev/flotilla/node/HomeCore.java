@@ -43,7 +43,8 @@ final class HomeCore {
   private long ranNanos = JVM.getCurrentThreadCpuTime();
   private long waitedNanos;
 
-  private HomeCore() {
+  /** For the calling thread. */
+  HomeCore() {
     LOOPS.add(own);
   }
 
@@ -66,12 +67,16 @@ final class HomeCore {
     long ran = JVM.getCurrentThreadCpuTime() - ranNanos;
     nanos += elapsed;
     ranNanos += ran;
+    setHeld(ran > BUSY * elapsed && !isCrowded(ran));
+  }
+
+  void setHeld(boolean wanted) {
     if (isHeld) {
       freeNewThreads();
     }
-    if (ran > BUSY * elapsed && !isCrowded(ran)) {
+    if (wanted && !isHeld) {
       hold();
-    } else if (isHeld) {
+    } else if (!wanted && isHeld) {
       isHeld = false;
       leave();
     }
@@ -90,7 +95,7 @@ final class HomeCore {
   }
 
   private void hold() {
-    int core = isHeld ? -1 : Affinity.currentCore();
+    int core = Affinity.currentCore();
     if (core >= 0) {
       BitSet home = new BitSet();
       home.set(core);
