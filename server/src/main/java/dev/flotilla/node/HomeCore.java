@@ -1,10 +1,8 @@
 package dev.flotilla.node;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import dev.flotilla.runtime.Loop;
-import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -12,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -30,11 +29,11 @@ final class HomeCore {
   private static final double CROWDED = 0.2;
 
   private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
-  private static final File THREADS = new File("/proc/self/task");
+  private static final Path THREADS = Path.of("/proc/self/task");
   private static final ThreadMXBean JVM = ManagementFactory.getThreadMXBean();
-  private static final Set<Affinity> LOOPS = ConcurrentHashMap.newKeySet();
+  private static final Set<CoreAffinity> LOOPS = ConcurrentHashMap.newKeySet();
 
-  private final Affinity own = Affinity.ofThisThread();
+  private final CoreAffinity own = CoreAffinity.ofThisThread();
   private boolean isHeld;
   private long startedThreads;
 
@@ -49,7 +48,7 @@ final class HomeCore {
   }
 
   static void keep(Loop loop) {
-    if (Affinity.ofProcess().cores().cardinality() > 1) {
+    if (CoreAffinity.ofProcess().cores().cardinality() > 1) {
       loop.execute(() -> loop.repeat(PERIOD, PERIOD, new HomeCore()::review));
     }
   }
@@ -59,7 +58,7 @@ final class HomeCore {
    * thread that cannot wait so long calls this.
    */
   static void leave() {
-    Affinity.ofThisThread().set(Affinity.ofProcess().cores());
+    CoreAffinity.ofThisThread().set(CoreAffinity.ofProcess().cores());
   }
 
   private void review() {
@@ -95,7 +94,7 @@ final class HomeCore {
   }
 
   private void hold() {
-    int core = Affinity.currentCore();
+    int core = CoreAffinity.currentCore();
     if (core >= 0) {
       BitSet home = new BitSet();
       home.set(core);
@@ -112,11 +111,21 @@ final class HomeCore {
       return;
     }
     BitSet home = own.cores();
-    for (String id : requireNonNullElse(THREADS.list(), new String[0])) {
-      Affinity thread = new Affinity(Integer.parseInt(id));
+    for (Path folder : listThreads()) {
+      CoreAffinity thread = new CoreAffinity(Integer.parseInt(folder.getFileName().toString()));
       if (!LOOPS.contains(thread) && thread.cores().equals(home)) {
-        thread.set(Affinity.ofProcess().cores());
+        thread.set(CoreAffinity.ofProcess().cores());
       }
+    }
+  }
+
+  /** If no descriptor is free, the next review tries again. */
+  private List<Path> listThreads() {
+    try {
+      return MoreFiles.listFiles(THREADS);
+    } catch (IOException e) {
+      startedThreads = 0;
+      return List.of();
     }
   }
 }

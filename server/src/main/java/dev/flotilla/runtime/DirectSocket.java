@@ -18,7 +18,6 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ public final class DirectSocket implements EpollIoHandle {
 
   /** What one loop's sockets share. */
   private static final class Common {
-    final Map<FileDescriptor, DirectSocket> sockets = new IdentityHashMap<>();
+    final IdentityHashMap<FileDescriptor, DirectSocket> sockets = new IdentityHashMap<>();
     final ByteBuffer memory = ByteBuffer.allocateDirect(BUFFER_BYTES);
     final long address = memoryAddress(memory);
     final ByteBuf received = Unpooled.wrappedBuffer(memory);

@@ -1,8 +1,8 @@
 package dev.flotilla.runtime;
 
-import java.util.function.Consumer;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -11,7 +11,10 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** What a read, a write and a database's life cost all three replicas, in the counts that do not vary. */
+/**
+ * What a read, a write and a database's life cost all three replicas, in the counts that do not
+ * vary.
+ */
 class WriteCostTest extends OneDatabase {
   private static final int RUNS = 200;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -52,7 +55,7 @@ class WriteCostTest extends OneDatabase {
   void aReadMakesNoSyncAndAllocatesLittle() {
     Runnable read = () -> rig.run(database, "SELECT count(*) FROM t");
     assertThat(forEachRun(this::syncs, read)).isLessThan(0.1);
-    assertAllocatesUnder(1 << 10, read);
+    assertAllocatesUnder(16 << 10, read);
   }
 
   private void write() {

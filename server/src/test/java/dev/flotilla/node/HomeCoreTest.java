@@ -9,7 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class HomeCoreTest {
-  private final BitSet all = Affinity.ofProcess().cores();
+  private final BitSet all = CoreAffinity.ofProcess().cores();
   private final HomeCore home = new HomeCore();
 
   @AfterEach
@@ -20,22 +20,23 @@ class HomeCoreTest {
   @Test
   void aLoopHasOneCoreOnlyWhileItIsHeld() {
     home.setHeld(true);
-    assertThat(Affinity.ofThisThread().cores().stream()).containsExactly(Affinity.currentCore());
+    assertThat(CoreAffinity.ofThisThread().cores().stream())
+        .containsExactly(CoreAffinity.currentCore());
 
     home.setHeld(false);
-    assertThat(Affinity.ofThisThread().cores()).isEqualTo(all);
+    assertThat(CoreAffinity.ofThisThread().cores()).isEqualTo(all);
   }
 
   @Test
   void aThreadThatAHeldLoopStartedGetsEveryCoreAtTheNextReview() throws Exception {
     home.setHeld(true);
     try (ExecutorService started = Executors.newSingleThreadExecutor()) {
-      Affinity child = started.submit(Affinity::ofThisThread).get();
+      CoreAffinity child = started.submit(CoreAffinity::ofThisThread).get();
       assertThat(child.cores().cardinality()).isOne();
 
       home.setHeld(true);
       assertThat(child.cores()).isEqualTo(all);
-      assertThat(Affinity.ofThisThread().cores().cardinality()).isOne();
+      assertThat(CoreAffinity.ofThisThread().cores().cardinality()).isOne();
     }
   }
 }

@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
 
 /** The cores on which Linux may run one thread. */
-record Affinity(int threadId) {
+record CoreAffinity(int threadId) {
   /** A bit for each of the most cores that Linux supports. */
   private static final long MASK_BYTES = 1_024;
 
@@ -24,12 +24,12 @@ record Affinity(int threadId) {
       Libc.function("sched_getcpu", FunctionDescriptor.of(JAVA_INT));
 
   /** That of the first thread, which only the operator changes. */
-  static Affinity ofProcess() {
-    return new Affinity((int) ProcessHandle.current().pid());
+  static CoreAffinity ofProcess() {
+    return new CoreAffinity((int) ProcessHandle.current().pid());
   }
 
-  static Affinity ofThisThread() {
-    return new Affinity(Libc.threadId());
+  static CoreAffinity ofThisThread() {
+    return new CoreAffinity(Libc.threadId());
   }
 
   /** Negative if Linux does not say. */
