@@ -19,6 +19,7 @@ With listeners, the hook counts rows by table. If those counts do not add up to 
 A first version of that rule compared plain totals. A `REPLACE`, which the hook sees and SQLite does not count, could then hide a trigger's truncation of one row. `CommitNoticesTest` has the case.
 
 Changes of the schema are found by comparing `sqlite_schema` before and after, because the authorizer does not give a renamed table's new name.
+We took that to be enough. An independent test then swapped in a rebuilt table, and dropped and added one column, each in one transaction: the definitions were equal, and no event came. So `ALTER TABLE` now names its table too.
 A commit that says nothing about its tables, such as a restore, counts as "any table". So a new way to commit fails safe.
 
 ## From the leader to the edges

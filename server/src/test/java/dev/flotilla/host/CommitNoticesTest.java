@@ -79,6 +79,9 @@ class CommitNoticesTest extends OneDatabase {
           DROP TABLE parent | Parent+0~0-0 child+0~0-0
           BEGIN; DROP TABLE t; CREATE TABLE t(v); COMMIT | t+0~0-0
           PRAGMA foreign_keys = OFF; DELETE FROM parent WHERE id = (SELECT max(id) FROM parent); PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = (SELECT max(id) FROM parent) | Parent+0~0-1 / Parent+0~0-1 child+0~0-2
+          BEGIN; ALTER TABLE t RENAME TO old; DROP TABLE old; CREATE TABLE t(v); COMMIT | old+0~0-0 t+0~0-0
+          ALTER TABLE t ADD w; BEGIN; ALTER TABLE t DROP w; ALTER TABLE t ADD w; COMMIT | t+0~0-0 / t+0~0-0
+          CREATE TABLE boxes_data (v) | boxes_data+0~0-0
           CREATE INDEX i ON t (v) | ""
           ANALYZE | ""
           VACUUM | unknown

@@ -27,8 +27,15 @@ final class RedefinedTables {
     if (before == null || after == null) {
       return TableChanges.UNKNOWN;
     }
+    List<Definition> changed = List.copyOf(Sets.symmetricDifference(before, after));
+    // A table passes for a shadow only if it comes or goes with its virtual table.
+    TableNames names = new TableNames(changed);
     return TableChanges.named(
-        Sets.symmetricDifference(before, after).stream().map(Definition::name).distinct().toList());
+        changed.stream()
+            .filter(it -> !names.isInternal(it))
+            .map(Definition::name)
+            .distinct()
+            .toList());
   }
 
   /** Null if the schema cannot be read now, which must not fail a commit that SQLite has made. */
@@ -39,10 +46,9 @@ final class RedefinedTables {
     } catch (RuntimeException _) {
       return null;
     }
-    TableNames names = new TableNames(all);
+
     return all.stream()
         .filter(it -> it.type().equals("table") || it.type().equals("view"))
-        .filter(it -> !names.isInternal(it))
         .collect(toImmutableSet());
   }
 }

@@ -124,6 +124,10 @@ public final class Guard {
   public boolean authorize(Action action, String subject, String detail, String schema) {
     if (compiling != null) {
       compiling.observe(action, subject, detail, schema);
+      if (action == Action.MAINTAIN && subject.equals("main") && !detail.isEmpty()) {
+        // It is an ALTER TABLE. A transaction can end with the same definition and yet other rows.
+        compiling.writtenTables().add(action, detail, subject);
+      }
     }
     if (reports != null) {
       report(reports, new Report(action, Ascii.toLowerCase(subject), Ascii.toLowerCase(detail)));
