@@ -71,5 +71,8 @@ final class Lingering {
         return;
       }
     }
+    // A move of its database would otherwise wait a minute for the stream to expire.
+    String baton = last.baton();
+    var _ = Edges.send(edges.any(), edge -> database.at(edge).stream(baton, List.of(), true));
   }
 }
