@@ -26,10 +26,13 @@ A lifecycle's profile is flat. SQL is 20% of it, messages 15%, syncs 9%, applyin
 
 | Change | Its own gain |
 |---|---|
-| One answer about an account names those that have changed, and so renews the rest. | `RenewalsTest`: one call a second for 20 busy accounts, in place of 20. |
-| Usage, audit blocks, garbage and deletes wait up to 15 ms for a writer's round. Audit entries gather for 400 ms. | `WriteCostTest`: among writers, a delete makes no sync of its own. |
-| The scrub of a small catalog is spread over up to an hour. | A tenth of the pages a second, with 36,000 databases. A catalog of 720,000 or more gains nothing. |
+| One answer about an account names those that have changed, and so renews the rest. | 54 calls a second in place of 438, and 0.6% of the CPU in place of 1.3. `RenewalsTest` holds one call a second for 20 accounts. |
+| Usage, audit blocks, garbage and deletes wait up to 15 ms for a writer's round. Audit entries gather for 400 ms. | `WriteCostTest`: among writers, a delete makes no sync of its own. Audit blocks fell from 23 a second to 7, and their code from 0.7% of the CPU to 0.3. |
+| The scrub of a small catalog is spread over up to an hour. | With 36,000 databases, 0.1% of the CPU in place of 0.8. A catalog of 720,000 or more gains nothing. |
+| A step of trimming scans the catalog once, and not twice. | The two scans were 11% of a routing replica at 6,000 changes a second. It was not timed again. |
 | The tokenizer no longer looks a group up by its name. | That was 0.3% of a lifecycle. |
+
+`BackgroundCostTest` holds the messages and syncs of an idle second, and of a create, a write and a delete.
 
 ## What was not built
 

@@ -116,6 +116,41 @@ The price is that less is optimised by then: a query cost 590 to 620 µs, agains
 **What is left.** A start costs a node about 2 s of C1 and 1 s of its main thread, and its code is C1's for the first minute. JDK 25 cannot save machine code. So a node that starts on one busy
 core does not reach 80% of its warm peak in 15 s.
 
+## A restart at half of the peak
+
+**Problem.** Three hosts of one core, killed under 6,250 queries a second over 36,000 databases, answered 99% only after 31 s. Their logs and profiles, on a busy machine, showed where that went.
+
+| Seconds | What a host does |
+|---|---|
+| 0 to 4 | It starts. The first compiler has 30% of the core. |
+| 4 to 8 | Elections, and its log. One shard had no leader until second 11. |
+| 8 to 22 | It wakes databases, which takes 25 to 45% of the core. The second compiler gets 5%. |
+| From 22 | It is a little short of CPU, and refuses the busiest databases' queries, which are the cheapest. |
+
+| Find | Change | Its own evidence |
+|---|---|---|
+| In 5 of 8 restarts, one host lost most of its shards, mostly by listening 0.3 to 0.9 s after the others. In 3, an overloaded leader kept one of them for 30 s. | The others wait for the home as long as their log would take to apply, and 2 s at most. An idle shard waits no longer than before. | In the next two restarts, all 24 first elections of data shards went to the home. |
+| Followers' logs had two thirds of the time for applying. | Leaders' logs go first. | Not timed alone |
+| The loop stood still for up to 2 s after elections. All calls that had waited for a leader went on in one task. | They go on 16 in each turn. | Not timed alone. Stalls of up to 1.2 s remained, at a load average of 70. |
+| A worker that waits for the core looks stalled, so up to 64 could compete with the loop and the first compiler. | Beyond one for each core, the next must be wanted for up to 8 ms. | Not timed alone |
+| Lifecycles take a quarter of the CPU, and were never refused. | In its first minute, a node that many accounts crowd refuses creates. | See below. |
+
+Refusing creates at any overload was set aside on paper. It would starve them for as long as the overload lasts, and would raise the measured peak without serving anybody more.
+
+### What lost
+
+Three minutes after a start, 30% of the loop's and the workers' time was still in the first compiler's code, and 23% in the second's. The cache holds a method back for 50,000 calls, which for a lifecycle's code is 40 minutes.
+So a rehearsal with the second compiler's profiles was tried again, with 100 lifecycles a second for 20 s. On one host of three, on a busy machine, it made the loop 10% cheaper and had finished compiling after 80 s.
+**That did not hold on a quiet machine,** where the rehearsal had 32 cores, and so other threads and paths than a small host. These clusters ran side by side, once, at 4b5e3b75, which is not on the main branch and refuses no create.
+
+| Killed under 6,250 queries a second | % answered in seconds 5 to 10, and each 5 s to 30 | 45 s after a restart, at 5,000 a second: µs a query on the loop; compiling | 80 s after |
+|---|---|---|---|
+| The cache as it is | 85, 80, 76, 76, 77 | 356; 104 | 317; 30 |
+| With profiles | 89, 86, 82, 77, 84 | 335; 164 | 314; 84 |
+| That, with the second compiler at the usual priority | 44, 30, 39, 53, 70 | 294; 68 | The disk stalled. |
+
+The profiles also double the rehearsal's CPU. Five clusters had just been filled on one disk, which spoilt an earlier crash in the same run: all of them answered under 65% until second 20.
+
 ## An idle node
 
 Each periodic timer had a phase of its own. Now they share the process's ticks (`runtime.Ticks`), and the JVM's search for unused locks is rarer.

@@ -55,7 +55,7 @@ After a restart of everything, the node that had started first won every shard, 
 |---|---|
 | The others wait 5 s for the home, during their first 30 s | Tried as a hack. It brought the answers back 15 s sooner, but an absent home or a failover then cost 5 s. |
 | Turns alone | Measured. The home won 48 of 120 first elections, against 43. |
-| **The home stands first, and a cold leader makes way at once** | Chosen. Nobody stands later than before. |
+| **The home stands first, and a cold leader makes way at once** | Chosen. Nobody stands later than before. [Later](cold-start.md#a-restart-at-half-of-the-peak), busy shards came to wait up to 2 s. |
 
 The 10 s before a hand-back protect a warm leader's callers from a home that is cold or keeps failing. A leader that has itself just restarted has nothing of that kind to protect.
 So for its first 20 s it hands over once the home has kept up for three heartbeats. A home that keeps failing can use that only during those 20 s.
