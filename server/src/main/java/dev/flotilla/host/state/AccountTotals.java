@@ -22,7 +22,7 @@ public final class AccountTotals {
   public final class Running extends WriteBackCache.Value {
     long writes;
     long rowsWritten;
-    Served served;
+    final ServedSum served = new ServedSum();
     long storageBytes;
     long historyBytes;
     long databases;
@@ -45,13 +45,14 @@ public final class AccountTotals {
       this.beforeEra = total.getBeforeEra();
       this.writes = usage.getWrites();
       this.rowsWritten = usage.getRowsWritten();
-      this.served = Served.in(usage);
+      served.add(Served.in(usage));
       this.storageBytes = usage.getStorageBytes();
       this.historyBytes = usage.getHistoryBytes();
       this.databases = usage.getDatabases();
     }
 
     public Total toTotal() {
+      Served served = this.served.get();
       Total.Builder total = Total.newBuilder();
       if (era != 0) {
         total.setEra(era).setBeforeEra(beforeEra);
@@ -80,7 +81,7 @@ public final class AccountTotals {
       Usage lost = Usages.countsBeyond(counted, beforeEra);
       writes += lost.getWrites();
       rowsWritten += lost.getRowsWritten();
-      served = served.plus(Served.in(lost));
+      served.add(Served.in(lost));
       beforeEra = Usages.sum(beforeEra, lost);
       return lost;
     }

@@ -27,7 +27,7 @@ final class ObjectState extends WriteBackCache.Value {
 
   long writes;
   long rowsWritten;
-  Served served;
+  final ServedSum served = new ServedSum();
 
   /** See {@link MonthStart}. */
   int month;
@@ -55,12 +55,12 @@ final class ObjectState extends WriteBackCache.Value {
     this.volume = record.hasVolume() ? new VolumeState(record.getVolume()) : null;
     this.writes = record.getWrites();
     this.rowsWritten = record.getRowsWritten();
-    this.served =
+    served.add(
         new Served(
             record.getRequests(),
             record.getRowsRead(),
             record.getCpuMicros(),
-            record.getEgressBytes());
+            record.getEgressBytes()));
     this.month = record.getMonthStart().getMonth();
     this.beforeMonth = record.getMonthStart().getBefore();
     this.firstHour = record.getFirstHour();
@@ -86,7 +86,7 @@ final class ObjectState extends WriteBackCache.Value {
 
   /** Those that a quota can limit. */
   Usage counts() {
-    return served.addedTo(Usage.newBuilder().setRowsWritten(rowsWritten).build());
+    return served.get().addedTo(Usage.newBuilder().setRowsWritten(rowsWritten).build());
   }
 
   boolean isFrozen() {
@@ -107,7 +107,7 @@ final class ObjectState extends WriteBackCache.Value {
 
   private ObjectRecord.Builder withoutDatabase() {
     ObjectRecord.Builder record = rest.toBuilder().setWrites(writes).setRowsWritten(rowsWritten);
-    ObjectRecords.addServed(record, served);
+    ObjectRecords.addServed(record, served.get());
     if (month != 0) {
       record.setMonthStart(MonthStart.newBuilder().setMonth(month).setBefore(beforeMonth));
     }

@@ -420,7 +420,7 @@ public final class ShardState {
     for (RowsRead.OfAccount account : read.getAccountsList()) {
       AccountTotals.Running total =
           totals.change(index, account.getAccount(), account.getLedgerShard());
-      total.served = total.served.plus(Served.in(account.getServed(), account.getRows()));
+      total.served.add(Served.in(account.getServed(), account.getRows()));
       listener.onTotal(total);
     }
     read.getDatabasesMap()
@@ -437,7 +437,7 @@ public final class ShardState {
     } else if (!object.isFrozen()) {
       // A freeze has taken along the counts that were not logged.
       stays.mark(object, batch);
-      object.served = object.served.plus(served);
+      object.served.add(served);
       records.markChanged(object);
     }
   }
