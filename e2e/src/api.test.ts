@@ -15,6 +15,7 @@ import "./api/streams.js";
 import "./api/reuse.js";
 import "./api/deletes.js";
 import "./api/guards.js";
+import "./api/insights.js";
 import "./api/sizes.js";
 import "./api/usage.js";
 import "./api/periods.js";

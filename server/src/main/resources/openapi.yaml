@@ -1686,6 +1686,33 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /db/{org}/{name}/insights:
+    get:
+      operationId: insights
+      summary: What each of the database's statements has cost
+      tags: [Queries]
+      security: [{ query: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { name: order, in: query, schema: { enum: [total_ms, runs, rows_read] } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200 } }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statements]
+                properties:
+                  statements: { type: array, items: { $ref: "#/components/schemas/Insight" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /db/{org}/{name}/dump:
     get:
       operationId: dump
@@ -2331,6 +2358,18 @@ components:
         uuid: { type: string }
         primary: { type: string, description: "Its location, or empty." }
         locations: { type: array, items: { type: string } }
+    Insight:
+      type: object
+      required: [sql, runs, errors, total_ms, max_ms, rows_read, rows_written, plan]
+      properties:
+        sql: { type: string, description: With a question mark for each literal. }
+        runs: { type: integer, description: Those that failed are included. }
+        errors: { type: integer }
+        total_ms: { type: number }
+        max_ms: { type: number }
+        rows_read: { type: integer }
+        rows_written: { type: integer }
+        plan: { type: [string, "null"], description: One step of EXPLAIN QUERY PLAN on each line. }
     RequestsPerSecond:
       type: [integer, "null"]
       minimum: 1

@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ImportCommand.class,
       ExportCommand.class,
+      InsightsCommand.class,
       ChangesCommand.class,
       MoveCommand.class
     },

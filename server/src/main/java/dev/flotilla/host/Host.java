@@ -288,6 +288,9 @@ public final class Host {
           replicas.enterEra(asked.getRoute().getShard(), asked.getEra());
           return atRest(asked.getRoute(), leader -> leader.syncs.plan(asked));
         });
+    network.serve(
+        ShardCalls.INSIGHTS,
+        (_, query) -> completedFuture(services.awake().insights().describe(query.getDatabaseId())));
     network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
     network.serve(
         ShardCalls.FIND_BY_NAME,

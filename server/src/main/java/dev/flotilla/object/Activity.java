@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.limits.Served;
+import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.usage.Excess;
 import java.util.function.Consumer;
@@ -18,6 +19,9 @@ public final class Activity {
   private static final int BUSY_WEIGHT = 250;
 
   private static final int NANOS_PER_MICRO = 1_000;
+
+  /** Where {@link Insights} last put its statements, which spares each query a look-up. */
+  private volatile Insights.@Nullable OfDatabase statements;
 
   private final Consumer<Activity> onActive;
   private volatile Database database;
@@ -62,6 +66,15 @@ public final class Activity {
 
   public void onAnswer(long rows, long nanos, long bytes) {
     add(1, rows, nanos, bytes);
+  }
+
+  /** Takes a pipeline's counts, and clears them. */
+  public void onRuns(StatementCounts runs, Insights insights) {
+    Insights.OfDatabase last = statements;
+    Insights.OfDatabase next = runs.isEmpty() ? last : insights.add(last, database, runs);
+    if (next != last) {
+      statements = next;
+    }
   }
 
   /** For work that may never lead to an answer. */

@@ -82,6 +82,10 @@ public final class AwakeDatabases {
     return object;
   }
 
+  public Insights insights() {
+    return node.resources().insights;
+  }
+
   public RequestShares requests() {
     return node.requests();
   }

@@ -328,6 +328,8 @@ final class Engine {
     Throwable broken = damage != null ? damage : bug instanceof OlderSqliteException ? bug : null;
     Failure refusal = refusal(request, connection.commits);
     if (request.dropped != null) {
+      // A statement that its client gave up on is one that its owner most wants to see.
+      database.activity.onRuns(connection.session.runs(), node.insights);
       close(connection);
       reportDropped(request);
     } else if (broken != null) {
@@ -389,6 +391,7 @@ final class Engine {
 
   private void finish(Request request) {
     SessionView connection = request.connection;
+    database.activity.onRuns(connection.session.runs(), node.insights);
     long rowsRead = connection.session.rowsRead();
     Stream stream = connection.session.closedStream() ? null : streamLeftOn(connection);
     Finished finished = new Finished(rowsRead, !connection.commits.isEmpty(), stream);

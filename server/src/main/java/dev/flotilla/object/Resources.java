@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Loan;
+import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session;
@@ -12,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node's objects run their SQL with. It belongs to the loop. */
 final class Resources {
+  private static final int HEAP_PER_INSIGHTS = 32;
+
   final NodeContext context;
   final Loop loop;
   final TurnRunners workers;
   final SessionViews connections;
   final BriefPace briefPace;
   final PipelinePeek peek = new PipelinePeek();
+  final Insights insights = new Insights(MemoryBudget.HEAP.bytes() / HEAP_PER_INSIGHTS);
   final PageCache cache;
   final Counter overruns;
 
@@ -37,6 +41,7 @@ final class Resources {
     this.overruns = context.metrics().counter("flotilla.objects.overruns");
     FunctionCounter.builder("flotilla.objects.page.loads", cache, PageCache::loads)
         .register(context.metrics());
+    context.metrics().gauge("flotilla.insights.bytes", insights, Insights::bytes);
     context.metrics().gauge("flotilla.objects.backlog.bytes", backlogBytes);
   }
 

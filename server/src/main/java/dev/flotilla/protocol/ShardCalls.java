@@ -24,6 +24,8 @@ import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.Holdings;
 import dev.flotilla.wire.usage.HoldingsQuery;
+import dev.flotilla.wire.usage.InsightList;
+import dev.flotilla.wire.usage.InsightQuery;
 import dev.flotilla.wire.usage.SlowList;
 import dev.flotilla.wire.usage.SlowQuery;
 
@@ -96,6 +98,10 @@ public final class ShardCalls {
   /** {@code UNAVAILABLE} while a database of the account is passing to or from the shard. */
   public static final Method<HoldingsQuery, Holdings> HOLDINGS =
       new Method<>(685, "shard.holdings", Lane.BULK, HoldingsQuery.parser(), Holdings.parser());
+
+  /** Any host answers it, with what it has run itself. */
+  public static final Method<InsightQuery, InsightList> INSIGHTS =
+      new Method<>(641, "shard.insights", Lane.BULK, InsightQuery.parser(), InsightList.parser());
 
   private ShardCalls() {}
 }

@@ -24,6 +24,7 @@ import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -208,12 +209,19 @@ public final class Queries {
 
   /** For an answer that is handed out over time. It fails if a query would now be turned away. */
   public CompletableFuture<Void> recheck(Access access) {
+    return describe(access).thenAccept(_ -> {});
+  }
+
+  CompletableFuture<ObjectInfo> describe(Access access) {
     return onObject(
             access,
             route ->
                 deliveries.shards.call(
                     route.getShard(), ShardCalls.DESCRIBE, route, RECHECK_TIMEOUT))
-        .thenAccept(object -> Grants.checkRead(access.grant(), object.getDatabase()));
+        .thenApply(object -> {
+          Grants.checkRead(access.grant(), object.getDatabase());
+          return object;
+        });
   }
 
   /** For a query that waits. Null unless its token is known to have expired or been rotated. */

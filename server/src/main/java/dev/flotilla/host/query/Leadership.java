@@ -301,6 +301,7 @@ public final class Leadership implements ShardPort, ShardLeader {
       throw Forwarding.to(destination.get());
     }
     hot.onReport(copy, report);
+    services.awake().insights().onCopy(route.getId(), copy);
     farReads.onReport(route, report.getArrivedMap());
     // The reads of an outpost would gain nothing if the database moved toward them.
     if (hot.isNear(copy)) {
@@ -348,6 +349,8 @@ public final class Leadership implements ShardPort, ShardLeader {
     feeds.onRecordChanged(sequenceOf(last));
     if (ObjectRecords.isFrozen(last)) {
       hot.onMovedAway(sequenceOf(last), last.getDeparture().getDestination());
+    } else if (!last.hasArrival()) {
+      services.awake().insights().forget(last.getDatabase().getRoute().getId());
     }
     reclaimer.onDeleted();
     deleteCeilings.lift(sequenceOf(last));

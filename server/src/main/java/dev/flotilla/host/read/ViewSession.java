@@ -18,6 +18,7 @@ import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.StagedPages;
+import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Answer;
@@ -112,6 +113,10 @@ final class ViewSession implements Backing {
     }
     rowsRead = session.rowsRead();
     return Outcome.ANSWERED;
+  }
+
+  StatementCounts runs() {
+    return session.runs();
   }
 
   long rowsRead() {

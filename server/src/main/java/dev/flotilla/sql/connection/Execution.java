@@ -219,10 +219,11 @@ final class Execution {
     // A write's count includes its searches of tables that the token may not read.
     boolean hidesReads = wasCheckedForRights() && current.writes();
     writeCount(out, StmtResult.ROWS_READ_FIELD_NUMBER, hidesReads ? 0 : rowsRead);
-    writeCount(out, StmtResult.ROWS_WRITTEN_FIELD_NUMBER, rowsWritten());
+    long written = rowsWritten();
+    writeCount(out, StmtResult.ROWS_WRITTEN_FIELD_NUMBER, written);
     long nanos = terms.nowNanos() - startNanos;
     current.onFinished(nanos);
-    terms.onRan(current, nanos, rowsRead);
+    terms.onRan(current, /* failed= */ false, nanos, rowsRead, written);
     if (nanos != 0) {
       WireWriter.real(out, StmtResult.QUERY_DURATION_MS_FIELD_NUMBER, nanos / NANOS_PER_MILLI);
     }

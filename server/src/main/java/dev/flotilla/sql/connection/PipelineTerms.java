@@ -8,7 +8,9 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
@@ -31,6 +33,8 @@ public final class PipelineTerms {
   private final Backing backing;
   private final AnswerWriter answer;
   private final Allowance.Debt committedPages;
+  private final StatementCounts runs = new StatementCounts();
+
   private Grant grant = Grant.getDefaultInstance();
   private boolean brief;
   private boolean upkeep;
@@ -52,6 +56,7 @@ public final class PipelineTerms {
   public void start(Buffer out, Grant granted, long deadline) {
     grant = granted;
     deadlineNanos = deadline;
+    runs.clear();
     pagesRead = 0;
     rowsRead = 0;
     if (interruption != null) {
@@ -238,10 +243,26 @@ public final class PipelineTerms {
   }
 
   /** For a statement that has ended, well or badly. */
-  void onRan(Prepared statement, long nanos, long rows) {
+  void onRan(Prepared statement, boolean failed, long nanos, long rows, long rowsWritten) {
+    // Asking for insights runs an EXPLAIN of each statement, which must not add to them.
+    if (!upkeep && !statement.isExplain()) {
+      StatementShape shape = statement.shape();
+      runs.add(shape.text(), shape.hash(), failed, nanos, rows, rowsWritten);
+    }
     if (nanos >= SLOW_NANOS && !upkeep) {
       backing.onSlow(SqlTokens.withoutLiterals(statement.statement().sql()), nanos, rows);
     }
+  }
+
+  /** For a statement that has failed before it could run. */
+  void onRejected(StatementShape shape) {
+    if (!upkeep && !shape.text().startsWith("EXPLAIN ")) {
+      runs.add(shape.text(), shape.hash(), /* failed= */ true, 0, 0, 0);
+    }
+  }
+
+  public StatementCounts runs() {
+    return runs;
   }
 
   void addRowsRead(long rows) {

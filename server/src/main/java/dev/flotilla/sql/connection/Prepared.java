@@ -4,6 +4,7 @@ import dev.flotilla.sql.sandbox.Needs;
 import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.DescribeResult;
@@ -41,6 +42,7 @@ public final class Prepared {
   private byte[] text = NONE;
   private int cachedBytes;
   private boolean slow;
+  private @Nullable StatementShape shape;
   private @Nullable Needs needs;
 
   Prepared(Statement statement, Traits traits, @Nullable PatternRanges patternRanges) {
@@ -99,6 +101,13 @@ public final class Prepared {
 
   public Statement statement() {
     return statement;
+  }
+
+  StatementShape shape() {
+    if (shape == null) {
+      shape = StatementShape.of(statement.sql());
+    }
+    return shape;
   }
 
   public Traits traits() {

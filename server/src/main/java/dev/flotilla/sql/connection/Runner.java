@@ -1,6 +1,7 @@
 package dev.flotilla.sql.connection;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.TRANSACTION_LOST;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.fleet.Limits;
@@ -11,6 +12,7 @@ import dev.flotilla.sql.sandbox.Needs;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.sandbox.TransactionTally;
 import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.Footprint;
@@ -305,6 +307,7 @@ public final class Runner {
         prepared = lost == null ? compiler.single(request, hash) : compiler.inspect(request);
       }
     } catch (SqliteException e) {
+      sandbox.terms().onRejected(StatementShape.of(new String(request.copyText(), UTF_8)));
       throw failCompiling(e, wasInTransaction);
     } finally {
       endCompiling();
@@ -467,6 +470,7 @@ public final class Runner {
       }
       execution.begin(prepared, request != null && request.wantsRows(), innerCheck);
     } catch (RuntimeException e) {
+      sandbox.terms().onRejected(prepared.shape());
       prepared.release();
       throw e instanceof SqliteException error ? SqlFailure.of(error, limits) : e;
     }
@@ -581,7 +585,8 @@ public final class Runner {
       SqlFailure failure, int code, boolean wasInTransaction, boolean mayStopHalfway) {
     sandbox.relax();
     PipelineTerms terms = sandbox.terms();
-    terms.onRan(execution.prepared(), terms.nowNanos() - terms.checkedNanos(), 0);
+    terms.onRan(
+        execution.prepared(), /* failed= */ true, terms.nowNanos() - terms.checkedNanos(), 0, 0);
     // An interrupt can arrive just after a statement has finished, which SQLite does not undo.
     boolean mayHaveFinished = code == ResultCode.INTERRUPT && execution.endsAtCommit();
     execution.prepared().statement().reset();

@@ -3,6 +3,7 @@ package dev.flotilla.sql.pipeline;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
@@ -78,6 +79,9 @@ public interface Session extends AutoCloseable {
 
   /** An estimate of the rows that the pipeline has read. */
   long rowsRead();
+
+  /** The pipeline's runs of statements. They outlast a {@link #reset}, until the next start. */
+  StatementCounts runs();
 
   /** Roughly the memory that the stream holds, native and heap. It is cheap to ask. */
   long memoryBytes();

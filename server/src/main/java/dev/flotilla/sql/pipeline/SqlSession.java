@@ -10,6 +10,7 @@ import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.SessionResources;
 import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.NeedsWorker;
+import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
@@ -127,6 +128,11 @@ final class SqlSession implements Session {
   @Override
   public List<WriteKey> writeKeys() {
     return runner == null ? List.of() : runner.writeKeys();
+  }
+
+  @Override
+  public StatementCounts runs() {
+    return terms.runs();
   }
 
   @Override

@@ -27,18 +27,6 @@ public final class SqlTokens {
   /** Each new matcher would copy the names of the groups. */
   private static final int SKIPPED = requireNonNull(TOKEN.namedGroups().get("skipped"));
 
-  /**
-   * A string, which may have been cut short, a blob or a number. Names and comments may hold those.
-   */
-  private static final Pattern LITERAL =
-      Pattern.compile(
-          """
-          (?<skipped> (?: [\\s\\uFEFF]++ | --[^\\n]*+ | /\\*.*?(?:\\*/|\\z) )++ )
-          | [xX]?(?:'[^']*+'?)++ | \\.?\\d(?:[eE][-+]|[\\w.])*+
-          | (?<kept> "[^"]*+"? | `[^`]*+`? | \\[[^]]*+]? | [?\\w$\\P{ASCII}]++ )\
-          """,
-          Pattern.COMMENTS | Pattern.DOTALL);
-
   private static final int SHOWN_CHARS = 500;
 
   private final Matcher matcher;
@@ -66,11 +54,9 @@ public final class SqlTokens {
    */
   public static String withoutLiterals(String sql) {
     boolean cut = sql.length() > SHOWN_CHARS;
-    String shown =
-        LITERAL
-            .matcher(cut ? sql.substring(0, SHOWN_CHARS) : sql)
-            .replaceAll(it -> it.start("skipped") >= 0 ? " " : it.start("kept") >= 0 ? "$0" : "?");
-    return shown.strip() + (cut ? "..." : "");
+    return cut
+        ? StatementShape.withoutLiterals(sql.substring(0, SHOWN_CHARS)) + StatementShape.CUT
+        : StatementShape.withoutLiterals(sql);
   }
 
   /**

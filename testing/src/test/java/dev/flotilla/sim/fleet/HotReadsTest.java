@@ -3,6 +3,7 @@ package dev.flotilla.sim.fleet;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
@@ -10,8 +11,11 @@ import dev.flotilla.hrana.Typed;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.LimitsChange;
 import dev.flotilla.wire.shard.Answer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -150,6 +154,37 @@ class HotReadsTest extends ReadRig {
     assertThat(ask(near, COUNT).is(Code.UNAUTHORIZED)).isTrue();
     world.await(NewDatabases.delete(fleet.edge(home), account, "app", ""));
     assertThat(ask(near, COUNT).is(Code.NOT_FOUND)).isTrue();
+  }
+
+  @Test
+  void copiesKeepToAQuota() {
+    heat();
+    isHeating = false;
+
+    change(limited(UsageLimits.newBuilder().setEgressBytes(1)));
+    assertThat(ask(near, COUNT).is(Code.QUOTA_EXCEEDED)).isTrue();
+    change(limited(UsageLimits.newBuilder().setEgressBytes(1L << 40)));
+    assertThat(fromCopy(COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderAndItsCopiesShareOneRateLimit() {
+    heat();
+    int offered = answersIn(ofSeconds(2));
+
+    change(limited(UsageLimits.newBuilder().setRequestsPerSecond(offered / 3)));
+    world.runFor(ofSeconds(5));
+    assertThat(answersIn(ofSeconds(3))).isCloseTo(offered, withinPercentage(10));
+  }
+
+  private int answersIn(Duration time) {
+    int before = background.size();
+    world.runFor(time);
+    return (int) background.stream().skip(before).filter(Reply::ok).count();
+  }
+
+  private static ChangeDatabase.Builder limited(UsageLimits.Builder limits) {
+    return ChangeDatabase.newBuilder().setLimits(LimitsChange.newBuilder().setSet(limits));
   }
 
   @Test

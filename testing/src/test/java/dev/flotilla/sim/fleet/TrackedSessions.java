@@ -4,6 +4,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.pipeline.Sessions;
+import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
@@ -64,6 +65,11 @@ final class TrackedSessions implements AutoCloseable {
       @Override
       public List<WriteKey> writeKeys() {
         return session.writeKeys();
+      }
+
+      @Override
+      public StatementCounts runs() {
+        return session.runs();
       }
 
       @Override

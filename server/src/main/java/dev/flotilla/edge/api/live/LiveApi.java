@@ -10,6 +10,7 @@ import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.sync.Syncs;
 import dev.flotilla.transfer.Transfers;
+import dev.flotilla.edge.query.InsightReports;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the URLs by which clients follow a database to the rest, for one client loop. */
@@ -22,6 +23,7 @@ public final class LiveApi implements Service {
     this.routes = new DatabaseRoutes(edge);
     new ChangesApi(edge.subscriptions(), clientLoop.bridge()).addTo(routes);
     new SyncApi(edge.context(), new Syncs(edge, transfers), clientLoop).addTo(routes);
+    new InsightsApi(new InsightReports(edge.queries()), clientLoop.bridge()).addTo(routes);
   }
 
   @Override
