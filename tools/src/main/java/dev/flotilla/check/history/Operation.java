@@ -212,6 +212,18 @@ public sealed interface Operation {
     }
   }
 
+  /**
+   * An attempt to set the quota of rows written that a database has, by itself or as its account's
+   * only one.
+   */
+  record QuotaChange(RecordedCall exchange, Name name, long rows) implements Call {}
+
+  /** An attempt to insert one row under such a quota. */
+  record QuotaWrite(RecordedCall exchange, Name name) implements Call {}
+
+  /** A count of those rows. */
+  record QuotaRead(RecordedCall exchange, Name name, long rows) implements Call {}
+
   /** Something that forbids a call while it is on. A run tries each on one database. */
   enum Setting {
     BLOCK_READS,

@@ -44,6 +44,10 @@ public record RecordedCall(
     return code.equals("BLOCKED");
   }
 
+  public boolean overQuota() {
+    return code.equals("QUOTA_EXCEEDED");
+  }
+
   /** Refused for now, with the promise that nothing was or will be applied. */
   public boolean turnedAway() {
     return status == 429 || status == 503;

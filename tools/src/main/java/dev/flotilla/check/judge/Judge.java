@@ -28,6 +28,7 @@ public enum Judge {
   USAGE_EXACT(UsageRules::exact),
   USAGE_ON_TIME(UsageRules::onTime),
   STORAGE_LIMITS(LimitRules::storageLimits),
+  QUOTAS(QuotaRules::quotas),
   SETTINGS(SettingRules::settings),
   AVAILABLE(LivenessRules::available),
   AVAILABLE_WITHOUT_CENTRE(LivenessRules::availableWithoutCentre),

@@ -14,6 +14,7 @@ import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Move;
+import dev.flotilla.check.history.Operation.QuotaWrite;
 import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
@@ -100,6 +101,10 @@ final class LivenessRules {
         && lookup.way() == Lookup.Way.QUERY) {
       return evidence.uploadsTo(lookup.name()).stream()
           .anyMatch(upload -> upload.start() < exchange.end() && exchange.start() < upload.end());
+    }
+    if (operation instanceof QuotaWrite && exchange.overQuota()) {
+      // That is the answer which the write is there to get, and QuotaRules judges it.
+      return true;
     }
     return !exchange.inconclusive() && !exchange.code().equals("SQLITE_BUSY");
   }

@@ -6,6 +6,7 @@ import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Overwrite;
+import dev.flotilla.check.history.Operation.QuotaChange;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.UsageReading;
@@ -148,6 +149,8 @@ final class UsageRules {
     Set<String> unknown = new HashSet<>(evidence.limitedAccounts());
     evidence.all(Overwrite.class).forEach(overwrite -> unknown.add(overwrite.name().account()));
     evidence.all(Operation.JobCall.class).forEach(call -> unknown.add(call.account()));
+    // QuotaRules judges the readings of these.
+    evidence.all(QuotaChange.class).forEach(change -> unknown.add(change.name().account()));
     return evidence.all(UsageReading.class).stream()
         .filter(reading -> reading.exchange().ok() && !unknown.contains(reading.account()))
         .toList();

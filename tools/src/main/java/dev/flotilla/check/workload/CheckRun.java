@@ -24,9 +24,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in eight accounts of its own: one whose databases last, one that
+ * One run against a cluster, in ten accounts of its own: one whose databases last, one that
  * reuses names, one that keeps crossing its storage limit, one whose groups and tokens come and go,
- * one whose databases are restored in place, one that runs jobs, and two whose settings change.
+ * one whose databases are restored in place, one that runs jobs, two that have quotas, and two whose settings change.
  */
 public final class CheckRun implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
@@ -215,6 +215,7 @@ public final class CheckRun implements AutoCloseable {
   /** What a light workload leaves out. */
   private final class OtherFeatures {
     private final List<Configuring> settings = new ArrayList<>();
+    private final List<QuotaCycle> quotas = new ArrayList<>();
     private final CheckedAccount rotating;
     private final CheckedAccount configured;
     private final CheckedAccount sized;
@@ -239,6 +240,10 @@ public final class CheckRun implements AutoCloseable {
         CheckedAccount tenant = setting == Setting.SIZE_LIMIT ? sized : configured;
         settings.add(new Configuring(edges, tenant, setting, setUp));
       }
+      for (QuotaCycle.Holder holder : QuotaCycle.Holder.values()) {
+        quotas.add(new QuotaCycle(edges, adminToken, holder, setUp));
+        tenants.add(quotas.getLast().account);
+      }
       lingering = new Lingering(edges, restored, setUp);
       CheckedAccount migrated = new CheckedAccount(edges, adminToken, "migrated", null);
       migrating = new Migrating(edges, migrated, setUp);
@@ -261,6 +266,10 @@ public final class CheckRun implements AutoCloseable {
       settings.forEach(setting -> clients.start(() -> setting.run(end)));
       clients.start(() -> migrating.run(end));
       clients.start(() -> moving.run(migrating::anyDatabase, end));
+      for (QuotaCycle quota : quotas) {
+        clients.start(() -> quota.run(end));
+        clients.start(() -> moving.run(quota::name, end));
+      }
       clients.start(() -> rotation.run(end));
       clients.start(() -> groupRotation.run(end));
       clients.start(() -> new Revocation(edges, rotating).run(end));

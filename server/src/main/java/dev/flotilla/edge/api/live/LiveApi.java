@@ -8,9 +8,9 @@ import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.edge.query.InsightReports;
 import dev.flotilla.edge.sync.Syncs;
 import dev.flotilla.transfer.Transfers;
-import dev.flotilla.edge.query.InsightReports;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the URLs by which clients follow a database to the rest, for one client loop. */
