@@ -146,6 +146,8 @@ function describe(it: LocatedDatabase) {
         ["Writes", count(usage.writes)],
         ["Rows written", count(usage.rows_written)],
         ["Rows read", count(usage.rows_read)],
+        ["Requests", count(usage.requests)],
+        ["CPU in ms", count(usage.cpu_ms)],
       ]),
     ),
   ];

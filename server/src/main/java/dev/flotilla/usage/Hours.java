@@ -99,14 +99,22 @@ public final class Hours {
     changes.put(hour, change, batch);
   }
 
-  /** The sum of at most a month's hours, both ends included. For the loop. */
+  /**
+   * The sum of at most a month's hours, both ends included, but for those that are not {@link
+   * #isWhole}. For the loop.
+   */
   Usage changeIn(long account, int firstHour, int lastHour) {
     Usage sum = Usages.NONE;
     for (int hour = firstHour; hour <= lastHour; hour++) {
       Usage change = changes.get(new OfAccount(account, hour));
-      sum = change == null ? sum : Usages.sum(sum, change);
+      sum = change == null || !isWhole(hour) ? sum : Usages.sum(sum, change);
     }
     return sum;
+  }
+
+  /** False if the hour may also hold usage of earlier times, which had no date. */
+  boolean isWhole(int hour) {
+    return hour >= wholeFrom(hour * HOUR_MILLIS);
   }
 
   /** See {@link CachedRecords#store}. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.PeriodQuery;
@@ -114,6 +116,23 @@ class HoursTest {
 
     assertRefused(0);
     assertThat(usage(2, 9)).isEqualTo(of(0, 10));
+  }
+
+  @Test
+  void norDoesItCountThePastAgainstAQuota() {
+    log(Report.newBuilder().setAnew(true));
+    rig.change(
+        Account.newBuilder().setId(ACCOUNT).setLimits(UsageLimits.newBuilder().setRowsRead(1)));
+    Usage past = Usage.newBuilder().setRowsRead(5_000).build();
+    rig.report(total(1000, ACCOUNT, 9, 0, 0).toBuilder().setUsage(past).build());
+
+    assertThat(
+            rig.world
+                .await(rig.ledger.quotas(0))
+                .getStandingsOrThrow(ACCOUNT)
+                .getExcess()
+                .getQuota())
+        .isEmpty();
   }
 
   @Test

@@ -24,9 +24,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One run against a cluster, in ten accounts of its own: one whose databases last, one that
- * reuses names, one that keeps crossing its storage limit, one whose groups and tokens come and go,
- * one whose databases are restored in place, one that runs jobs, two that have quotas, and two whose settings change.
+ * One run against a cluster, in ten accounts of its own: one whose databases last, one that reuses
+ * names, one that keeps crossing its storage limit, one whose groups and tokens come and go, one
+ * whose databases are restored in place, one that runs jobs, two that have quotas, and two whose
+ * settings change.
  */
 public final class CheckRun implements AutoCloseable {
   /** How long set-up and the audit wait for a cluster that does not answer. */
