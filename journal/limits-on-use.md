@@ -1,0 +1,43 @@
+# Limits on use, and insights
+
+**Problem.** Fifty visitors on a bad join were billed nothing, and nobody could cap an app. A query that ran 3,000 times showed as 3 runs.
+The options that lost below were reasoned about, and not built.
+
+## How limits reach the hosts
+
+| Option | Outcome |
+|---|---|
+| Edges judge, from their cache of accounts | A database token needs no account today. Each edge would poll for every active account. |
+| Hosts judge, from the ledger's list of accounts over their storage limit | Chosen. That list already reaches every node within a second, is on disk, and needs no central region. It gained a `Standing` for each account that has limits. |
+
+A database's limits are in its own record. An excess carries the end of its month, because a refused account sends no report that could end it.
+The first version counted all past usage against the month when a ledger was founded anew. Hours that are not whole no longer count.
+
+## One rate over many hosts
+
+| Option | Outcome |
+|---|---|
+| An equal part for each shard | Traffic is uneven, so a busy database is refused far below the limit. |
+| The ledger counts requests and publishes a pause | Usage is two seconds late. Forty hosts would pass forty times the rate, and then stop for a minute. |
+| Hosts report their demand twice a second, and allow their part of the limit | Chosen. Nothing is logged, and only those who set a limit cause a message. |
+
+## Measuring CPU
+
+A thread's CPU clock is a system call. A turn on the loop is billed by the ordinary clock, up to 1 ms. A worker is billed in the same way for under 200 µs, and asks the kernel otherwise.
+Billing by elapsed time alone would charge a request for its waits in the queue for a core. A long request is billed every 100 ms, or a quota would lag by `request_millis`.
+
+## Insights
+
+| Option | Outcome |
+|---|---|
+| One flat table for the host | It has the fewest cache misses, but needs locks by stripe, ageing, and a whole scan for each call. |
+| Copies send their counts to the leader | Every report would grow, for data that is seldom read. |
+| An array for each database on each host, added up when somebody asks | Chosen. Texts are kept once, and idle databases are evicted past 48 MiB. |
+
+A pipeline counts into a buffer of its own, which is added only when its turn is kept. Otherwise a request that starts again on a worker would count twice.
+The regular expression that hid literals became one pass over the text, since it now runs for every statement that is compiled.
+
+## The checker
+
+The first soak with the `quotas` judge (3 minutes, 13 faults, on a machine with a load of 47) passed its 1,668 checks. `usage-exact` failed, because it did not know the new workload's writes; `QuotaRules` now judges those readings.
+`available-without-centre` failed too. The examples that it printed were one stall of 3.5 s, a few seconds after the start. Its cause was not found.
