@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /**
  * Plays faults in episodes, each of a few that overlap. The seed fixes their kinds, order, targets
@@ -31,11 +32,13 @@ final class Nemesis {
   private final Fleet fleet;
   private final SplittableRandom random;
   private final JsonLines<Fault> windows;
+  private final Consumer<CleanStop> stops;
 
-  Nemesis(Fleet fleet, long seed, JsonLines<Fault> windows) {
+  Nemesis(Fleet fleet, long seed, JsonLines<Fault> windows, Consumer<CleanStop> stops) {
     this.fleet = fleet;
     this.random = new SplittableRandom(seed);
     this.windows = windows;
+    this.stops = stops;
   }
 
   /** Deals the kinds like cards, so each is played once before any is played again. */
@@ -62,7 +65,7 @@ final class Nemesis {
   void play(List<Kind> episode) throws Exception {
     List<Callable<Void>> faults = new ArrayList<>();
     for (Kind kind : episode) {
-      Stage stage = new Stage(fleet, random.split(), windows);
+      Stage stage = new Stage(fleet, random.split(), windows, stops);
       faults.add(() -> {
         stage.linger(0, episode.size());
         kind.play(stage);

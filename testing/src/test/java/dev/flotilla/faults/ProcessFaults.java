@@ -2,14 +2,15 @@ package dev.flotilla.faults;
 
 import dev.flotilla.check.history.Fault.Scope;
 import dev.flotilla.faults.Switches.Switch;
+import dev.flotilla.check.history.Micros;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
 /** Faults of processes and their clocks. */
 final class ProcessFaults {
-  /** A stop waits for the requests under way, and one of those may wait 30 s for a lock. */
-  private static final Duration CLEAN_STOP = Duration.ofSeconds(45);
+  /** A request may wait 30 s for a lock. {@link CleanStop} judges whether there was such a one. */
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(45);
 
   private static final List<Long> JUMPS_SECONDS = List.of(3L, 90L, 6 * 3_600L);
 
@@ -49,10 +50,13 @@ final class ProcessFaults {
         "restart cleanly",
         List.of(machine),
         () -> {
+          long start = Micros.now();
           machine.signal("TERM");
-          if (!machine.awaitExit(CLEAN_STOP)) {
+          if (!machine.awaitExit(LONGEST_STOP)) {
             throw new IOException(machine + " does not stop on SIGTERM");
           }
+          String edge = Stage.edge(machine.entry());
+          stage.stops().accept(new CleanStop(machine.name(), edge, start, Micros.now()));
         });
   }
 

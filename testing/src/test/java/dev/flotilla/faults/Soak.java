@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -104,6 +105,7 @@ final class Soak implements Callable<Integer> {
     Path history = run.resolve("history.jsonl");
     Path faults = run.resolve("faults.jsonl");
     boolean survived;
+    List<CleanStop> stops = new CopyOnWriteArrayList<>();
     BackupAudit backup = null;
     Fleet.Preparation preparation =
         (plain, _) ->
@@ -120,7 +122,7 @@ final class Soak implements Callable<Integer> {
       try (CheckRun workload = new CheckRun(fleet.cluster(), load, history)) {
         CompletableFuture<Boolean> nemesis =
             CompletableFuture.supplyAsync(
-                () -> survives(fleet, new Nemesis(fleet, seed, windows)),
+                () -> survives(fleet, new Nemesis(fleet, seed, windows, stops::add)),
                 Thread::startVirtualThread);
         workload.run(nemesis::isDone);
         survived = nemesis.join();
@@ -144,7 +146,16 @@ final class Soak implements Callable<Integer> {
     if (!survived) {
       System.out.println("FAILED: the fleet did not come through a fault; see above");
     }
-    return survived && backupHolds && report.passed() ? 0 : 1;
+    return areTimely(stops, operations) && survived && backupHolds && report.passed() ? 0 : 1;
+  }
+
+  private static boolean areTimely(List<CleanStop> stops, List<Operation> operations) {
+    List<CleanStop> late =
+        stops.stream()
+            .filter(it -> !it.isTimely(operations.stream().flatMap(op -> op.exchanges().stream())))
+            .toList();
+    late.forEach(it -> System.out.println("FAILED: " + it + ", with no long request under way"));
+    return late.isEmpty();
   }
 
   private boolean survives(Fleet fleet, Nemesis nemesis) {

@@ -9,11 +9,12 @@ import dev.flotilla.node.NodeEntry;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** What one fault works with: the fleet, its own random numbers, and the log of fault windows. */
-record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
+/** What one fault works with: the fleet, its own random numbers, and the records of what it did. */
+record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows, Consumer<CleanStop> stops) {
   /** A step of a fault. */
   interface Action {
     void run() throws IOException, InterruptedException;
@@ -125,7 +126,7 @@ record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows) {
     return machines.stream().map(Machine::entry).toList();
   }
 
-  private static String edge(NodeEntry node) {
+  static String edge(NodeEntry node) {
     return node.has(Role.EDGE) ? node.host() + ":" + node.httpPort() : "";
   }
 }
