@@ -10,7 +10,7 @@ import { times } from "./support/wait.js";
 
 const CLIENTS = 8;
 const TURNS = 1_000;
-const WARM_UP_ROUNDS = 2;
+const WARM_UP_ROUNDS = 3;
 
 const execute = (sql: string) => ({ type: "execute", stmt: { sql } });
 const cluster = await Cluster.start("lock-timings");

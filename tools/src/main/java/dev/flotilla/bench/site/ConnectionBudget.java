@@ -16,7 +16,7 @@ final class ConnectionBudget implements ToIntFunction<URI> {
   /** With too few, an excess waits in the generator and is not refused by the edge. */
   private static final int MOST = 2_048;
 
-  private final Set<URI> own;
+  private final Set<String> own;
   private final int toOwn;
   private final int toOther;
 
@@ -24,7 +24,7 @@ final class ConnectionBudget implements ToIntFunction<URI> {
     this.own =
         edges.stream()
             .filter(edge -> edge.site().equals(site))
-            .map(ClusterFile.Edge::url)
+            .map(edge -> edge.url().getRawAuthority())
             .collect(toUnmodifiableSet());
     this.toOwn = share(descriptors / 2 / threads, own.size());
     this.toOther = share(descriptors / 4 / threads, edges.size() - own.size());
@@ -34,8 +34,9 @@ final class ConnectionBudget implements ToIntFunction<URI> {
     return Math.clamp(connections / Math.max(1, edges), 1, MOST);
   }
 
+  /** {@code url} is that of the first request to an edge, so it may have a path. */
   @Override
-  public int applyAsInt(URI edge) {
-    return own.contains(edge) ? toOwn : toOther;
+  public int applyAsInt(URI url) {
+    return own.contains(url.getRawAuthority()) ? toOwn : toOther;
   }
 }

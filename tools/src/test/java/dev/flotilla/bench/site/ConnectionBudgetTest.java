@@ -27,6 +27,8 @@ class ConnectionBudgetTest {
     List<Integer> limits = edges.stream().map(edge -> budget.applyAsInt(edge.url())).toList();
 
     assertThat(limits).allMatch(limit -> limit >= 1 && limit <= limits.getFirst());
+    assertThat(budget.applyAsInt(edges.getFirst().url().resolve("/health")))
+        .isEqualTo(limits.getFirst());
     assertThat(THREADS * limits.stream().mapToInt(Integer::intValue).sum())
         .isBetween(DESCRIPTORS / 4, DESCRIPTORS * 3 / 4);
   }
