@@ -3,7 +3,7 @@ package dev.flotilla.bench.app;
 import dev.flotilla.client.DatabaseClient;
 import dev.flotilla.client.EdgeClient;
 
-/** A database that the generator made. Only its worker's thread may query it. */
+/** A database that the generator made. */
 public final class Database {
   public final Account account;
   public final App app;
@@ -15,7 +15,7 @@ public final class Database {
   public final String awayAt;
 
   /** When a request to it was last due. */
-  public long usedNanos = System.nanoTime();
+  public volatile long usedNanos = System.nanoTime();
 
   /** How many of the app's blocks it holds. */
   public int blocks = 1;

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
  * What the generator knows of one database: bounds on each item's number of entries. Writes only
  * append, so they commute, and the bounds hold however requests overlap or end. A read must see at
  * least what was known when it was sent, and at most what had been sent when it was answered.
+ * Thread-safe.
  */
 public final class Model {
   /** Each item is seeded with this many entries. */
@@ -45,7 +46,7 @@ public final class Model {
   }
 
   /** Every owner of each block that has been written to. */
-  public List<Integer> ownersToReadBack() {
+  public synchronized List<Integer> ownersToReadBack() {
     return items.keySet().stream()
         .map(item -> (item - 1) / App.ITEMS * App.OWNERS)
         .distinct()
@@ -53,12 +54,12 @@ public final class Model {
         .toList();
   }
 
-  int least(int item) {
+  synchronized int least(int item) {
     Item known = items.get(item);
     return known == null ? SEEDED : known.least;
   }
 
-  int most(int item) {
+  synchronized int most(int item) {
     if (shared) {
       return Integer.MAX_VALUE;
     }
@@ -67,7 +68,7 @@ public final class Model {
   }
 
   /** Takes note of a count in an answer. False if no correct database could have given it. */
-  boolean observe(int item, int leastWhenSent, long entries) {
+  synchronized boolean observe(int item, int leastWhenSent, long entries) {
     if (entries < leastWhenSent || entries > most(item)) {
       return false;
     }
@@ -77,18 +78,18 @@ public final class Model {
     return true;
   }
 
-  void writeSent(int item) {
+  synchronized void writeSent(int item) {
     item(item).most++;
   }
 
-  void writeAcknowledged(int item) {
+  synchronized void writeAcknowledged(int item) {
     Item known = item(item);
     known.acknowledged++;
     known.least = Math.max(known.least, known.acknowledged);
   }
 
   /** False if some answer has already shown that write. */
-  boolean writeRefused(int item) {
+  synchronized boolean writeRefused(int item) {
     Item known = item(item);
     known.most--;
     return known.least <= most(item);
@@ -113,7 +114,7 @@ public final class Model {
     return shared ? item.acknowledged : item.least;
   }
 
-  private long sum(ToLongFunction<Item> count) {
+  private synchronized long sum(ToLongFunction<Item> count) {
     return items.values().stream().mapToLong(count).sum();
   }
 

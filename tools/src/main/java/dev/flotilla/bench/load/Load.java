@@ -90,8 +90,9 @@ public final class Load {
   }
 
   /**
-   * One thread's queries. Every thread draws the same arrivals and keeps those of its own
-   * databases, so the traffic does not depend on the number of threads, and none hands work over.
+   * One thread's queries. Every thread draws the same arrivals, and they keep them in turn. So
+   * the traffic does not depend on the number of threads, none hands work over, and one database
+   * can get more queries than one thread could send.
    */
   private final class Queries {
     private final RandomGenerator arrivals = new SplittableRandom(workload.seed);
@@ -99,6 +100,7 @@ public final class Load {
     private final int thread;
     private double seconds;
     private int index;
+    private long turn;
 
     Queries(int thread) {
       this.thread = thread;
@@ -106,13 +108,10 @@ public final class Load {
     }
 
     long advance() {
-      if (thread >= population.databases().size()) {
-        return startNanos + Long.MAX_VALUE / 2;
-      }
       do {
         seconds = rates.next(seconds, Rates.Stage::queries, arrivals);
         index = audience.draw(arrivals, seconds);
-      } while (index == Audience.ELSEWHERE || index % workers.count() != thread);
+      } while (index == Audience.ELSEWHERE || turn++ % workers.count() != thread);
       return nanosAt(seconds);
     }
 
@@ -128,7 +127,7 @@ public final class Load {
       int edge = doors.entry(index, random);
       long detourNanos = doors.detourNanos(database);
       return query
-          .send(workers.edge(index, edge))
+          .send(workers.edge(thread, edge))
           .thenAccept(verdict ->
               samples.accept(
                   new Sample(
