@@ -115,6 +115,9 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   /** Sends as the lane asks. */
   void suit(Method.Lane lane) {
     writer.suit(lane);
+    if (lane != Method.Lane.BULK) {
+      CongestionControl.suitSmallMessages(channel);
+    }
   }
 
   void signal(byte kind) {
