@@ -83,13 +83,14 @@ public final class ClientLoop {
     return queries.authorize(token, address);
   }
 
-  /**
-   * Both loops that a query may need are asked. So reads and writes are refused alike, though most
-   * reads never reach the node's loop, and no query crosses to it only to be refused.
-   */
+  /** Whether this loop has time for a query that opens a stream. */
   boolean admits(Tenant tenant) {
-    return queries.deliveries.port.scheduler().admits(tenant)
-        && (reading == null || reading.scheduler().admits(tenant));
+    return reading == null ? nodeAdmits(tenant) : reading.scheduler().admits(tenant);
+  }
+
+  /** Whether the node's loop has. It is asked here, so that no query crosses only to be refused. */
+  boolean nodeAdmits(Tenant tenant) {
+    return queries.deliveries.port.scheduler().admits(tenant);
   }
 
   /** For one request, before it is read. */

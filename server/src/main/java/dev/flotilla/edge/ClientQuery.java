@@ -168,18 +168,28 @@ public final class ClientQuery {
     Crossing(Bridge bridge, ClientLoop.Reading reading, boolean endsWithEdge) {
       this.bridge = bridge;
       this.scheduler = reading.scheduler();
-      this.read = new Read(reading.reader(), () -> bridge.send(submit));
+      this.read = new Read(reading.reader(), this::crossIfAdmitted);
       read.endsWithEdge = endsWithEdge;
     }
 
     void start(Access access, String baton, Buffer requests, String idempotencyKey) {
-      if (baton.isEmpty() && idempotencyKey.isEmpty()) {
-        read.access = access;
+      read.access = access;
+      if (!baton.isEmpty()) {
+        bridge.send(submit);
+      } else if (idempotencyKey.isEmpty()) {
         read.grant = access.grant();
         read.requests = requests;
         scheduler.submit(read, startNanos);
       } else {
+        crossIfAdmitted();
+      }
+    }
+
+    private void crossIfAdmitted() {
+      if (clientLoop.nodeAdmits(read.tenant())) {
         bridge.send(submit);
+      } else {
+        fail(QueryScheduler.OVERLOADED);
       }
     }
 

@@ -18,6 +18,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.QueryPort;
@@ -115,6 +116,11 @@ public final class EdgeRig {
     Service service = routes.at(ClientLoop.open(edge, List.of(clientLoop)).getFirst());
     return new Wire(
         world, new HttpServer(clientLoop, service, new ConnectionLimit(clientLoop.metrics())));
+  }
+
+  /** Gives the client loops that are made from now on a way to answer reads themselves. */
+  public void readWith(QueryCall.Reader reader) {
+    port.serveReads((_, _) -> reader);
   }
 
   /** Closes a connection, and checks that the edge then holds no memory for any client. */

@@ -1,8 +1,8 @@
 package dev.flotilla.faults;
 
 import dev.flotilla.check.history.Fault.Scope;
-import dev.flotilla.faults.Switches.Switch;
 import dev.flotilla.check.history.Micros;
+import dev.flotilla.faults.Switches.Switch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

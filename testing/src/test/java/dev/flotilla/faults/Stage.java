@@ -14,7 +14,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** What one fault works with: the fleet, its own random numbers, and the records of what it did. */
-record Stage(Fleet fleet, RandomGenerator random, JsonLines<Fault> windows, Consumer<CleanStop> stops) {
+record Stage(
+    Fleet fleet, RandomGenerator random, JsonLines<Fault> windows, Consumer<CleanStop> stops) {
   /** A step of a fault. */
   interface Action {
     void run() throws IOException, InterruptedException;

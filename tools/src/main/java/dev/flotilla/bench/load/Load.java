@@ -90,9 +90,9 @@ public final class Load {
   }
 
   /**
-   * One thread's queries. Every thread draws the same arrivals, and they keep them in turn. So
-   * the traffic does not depend on the number of threads, none hands work over, and one database
-   * can get more queries than one thread could send.
+   * One thread's queries. Every thread draws the same arrivals, and they keep them in turn. So the
+   * traffic does not depend on the number of threads, none hands work over, and one database can
+   * get more queries than one thread could send.
    */
   private final class Queries {
     private final RandomGenerator arrivals = new SplittableRandom(workload.seed);

@@ -12,7 +12,8 @@ import java.util.function.ToIntFunction;
 
 /**
  * How many connections each of a site's threads may open to an edge. The site's own edges share
- * half of the process's descriptors. The other edges of its region, which stand in for those, share an eighth, and so do all the rest.
+ * half of the process's descriptors. The other edges of its region, which stand in for those, share
+ * an eighth, and so do all the rest.
  */
 final class ConnectionBudget implements ToIntFunction<URI> {
   /** With too few, an excess waits in the generator and is not refused by the edge. */

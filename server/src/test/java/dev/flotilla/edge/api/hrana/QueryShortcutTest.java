@@ -6,6 +6,8 @@ import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.catalog.Database;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
@@ -137,6 +139,26 @@ class QueryShortcutTest {
 
     assertThat(near.receive().status()).isEqualTo(429);
     assertThat(rig.peers.lookups).isEmpty();
+  }
+
+  @Test
+  void aClientLoopAnswersItsOwnReadsWhileTheNodesLoopIsOverloaded() {
+    rig.readWith(
+        new QueryCall.Reader() {
+          @Override
+          public boolean tryAlone(QueryCall call) {
+            call.succeed(new Buffer());
+            return true;
+          }
+        });
+    Wire near = rig.connectToClientLoop();
+    warm(token);
+    rig.flood(FakePeers.ACCOUNT, 10_000);
+    near.send(Wire.request("POST", PIPELINE, token, body("x")));
+    wire.send(Wire.request("POST", PIPELINE, token, body("x")));
+
+    assertThat(near.receive().status()).isEqualTo(200);
+    assertThat(wire.receive().status()).isEqualTo(429);
   }
 
   @Test
