@@ -11,3 +11,6 @@ One machine of 32 cores holds 40 sites only under a light load (`FortySitesIT`),
 
 The smallest fleet that answers them is the customer's own: a machine for each site, and one for the centre. A rehearsal on three sites for each layout comes first.
 It proves the scripts, and asks whether a site's five cores are best used by four hosts, two or one.
+
+The first full run left a further question, again for three sites a layout: the hottest database overloads its leader's loop, while half of its site's cores idle.
+Do more hosts on the same cores help, or longer turns of the loop? Loopback cannot say, since a packet or a wake-up costs several times less there.
