@@ -46,6 +46,13 @@ public final class QueryScheduler {
    */
   private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(20);
 
+  /**
+   * Every turn ends with packets to peers and wakes other threads, however few queries it ran. Where that is dear, queries get this many times as long as the other work, so that more of them share it.
+   */
+  private static final int THRIFTY_FACTOR = 3;
+
+  private static final long MAX_THRIFTY_NANOS = MILLISECONDS.toNanos(5);
+
   /** An account's time in each rotation. What it overdraws, up to a slice, it pays back. */
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
@@ -172,7 +179,7 @@ public final class QueryScheduler {
   private void serve() {
     long startNanos = loop.nanoTime();
     long nowNanos = startNanos;
-    long sliceNanos = Math.clamp((startNanos - yieldedNanos) / 2, SLICE_NANOS, MAX_SLICE_NANOS);
+    long sliceNanos = sliceAfter(startNanos - yieldedNanos);
     while (waiting.size() > 0 && nowNanos - startNanos < sliceNanos) {
       startNext(nowNanos);
       long tookNanos = loop.nanoTime() - nowNanos;
@@ -182,6 +189,11 @@ public final class QueryScheduler {
     longest = waiting.longest();
     updateShare(nowNanos);
     endTurn();
+  }
+
+  private long sliceAfter(long otherWorkNanos) {
+    long thrifty = Math.min(THRIFTY_FACTOR * otherWorkNanos, MAX_THRIFTY_NANOS);
+    return Math.clamp(Math.max(otherWorkNanos / 2, thrifty), SLICE_NANOS, MAX_SLICE_NANOS);
   }
 
   private void startNext(long nowNanos) {

@@ -212,6 +212,14 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
+  void aDearTurnIsSharedByMoreQueries() {
+    otherWorkNanos = 3 * MILLI / 2;
+    offer(6, Duration.ofSeconds(10));
+    assertThat(greedy.refused).isZero();
+    assertThat(greedy.longestWait).isLessThan(15 * MILLI);
+  }
+
+  @Test
   void aClosedLoopIsNeverRefusedHoweverSlowTheNode() {
     greedy.serveNanos *= 100;
     greedy.connections = 256;
