@@ -147,7 +147,7 @@ public final class SiteLoad extends SiteCommand {
     List<Database> active = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       Database database = site.mix().database(livesAway(i) ? away.next() : own.next());
-      database.usedNanos -= Duration.ofDays(1).toNanos();
+      database.usedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
       active.add(database);
     }
     workload.seed = workload.seed * 31 + name.hashCode(); // Or all sites would send in step.
