@@ -1,6 +1,6 @@
 # Loading a fleet of many machines
 
-The figures are in [Scale](../docs/operate/scale.md). The first full run is [here](first-full-load.md), and the [second round](#the-second-round) and [a thousand machines](#a-thousand-machines) are at the end. Four early requests for machines were refused. Starting six and adding the rest worked.
+The figures are [here](scale-of-earlier-releases.md). The first full run is [here](first-full-load.md), and the [second round](#the-second-round) and [a thousand machines](#a-thousand-machines) are at the end. Four early requests for machines were refused. Starting six and adding the rest worked.
 
 ## The generator
 

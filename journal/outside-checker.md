@@ -324,7 +324,7 @@ None of these loses data. The [journal](#the-last-check-before-release-020) has 
 
 | What | When |
 |---|---|
-| A new fleet has no sequencer after two and a half minutes. | [1,000 nodes](../docs/operate/scale.md#a-thousand-nodes) of one core start at once, and the hosts' calls keep the routing replicas too busy to answer each other. A fix has been tested only in simulation. |
+| A new fleet has no sequencer after two and a half minutes. | [1,000 nodes](scale-of-earlier-releases.md#a-thousand-nodes) of one core start at once, and the hosts' calls keep the routing replicas too busy to answer each other. A fix has been tested only in simulation. |
 | Writers wait 30 s for one database's lock, and get `SQLITE_BUSY` or 429. | Interactive transactions come faster than their round trips let them take turns. In the soaks, that is once starved cores make a read take over about 60 ms for minutes. The [journal](write-queue.md#the-soaks) has those runs. |
 | A shard has no leader until a lost site returns, or an operator overrides. | One of its replicas was moving between two hosts of that site, and the rest of the fleet then lost power. Seen once, with seed 64. |
 | One database refuses writes with 429. | The same queue for its lock holds 512 writes. In the soaks that takes 700 or 800 transactions a second, a third of them on that database. |

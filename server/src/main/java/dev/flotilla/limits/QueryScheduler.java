@@ -47,7 +47,9 @@ public final class QueryScheduler {
   private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(20);
 
   /**
-   * Every turn ends with packets to peers and wakes other threads, however few queries it ran. Where that is dear, queries get this many times as long as the other work, so that more of them share it.
+   * Every turn ends with packets to peers and wakes other threads, however few queries it ran.
+   * Where that is dear, queries get this many times as long as the other work, so that more of them
+   * share it.
    */
   private static final int THRIFTY_FACTOR = 3;
 
