@@ -23,7 +23,7 @@ export default defineConfig(
     },
   },
   {
-    files: ["known/**/*.mjs"],
+    files: ["known/**/*.mjs", "measure/*.mjs"],
     extends: [typescript.configs.disableTypeChecked],
     languageOptions: {
       globals: Object.fromEntries(

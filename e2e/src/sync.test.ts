@@ -60,7 +60,10 @@ async function openTurso(database: Database, path: string, edge = 0): Promise<Re
   return {
     sync: () => client.pull(),
     write: (sql) => client.exec(sql).then(() => client.push()),
-    column: async (sql) => (await (await client.prepare(sql)).pluck().all()) as unknown[],
+    column: async (sql) => {
+      const statement = (await client.prepare(sql)) as { pluck(): { all(): Promise<unknown[]> } };
+      return statement.pluck().all();
+    },
     bytesReceived: async () => (await client.stats()).networkReceivedBytes,
     close: () => client.close(),
   };
