@@ -27,17 +27,18 @@ A lifecycle's profile is flat. SQL is 20% of it, messages 15%, syncs 9%, applyin
 | Change | Its own gain |
 |---|---|
 | One answer about an account names those that have changed, and so renews the rest. | 54 calls a second in place of 438, and 0.6% of the CPU in place of 1.3. `RenewalsTest` holds one call a second for 20 accounts. |
-| Usage, audit blocks, garbage and deletes wait up to 15 ms for a writer's round. Audit entries gather for 400 ms. | `WriteCostTest`: among writers, a delete makes no sync of its own. Audit blocks fell from 23 a second to 7, and their code from 0.7% of the CPU to 0.3. |
+| Usage, audit blocks, garbage and deletes wait up to 15 ms for a writer's round. | `WriteCostTest`: among writers, a delete makes no sync of its own. |
 | The scrub of a small catalog is spread over up to an hour. | With 36,000 databases, 0.1% of the CPU in place of 0.8. A catalog of 720,000 or more gains nothing. |
 | A step of trimming scans the catalog once, and not twice. | The two scans were 11% of a routing replica at 6,000 changes a second. It was not timed again. |
 | The tokenizer no longer looks a group up by its name. | That was 0.3% of a lifecycle. |
 
 `BackgroundCostTest` holds the messages and syncs of an idle second, and of a create, a write and a delete.
 
-## What was not built
+## What was not kept, or not built
 
 | Idea | Why not |
 |---|---|
+| Let audit entries gather for 400 ms | It is in 6f875417: 7 blocks a second for 23, and 0.3% of the CPU for 0.7. But an operator who ran a statement in the console and then opened the audit list did not find it there. |
 | Keep the connection that ran a migration | Opening and closing it are 2.1% of a lifecycle, where 5% had been guessed. It has met an empty database and changed a schema, which are the two things that the pool does not trust SQLite with. |
 | Make `Failure` a `CompletionException`, so that futures wrap it in no stack trace | It is 0.8% of a lifecycle. That class cannot switch suppressed exceptions off, and some failures are shared constants. |
 | Feed the third routing replica in batches | Reasoned: 0.4%, and each create would wait for the slower of two. |

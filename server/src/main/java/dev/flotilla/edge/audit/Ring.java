@@ -33,8 +33,8 @@ final class Ring {
   /** Then a ring's prefix. The value is {@link #sent} and then {@link #inherited}. */
   private static final int SENT = 103;
 
-  /** Entries, oldest first, the number of the last, and whether the ring had no later one. */
-  record Run(List<AuditEntry> entries, long through, boolean isAll, boolean isInherited) {}
+  /** Entries, oldest first, and the number of the last. */
+  record Run(List<AuditEntry> entries, long through, boolean isInherited) {}
 
   private final Store store;
   private final byte[] prefix;
@@ -94,9 +94,7 @@ final class Ring {
     for (int bytes = 0; bytes < RUN_BYTES && !stored.isEmpty(); bytes += stored.pop().length) {
       entries.add(Records.parse(AuditEntry.parser(), stored.element()));
     }
-    long through = from + entries.size();
-    return new Run(
-        entries, through, stored.isEmpty() && entries.size() < RUN_ENTRIES, from < inherited);
+    return new Run(entries, from + entries.size(), from < inherited);
   }
 
   /** It goes to the disk with the next sync. After a crash, the run is only sent again. */

@@ -22,9 +22,6 @@ final class RingSender {
   /** It keeps a backlog from taking up the loop, or the ledger's logs. */
   private static final Duration BLOCK_PAUSE = Duration.ofMillis(50);
 
-  /** With no backlog, entries gather for this long, since a block costs far more than an entry. */
-  private static final Duration GATHERING = Duration.ofMillis(400);
-
   private static final int ENTRIES_PER_TURN = 1_000;
 
   private final NodeContext context;
@@ -80,7 +77,7 @@ final class RingSender {
     if (sentInTurn >= ENTRIES_PER_TURN) {
       endTurn();
     }
-    context.loop().schedule(run.isAll() ? GATHERING : BLOCK_PAUSE, this::send);
+    context.loop().schedule(BLOCK_PAUSE, this::send);
   }
 
   private void onFailed() {
