@@ -43,6 +43,9 @@ A row gives the loop's µs a query in three windows of 30 s.
 
 So the first gains 4%, and the others are within the noise on this load. By the profile, the transport is two thirds of the first row, and no part of the second was over 0.7%.
 
+The transport's change replaces Netty's TLS handler with 130 lines of ours, for under the 5% that was meant to justify replacing a library. It was kept because a fleet on many machines spends more on its
+messages than this load does. The engine, and so all cryptography, is still the library's, and `TlsRecordsTest` runs our code against the handler. Messages of 60 KB, 1 MiB and 8 MiB take as long as before, within the noise.
+
 ## Keeping a loop on its core
 
 Under `bin/compare`, five nodes share four cores, and Linux moved a loop about once in every 50 queries with 32 clients. Each move costs it the core's cache. The loops of one running cluster were pinned
@@ -56,6 +59,22 @@ and freed in turn, five times each:
 [Pinning had been set aside](cost-of-a-query.md#what-was-tried), since a node cannot know that a core is its own. It need not know. `HomeCore` holds a busy loop on the core that it is on, and lets go for
 a tenth of a second whenever the loop has waited for that core for over a fifth of its running time. The price is that a thread is born with its starter's cores, which has to be undone. A host of one core gains nothing.
 
+## On the benchmark machine
+
+`bin/compare` with 10,000 databases of mixed schemas. The four systems ran at the same time, each on 4 cores with 4 more for its client, and changed cores from run to run.
+The first row already has the first change of the table above. Each cell has the three runs.
+
+| | 256 clients: CPU µs a query | p99 in ms | 32 clients: CPU µs a query | p99 in ms |
+|---|---|---|---|---|
+| eb2b8138 | 87, 79, 82 | 23, 16, 16 | 119, 113, 111 | 4.2, 3.9, 3.8 |
+| 0cb7a622, with its loops free | 81, 74, 78 | 21, 16, 16 | 111, 104, 110 | 4.1, 3.8, 3.9 |
+| **0cb7a622** | 75, 71, 80 | 19, 17, 18 | 98, 86, 91 | 3.6, 3.6, 3.6 |
+| PostgreSQL | 88, 77, 80 | 61, 57, 58 | 87, 85, 83 | 5.3, 5.2, 5.2 |
+
+So here the small changes gain 6% with 256 clients, and 1 to 7% with 32. Keeping the core gains 12 to 18% with 32 clients. With 256 it gained in two runs and lost in the third.
+With 32 clients a query costs 1.01 to 1.12 of PostgreSQL's, for a goal of 1.1. **With 256 it costs 0.85 to 1.01, and the goal of 0.55 is missed.** The kernel's share of the loop, the sync threads and SQLite's steps
+are about half of the nodes' CPU, which is nearly that goal before any of our Java runs.
+
 ## What did not help
 
 These also ran side by side in one cluster. Each figure is the loop's µs a query in the last window.
@@ -67,6 +86,16 @@ These also ran side by side in one cluster. Each figure is the loop's µs a quer
 | No unrolling or vectors, no continuations, and trust in final fields | 297 | 301 | |
 | Prefetching twice as far ahead of allocation, and for writing | 297 | 301 | |
 | Huge pages for native memory, by the allocators' environment variables | 317 | 317 | Only about a fifth of that memory got them. |
+
+**Optimising sooner** does gain. With the AOT cache, a method waits for 50,000 calls before it is profiled, so the code of writes and lifecycles stays the first compiler's for up to 40 minutes.
+
+| Calls before profiling; profiled calls | The loop's µs, 30 to 60 s after a start | After four minutes | The second compiler's seconds by then |
+|---|---|---|---|
+| 50,000; 5,000, as shipped | 317 | 272 | 13 |
+| 4,000; 1,500 | 328 | 259 | 20 |
+| 1,000; 500 | 330 | 255 | 26 |
+
+It was not kept. A node should reach the same code either way, so the gain would last for its first hour at most, and its price falls on the minute after a restart of every node.
 
 **Batching clients' queries** was the last large idea, since a query at the peak costs a third less. An edge held them so that they started 1 or 2 ms apart, while messages between nodes went at once. It was
 switched in one warm cluster, four times 8 s each, and was a patch of ten lines that was not committed.

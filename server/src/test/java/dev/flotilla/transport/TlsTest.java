@@ -92,7 +92,7 @@ class TlsTest {
     }
   }
 
-  private static Identity.Tls issue(String name, Path folder) throws IOException {
+  static Identity.Tls issue(String name, Path folder) throws IOException {
     NodeEntry node =
         new NodeEntry(name, "s", "r", List.of(Role.values()), null, null, 1, 2, 3, null);
     new Authority(FleetFile.generate(List.of(node)), folder).issue(node, folder);
