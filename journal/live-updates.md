@@ -32,3 +32,19 @@ The price is that a commit made while an answer is on its way waits for the next
 An id is a version and a hash of the database's id, the shard's last override and the commit's time. A Raft stamp would be exact without any clock, but does not survive a move, and each move would have cost every embedded replica a whole download.
 
 We first built a second stage that held notices back until read regions had the commit. Read regions then came to be told before the log, so it was deleted before it landed.
+
+## A large audience
+
+With 9,000 listeners of one database on one core, the last got its event after over 100 ms. We guessed that building each listener's JSON was the cost, and meant to share the bytes.
+A profile on a busy machine showed 60% in the kernel's `send`, and about 12% in waking listeners and building their events. So that was not built, and 20 ms at p99 is missed from about 1,000 listeners of one database on one core.
+
+The worse harm was to others: all those writes were queued at once, ahead of everybody's queries. `FanOut` now wakes 32 listeners in a turn of the loop.
+On a quiet machine, 6e04e577 and 2689df6a took turns, with 9,000 listeners and 20 writes in each run. The first and third runs of the older commit also lost some time to the machine's host.
+
+| In ms | All at once | 32 at a time |
+|---|---|---|
+| Another database's read, median | 16.6, 16.5, 27.4 | 4.3, 4.3, 5.3 |
+| The same, slowest | 31, 37, 53 | 7.3, 6.7, 7.7 |
+| The last listener's event, median | 116, 98, 238 | 119, 123, 111 |
+
+So against the one undisturbed run, the audience pays about a fifth more. With no listeners, the code of this feature had 0.4% of the samples in a profile of the usual load, on a busy machine.
