@@ -40,4 +40,5 @@ The regular expression that hid literals became one pass over the text, since it
 ## The checker
 
 The first soak with the `quotas` judge (3 minutes, 13 faults, on a machine with a load of 47) passed its 1,668 checks. `usage-exact` failed, because it did not know the new workload's writes; `QuotaRules` now judges those readings.
-`available-without-centre` failed too. The examples that it printed were one stall of 3.5 s, a few seconds after the start. Its cause was not found.
+`available-without-centre` failed too. The examples that it printed were one stall of 3.5 s, a few seconds after the start. Its cause was not found, and a second soak did not have it.
+Those examples hid a mistake of ours, which then broke the short soak: that judge took a change of a quota for a call that needs no central region.

@@ -132,6 +132,12 @@ async function check(operation: (typeof operations)[number], status: string, cha
 /** How to get each answer. A 409 mostly comes of doing the same thing again. */
 async function provoke(operation: Operation, status: string): Promise<Changes> {
   const named = operation.parameters?.filter((it) => it.in === "path").at(-1)?.name;
+  if (operation.operationId === "deleteOrganization" && ["200", "409"].includes(status)) {
+    // The other examples still need theirs, so these get an organization of their own.
+    const account =
+      status === "200" ? await cluster.newAccount() : (await cluster.newDatabase()).account;
+    return { parameters: { org: account.slug } };
+  }
   switch (status) {
     case "400":
       return operation.requestBody

@@ -11,6 +11,7 @@ import dev.flotilla.check.history.Operation.Create;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Overwrite;
+import dev.flotilla.check.history.Operation.QuotaWrite;
 import dev.flotilla.check.history.Operation.RefusedRestore;
 import dev.flotilla.check.history.Operation.Setting;
 import dev.flotilla.check.history.Operation.SettingProbe;
@@ -169,7 +170,7 @@ final class FaultTimeline {
             case FREE, SHRINK, READ -> false;
           };
       case SettingProbe probe -> probe.setting() != Setting.BLOCK_READS && !probe.deletes();
-      case Create _, Overwrite _, Chore _, Move _, RefusedRestore _ -> true;
+      case Create _, Overwrite _, QuotaWrite _, Chore _, Move _, RefusedRestore _ -> true;
       default -> false;
     };
   }

@@ -14,6 +14,7 @@ import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Move;
+import dev.flotilla.check.history.Operation.QuotaChange;
 import dev.flotilla.check.history.Operation.QuotaWrite;
 import dev.flotilla.check.history.Operation.SettingProbe;
 import dev.flotilla.check.history.Operation.Transaction;
@@ -66,7 +67,8 @@ final class LivenessRules {
           || operation instanceof Chore
           || operation instanceof Move
           || operation instanceof Edit
-          || operation instanceof Change) {
+          || operation instanceof Change
+          || operation instanceof QuotaChange) {
         continue;
       }
       boolean reads =
