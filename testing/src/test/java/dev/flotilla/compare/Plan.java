@@ -65,7 +65,10 @@ final class Plan {
       description = "How often a second the load moves on to the next databases.")
   double shiftsPerSecond;
 
-  @Option(names = "--busy", description = "Show how busy each process was in each closed loop.")
+  @Option(names = "--skew", defaultValue = "0.99", description = "Zipf's exponent. 0 is even.")
+ double skew;
+
+@Option(names = "--busy", description = "Show how busy each process was in each closed loop.")
   boolean showsBusy;
 
   @Option(names = "--seconds", defaultValue = "15", description = "For each measure.")

@@ -147,7 +147,7 @@ final class Trial {
   }
 
   private Supplier<Sent> queries(int active, double writes) {
-    Popularity popularity = new Popularity(active, 0.99, 0);
+    Popularity popularity = new Popularity(active, plan.skew, 0);
 
     return () -> {
       ThreadLocalRandom random = ThreadLocalRandom.current();
