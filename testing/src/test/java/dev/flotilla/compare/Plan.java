@@ -66,9 +66,9 @@ final class Plan {
   double shiftsPerSecond;
 
   @Option(names = "--skew", defaultValue = "0.99", description = "Zipf's exponent. 0 is even.")
- double skew;
+  double skew;
 
-@Option(names = "--busy", description = "Show how busy each process was in each closed loop.")
+  @Option(names = "--busy", description = "Show how busy each process was in each closed loop.")
   boolean showsBusy;
 
   @Option(names = "--seconds", defaultValue = "15", description = "For each measure.")

@@ -1,0 +1,58 @@
+# Answering far users in their own region
+
+**Problem.** The slowest 1% that users see is distance. A page of four reads took 30 ms beside its database, and 884 ms from 170 ms away.
+[Copies](hot-reads.md) do not help, since each read waits for a question to the leader. Reads had to stay linearizable, with the clients unchanged.
+
+**The design** is in [read-regions.md](../docs/internals/read-regions.md).
+
+## Choices
+
+Only the chosen design was built. The others were set aside by reasoning, and have no figures.
+
+| Question | Chosen | Set aside, and why |
+|---|---|---|
+| Announce a commit before the log, or after? | Before. The leader's state then has nothing that a region lacks, so the rule stands in one place. | After, as first planned. A write takes as long either way. But a stored version is then hidden for a while, and the leader's own reads, exports, branches, sync, events, repeats of a key, settlements and every new leader must each know that. |
+| Announce and log at once? | No | It would save a write the few milliseconds of the log, and needs the same hidden versions. |
+| A read of a page that is changing | It goes to the leader | Waiting for the commit's notice. That halves the mean wait and leaves the longest as it is, and needs a loop of reruns. |
+| What does a notice carry? | All the pages that are hidden now | Each commit's pages once. A lost notice would need to be sent again, and a restarted host would need a second kind of message. |
+| A delete or a change of the rules | The outposts are closed first | Announcing it like a write. Closing is needed anyway, and covers moves and new leaders too. It costs the region a second or two of far reads. |
+| How does a new leader find the outposts? | They are in the shard's summary | Waiting out a lease in each term. Every hand-over would stop the writes for 3 s. |
+| Whom does a read ask? | Both other hosts, and it takes the first answer | One, and the other after a time-out. A paused host would then show in the tail. |
+| A region with one host | It does not serve | Its one clock could make a read stale. |
+| A region that is named and idle | Its outpost closes after five minutes | Keeping it. A million such databases would send six million notices a second to each region. |
+
+## What it costs the others
+
+| Who | Cost |
+|---|---|
+| The database's writes | One round trip to the farthest outpost. They overlap, but a statement that has seen an earlier commit waits for it, so interactive write transactions follow each other at that pace. |
+| Its shard | A delete or a change of such a database holds the shard's feed for that round trip, and for up to 4 s if the region has just fallen silent. Creates there wait behind it. |
+| Its leader, while idle | Six notices a second for each outpost, and two rounds a second for the shard |
+| A database with none | One test of its record for a query, and one look at an empty map for a commit or an entry of the feed. That is read from the code, and was not timed. |
+
+## Wrong guesses
+
+- **That hiding the changed pages is enough.** Every read needs page 1, and every insert that grows the file changes it. So page 1 is left readable, and pragmas are sent away.
+- **That a settlement could overtake a commit which waits outside the log,** and have it applied twice. The rule for that was written, and made no difference to its test:
+  a stopped object already answers that every outcome is unknown. The rule was deleted, and the test stayed.
+- **That the placer would leave such a database alone.** In an end-to-end run it moved one to the region that read it most. Reads from a read region now draw no database.
+- **That any node's clock can stop in the simulator.** Ten of the first 35 seeds failed, mostly since creates and deletes at that edge outlived their deadlines, which the fault model allows.
+  The node whose clock stops now takes only queries and look-ups.
+
+## What catches a mistake
+
+`bin/simulate planted --read-regions --seeds 40`, and `flotilla check` for 60 s on two regions 150 ms apart, with no faults:
+
+| Planted bug | The simulator | `flotilla check` |
+|---|---|---|
+| A hidden page is shown | Seed 2 | `linearizable` |
+| SQLite's cache keeps a hidden page | Seed 2 | Not tried |
+| A commit waits for one region only, so one region sees a write that another then lacks | Seed 39 | Not tried |
+| An outpost outlives a delete | Seed 16 | `deleted-stays-deleted` |
+| It ignores a rotation | Seed 25 | Not tried |
+| It outlives its leader | Seed 7 | Not tried |
+| The second host does not check its lease | Seed 28 | It cannot stop a clock |
+| A region is dropped early | Seed 7 | Not tried |
+| An outpost outlives a move; a host ignores what the second has heard | Not in 40 seeds. `ReadRegionsTest` fails for each. | Not tried |
+
+Without them, 250 seeds were clean. So were 3 minutes of `bin/soak --layout two_regions --region-delay 60` with 17 faults, and 90 s of `flotilla check` at 200 ms.
