@@ -135,7 +135,15 @@ core does not reach 80% of its warm peak in 15 s.
 | A worker that waits for the core looks stalled, so up to 64 could compete with the loop and the first compiler. | Beyond one for each core, the next must be wanted for up to 8 ms. | Not timed alone |
 | Lifecycles take a quarter of the CPU, and were never refused. | In its first minute, a node that many accounts crowd refuses creates. | See below. |
 
-Refusing creates at any overload was set aside on paper. It would starve them for as long as the overload lasts, and would raise the measured peak without serving anybody more.
+Builds with and without these changes, and those to the [background work](background-work.md), alternated on a busy machine, at 5,000 queries a second. No answer was wrong.
+
+| Each of three runs | Without | With |
+|---|---|---|
+| Seconds until 99% of queries are answered | 28; 28; 24 | 18; 21; 21 |
+| The same, of creates | 11; 29; 6 | 21; 23; 24 |
+| % of queries answered in seconds 15 to 20 | 83; 82; 84 | 96; 92; 93 |
+
+So creates pay for it. Refusing creates at any overload was set aside on paper. It would starve them for as long as the overload lasts, and would raise the measured peak without serving anybody more.
 
 ### What lost
 
