@@ -42,3 +42,19 @@ The regular expression that hid literals became one pass over the text, since it
 The first soak with the `quotas` judge (3 minutes, 13 faults, on a machine with a load of 47) passed its 1,668 checks. `usage-exact` failed, because it did not know the new workload's writes; `QuotaRules` now judges those readings.
 `available-without-centre` failed too. The examples that it printed were one stall of 3.5 s, a few seconds after the start. Its cause was not found, and a second soak did not have it.
 Those examples hid a mistake of ours, which then broke the short soak: that judge took a change of a quota for a call that needs no central region.
+
+## The cost on the query's path
+
+**The goal of under 3% is not proven.** By reading the code, a query with no limits gains two readings of the clock, four look-ups in a table that is usually empty,
+two uncontended locks and the addition of a few counters. It gains no message. A statement that must be compiled also has its shape worked out.
+
+One benchmark ran on the quiet machine. It alternated the code without the shares, limits and insights and the code with them. Each run had eight one-site clusters,
+each offered 6,000 queries a second over 1,000 databases for about 40 s. The script sampled a control node by mistake, so it gave no CPU per query.
+What is left is the whole machine's CPU for each run, which includes start-up, the JIT compilers and the load generators:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Without | 221 s | 197 s | 184 s |
+| With | 197 s | 195 s | 172 s |
+
+That spread is far too wide to show 3%.
