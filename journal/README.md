@@ -55,6 +55,10 @@ Each file gives the state of things when it was written, under the names that th
 - [When a query misses its connection or its pages](cheap-misses.md)
 - [An allocator that needs no trim](allocator.md)
 - [The slowest 1% on hosts of one core](slowest-percent.md)
+- [Taking layers out of a query's path](thinner-path.md)
+- [The work beside the queries](background-work.md)
+- [Answering far users in their own region](read-regions.md)
+- [Shares among an account's databases](shares-among-databases.md)
 
 ### SQL
 
@@ -89,6 +93,7 @@ Each file gives the state of things when it was written, under the names that th
 - [An identity for each history](history-identity.md)
 - [A witness outside the shard](witness.md)
 - [The age of history](age-of-history.md)
+- [A region's backup, usage and restore](regional-backups.md)
 
 ### The catalog and the fleet
 
@@ -122,6 +127,9 @@ Each file gives the state of things when it was written, under the names that th
 - [The audit list in the ledger](audit-in-the-ledger.md)
 - [Tokens for tables](tokens-for-tables.md)
 - [Jobs: one script over all of a tenant's databases](jobs.md)
+- [Live updates](live-updates.md)
+- [Embedded replicas](embedded-replicas.md)
+- [Limits on use, and insights](limits-on-use.md)
 
 ### Measuring, checking and the code
 
@@ -138,3 +146,5 @@ Each file gives the state of things when it was written, under the names that th
 - [The figures of earlier releases](figures-of-earlier-releases.md)
 - [The first run at full load](first-full-load.md)
 - [Names, packages and modules](structure.md)
+- [The customer's run](customers-run.md)
+- [The scale of earlier releases](scale-of-earlier-releases.md)
