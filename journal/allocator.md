@@ -72,4 +72,10 @@ With one arena, freed memory serves every thread, so the C library holds no more
 The setting has to be in the environment: the library fixes its limit on arenas when the ninth thread allocates, and the JVM has that many before `main`. The price is one lock for blocks over 1 KiB, which was not timed on a host of many cores.
 
 The budget's shares added up to all of it. RocksDB's cache and memtables each gave up a sixty-fourth as slack. The memtables' share had only started flushes, and one space could hold 320 MiB; now its writes stop at 192.
+The caches have since come to [borrow](borrowed-memory.md) 640 MiB more of the budget, so that host now holds up to 3,403 MiB.
 Network buffers are bounded by the edge's and the links' own limits, and by no ceiling of the JVM's.
+
+## Huge pages
+
+A chase of pointers through 256 MiB took 355 ns a step on ordinary pages, and 196 on huge ones, on a busy machine. So we expected several percent from putting all native memory on them. It gave [about 1%](flat-overlay.md#what-each-change-gained), which is within the noise.
+The C library's one arena and the cache of pages keep them. For jemalloc they were taken back in 931d50fd, since it has an arena for each worker, and each would hold whole huge pages.
