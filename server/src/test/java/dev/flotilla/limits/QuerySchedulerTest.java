@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A loop whose every turn reads all the requests that have reached its sockets, and then runs its
@@ -25,6 +27,8 @@ class QuerySchedulerTest implements Loop {
   /** A client whose requests wait in its own queue once its connections are all busy. */
   private final class Account {
     Tenant tenant;
+    int databases = 1;
+    int sent;
     long serveNanos = 95_000;
     int connections = 2_500;
     boolean hasStream;
@@ -38,11 +42,15 @@ class QuerySchedulerTest implements Loop {
       this.tenant = Tenant.of(id);
     }
 
+    Tenant nextTenant() {
+      return databases == 1 ? tenant : new Tenant(tenant.account(), "db" + (sent++ % databases));
+    }
+
     void send() {
       for (int free = connections - open; unsent > 0 && free > 0; free--, unsent--, open++) {
         now += readNanos;
         Query query = new Query(this, turnStart);
-        if (hasStream || scheduler.admits(tenant)) {
+        if (hasStream || scheduler.admits(query.tenant())) {
           scheduler.submit(query, now);
         } else {
           query.refuse(QueryScheduler.OVERLOADED);
@@ -53,16 +61,18 @@ class QuerySchedulerTest implements Loop {
 
   private final class Query implements QueryScheduler.Entry {
     private final Account account;
+    private final Tenant tenant;
     private final long sentNanos;
 
     Query(Account account, long sentNanos) {
       this.account = account;
+      this.tenant = account.nextTenant();
       this.sentNanos = sentNanos;
     }
 
     @Override
     public Tenant tenant() {
-      return account.tenant;
+      return tenant;
     }
 
     @Override
@@ -99,8 +109,10 @@ class QuerySchedulerTest implements Loop {
   private long arrivedUpTo;
   private long longestTurn;
 
-  @Test
-  void atTwiceTheLoadAllTheExcessIsRefusedAndTheModestAccountUnharmed() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 10_000})
+  void atTwiceTheLoadAllTheExcessIsRefusedAndTheModestAccountUnharmed(int databases) {
+    greedy.databases = databases;
     offer(19, Duration.ofSeconds(5));
     offer(19, Duration.ofSeconds(10));
 
@@ -128,8 +140,10 @@ class QuerySchedulerTest implements Loop {
     assertThat(modest.longestWait).isLessThan(5 * MILLI);
   }
 
-  @Test
-  void aFloodThatCostsMoreToRefuseThanTheLoopHasLeavesItAThirdForAnswers() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 10_000})
+  void aFloodThatCostsMoreToRefuseThanTheLoopHasLeavesItAThirdForAnswers(int databases) {
+    greedy.databases = databases;
     refuseNanos = 30_000;
     greedy.connections = 1_000;
     offer(200, Duration.ofSeconds(10));

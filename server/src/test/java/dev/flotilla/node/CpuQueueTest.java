@@ -14,20 +14,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CpuQueueTest {
-  @Test
-  void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas(int databases) throws InterruptedException {
     CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
-    CpuQueue.Turn first = cpuQueue.await(Tenant.of(1));
+    CpuQueue.Turn first = cpuQueue.await(new Tenant(1, "db0"));
     List<Long> served = new CopyOnWriteArrayList<>();
     List<Thread> requests = new ArrayList<>();
     for (long account : new long[] {1, 1, 1, 1, 2}) {
+      Tenant tenant = new Tenant(account, "db" + ((requests.size() + 1) % databases));
       Thread request =
           Thread.ofPlatform()
               .start(() -> {
-                try (var _ = cpuQueue.await(Tenant.of(account))) {
+                try (var _ = cpuQueue.await(tenant)) {
                   served.add(account);
                 }
               });

@@ -82,6 +82,26 @@ class SqlWorkersTest {
   }
 
   @Test
+  void anAccountOfManyDatabasesLeavesAThirdOfTheThreadsToOthers() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Semaphore started = new Semaphore(0);
+    for (int i = 0; i < 100; i++) {
+      of(new Tenant(2, "db" + i))
+          .execute(() -> {
+            started.release();
+            release.join();
+          });
+    }
+    int share = 2 * THREADS / 3;
+    started.acquireUninterruptibly(share);
+
+    CompletableFuture.runAsync(() -> {}, workers).join();
+    assertThat(started.availablePermits()).isZero();
+    release.complete(null);
+    started.acquireUninterruptibly(100 - share);
+  }
+
+  @Test
   void silentWorkersLoseTheirPriorityAndAreReplaced() {
     int ordinary = niceness();
     CompletableFuture<Void> release = new CompletableFuture<>();

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +80,40 @@ class BudgetTest {
 
     budget.checkRoom(Tenant.of(1), 100, 100);
     budget.checkRoom(Tenant.of(2), 16 * MIB, 16 * MIB);
+  }
+
+  @Test
+  void unreadAnswersOfManyDatabasesLeaveAnotherAccountTheSameRoom() {
+    fillFromManyDatabases(tenant -> {
+      budget.checkRoomForAnswer(tenant, MIB);
+      budget.holdAnswer(tenant, MIB);
+    });
+
+    budget.checkRoom(Tenant.of(2), 16 * MIB, 16 * MIB);
+    assertThat(world.await(budget.encode(Tenant.of(2), 32 * MIB, () -> "large")))
+        .isEqualTo("large");
+  }
+
+  @Test
+  void soDoTheirWaitingRequests() {
+    fillFromManyDatabases(tenant -> {
+      budget.checkRoom(tenant, MIB, MIB);
+      budget.holdRequest(tenant, MIB);
+    });
+
+    assertThat(world.await(budget.holding(Tenant.of(2), 16 * MIB, () -> completedFuture("large"))))
+        .isEqualTo("large");
+    budget.checkRoom(Tenant.of(1), 100, 100);
+  }
+
+  /** Has one database after another of account 1 take room, until one is refused. */
+  private static void fillFromManyDatabases(Consumer<Tenant> take) {
+    assertThatThrownBy(() -> {
+          for (int i = 0; i < 1_000; i++) {
+            take.accept(new Tenant(1, "db" + i));
+          }
+        })
+        .isInstanceOf(Failure.class);
   }
 
   @Test
