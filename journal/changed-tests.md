@@ -280,5 +280,48 @@ A review by a non-author read the changes to tests, rigs and workloads after the
 | `AllocatorTest`, 250 allocations for an open where it had 180 | **Weaker:** the limit rose with the fix for a SQLite with ICU. The test is new in this release, and guards only speed. |
 | `RaftTest`'s store, and all others | New signatures, helpers or cases. No expectation changed. |
 
-After that review, `regions.test.ts` came to expect no round trip of confirmation for a read from a follower's edge. Both of its bounds moved with that. Nobody else has checked it.
-The set-up of `hostile.alone.ts` now repeats its first create, which once met the sequencer's old view of a restarted host under a clean status. That is a [known issue](../docs/reference/known-issues.md), and no assertion of the test changed.
+After that review, `regions.test.ts` came to expect no round trip of confirmation for a read from a follower's edge. Both of its bounds moved with that.
+The set-up of `hostile.alone.ts` came to repeat its first create, which once met the sequencer's old view of a restarted host under a clean status. The next review judges both.
+
+## Tests changed after 9ee6d115, up to 706e99f9
+
+A review by a non-author read every change to an existing test, rig, invariant, planted bug, judge, bench check or guarantee. It ran only what is marked *run*, on a busy machine. The cases that it added have had no second review.
+
+| What an earlier review called weaker | Now |
+|---|---|
+| The simulator's `Operator` | **Restored**, but for an open override, which needs the centre, and a wait of 3 s after the last survey. In 100 seeds, 82 recoveries began with the fleet unwell, and 81 were still unwell where the centre may be lost (*run*). |
+| The simulator's `FeedInvariants` | **Restored** at the edge: when a client is told of a create or a delete, a shard must have been given it. The sequencer's earlier answer reaches no client. |
+| `ProcessFaults.CLEAN_STOP`, now `CleanStop` | **Restored** to 20 s. The 45 s hold only if the record has a request of 5 s or more at that node's edge, which ended within 5 s of the exit. |
+| `LedgerShardTest.everythingSurvivesARestart` | **Restored**, and stricter: a crash and a replay from three places of the checkpoint (*run*). |
+| `BulkThreadsTest` | **Restored**, and stricter: it runs with G1, and names seven threads (*run*). |
+| `AllocatorTest` | **Restored** to 180 (*run*). |
+
+| Earlier changes that had no review | Verdict |
+|---|---|
+| `regions.test.ts` (b59fbf31) | As strict: the window is still 30 ms wide, and a read at a follower's edge must now be faster. The edge that is no replica must still wait for the confirmation, and so must the leader's. |
+| The set-up in `hostile/cluster.ts` | It was **weaker**, since its repeat hid a 503 under a clean status. That bug is fixed, and the file is that of 702dbc66 again. |
+| The bench's `Model` | As strict: the bounds are the same, in a map and under a lock. A database of one block is read back as before. Of a larger one, only the blocks that were written to are. |
+| The bench's `Failover` | As strict: two helpers moved, unchanged. |
+
+| Test, rig or judge, from 509e7acc on | Verdict |
+|---|---|
+| `SqlWorkersTest`, `BudgetTest`, `CpuQueueTest`, `QuerySchedulerTest` | **Weaker, and restored.** When shares came to be counted by database, each account in these tests became one database, so they no longer bounded an account that uses many. Each now has that case too, and another account is left the same room and the same waits (*run*). Of the workers it is left a third of 96, for half of 64. |
+| `EdgeRig.flood` | Sound: a flood of one database no longer gets another refused, so it floods many. The refusals that are demanded are the same. |
+| `BillingTest`, `api/configuration.ts` | As strict: every old value is still compared exactly. One case demands only that the new `egress_bytes` is positive. |
+| `watch/openapi.ts` | As strict for every old operation. Of the new ones, nothing compares the 200 and the 409 of `restoreRegion` with the file, and a stream of events is checked there only for its type. |
+| `StoresTest`, `UploaderTest`, `FleetStatusTest`, `IntakeTest`, `Platter` | As strict: only signatures changed. |
+| `HotReadsTest`, `JobsTest`, `api/example.ts` | As strict: their helpers moved, and every assertion remains. |
+| `ArchitectureTest` | As strict: five new packages have their layers, and no old order changed. |
+| The simulator's `ConfirmedAnswers`, `Client` and `Scenario` | As strict in the old runs, whose draws of layouts and faults are the same. Only the new runs with read regions take a second host's word, and keep changes from the node whose clock stops. |
+| `PlantedBug.COPY_OUTLIVES_A_DELETE` | The same bug, in the moved code. It was caught by seed 2, and four other old ones, on copies, confirmations and the edge's wait, by seed 9 (*run*). |
+| The judges `available`, `available-without-centre`, `usage-exact` and `usage-on-time` | As strict: all that they newly leave out are the new calls and accounts. A quota's change is classed as a setting, and its write as a write. `quotas` judges those accounts' `rows_written`. **Not judged** are their `writes`, both counts of the account that runs jobs, and the calls that set `read_regions`. |
+| The bench's `Load` and `Lifecycle` | Every answer is checked as before. But in `bench site`, `create_to_first_answer` now **leaves out** the round trips between sites. Only `whole_create_to_first_answer` can be compared with earlier runs. |
+| `bin/compare --small-hosts`; `lock-timings.ts` | No check changed. A node is now told of one core and not two, and the lock has a third round of warm-up, so older figures have another method. |
+| All others | New signatures, helpers or cases. No expectation changed. |
+
+| Where the manual now promises less | Verdict |
+|---|---|
+| Two bad monotonic clocks can make a read stale in a read region that is cut off | **Narrower** than "reads are still never stale", but only for a database that has been given read regions. |
+| After an override that loses entries, or a restore from the backup, a read region may show the lost history for 2.5 s | **Narrower** in the same way. Only the page on the internals says so. |
+| An account of many databases can hold four fifths of a pool of bytes, and not two thirds | **Narrower** for other accounts, and the price of protecting an account's databases from each other. An edge still has room for another's largest request and answer (*run*). |
+| In its first minute, a node that is behind with many accounts' queries refuses creates with 429 | It is overload, which always got 429. But it can outlast the 10 s for which `available` excuses a restart, and that judge did not change. |

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CpuQueueTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
-  void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas(int databases) throws InterruptedException {
+  void anAccountWaitsForOneRequestOfAnotherHoweverManyThatHas(int databases)
+      throws InterruptedException {
     CpuQueue cpuQueue = new CpuQueue(1, Duration.ofDays(1));
     CpuQueue.Turn first = cpuQueue.await(new Tenant(1, "db0"));
     List<Long> served = new CopyOnWriteArrayList<>();

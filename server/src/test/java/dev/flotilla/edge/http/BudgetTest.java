@@ -108,11 +108,12 @@ class BudgetTest {
 
   /** Has one database after another of account 1 take room, until one is refused. */
   private static void fillFromManyDatabases(Consumer<Tenant> take) {
-    assertThatThrownBy(() -> {
-          for (int i = 0; i < 1_000; i++) {
-            take.accept(new Tenant(1, "db" + i));
-          }
-        })
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 1_000; i++) {
+                take.accept(new Tenant(1, "db" + i));
+              }
+            })
         .isInstanceOf(Failure.class);
   }
 
