@@ -39,7 +39,8 @@ So it costs a tenth of a core at first, and has paid for itself after about a mi
 | 451bcca8 | 11,500 | 3,403 |
 
 We expected far more than one step for 670 MiB. The likely reason is that page loads had become the smaller part: at 7,000 a second, SQL workers took 67 µs of a query's 428, and the fill's compactions 87.
-On the usual load the larger pool [took about 3% off the loop](flat-overlay.md#what-each-change-gained). The wide load, whose pages should now all fit, has not been run with it.
+On the usual load the larger pool [took about 3% off the loop](flat-overlay.md#what-each-change-gained).
+The wide load ran once in the same way, at 4c841cf9. Its peak was 11,108, with at most 2,992 MiB. It held 15,680 for six seconds, and then failed four longer tries, down to 12,108, with a read's median under 45 ms. Those stalls were not traced.
 
 **One run said the opposite.** The second and third builds ran side by side on a quiet machine, beside five other clusters that saturated its disk. Both were overloaded at 5,000 a second after their fills.
 The second recovered and held 7,000. The third never did, and failed even at 4,200. The cause was not found. The suspects are reading ahead from a saturated disk, and faults on huge pages while the kernel's cache filled the memory.
