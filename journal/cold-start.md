@@ -159,6 +159,22 @@ So a rehearsal with the second compiler's profiles was tried again, with 100 lif
 
 The profiles also double the rehearsal's CPU. Five clusters had just been filled on one disk, which spoilt an earlier crash in the same run: all of them answered under 65% until second 20.
 
+Lower thresholds (`Tier2ProfileDelayFactor=10`, `Tier4InvocationThreshold=1500`) made one host's lifecycles about 8% cheaper than its neighbour's in the third minute, for twice the compiling in the first.
+With similar ones, two restarts took 25 and 17 s. That was on a busy machine, and their cost to a young node's p99 was not measured, so they were not kept.
+
+### One host of six
+
+`bin/load usual --hosts-per-site 2 5000:40 11000:70 kill 11000:15` ran once at 4b5e3b75, beside those clusters. The rate is a guess at half of the peak. The run's time ended before its check of the answers.
+
+| p99 in ms | |
+|---|---|
+| Reads, before the kill | 20 |
+| In the minute of the kill, databases led elsewhere | 46 |
+| Those that the host led | 384 |
+| Reads, in the 15 s after the host was back | 2,851 |
+
+So the return cost far more than the kill. The likely cause is that a cold node gets its clients back at once, and its shards within 15 s.
+
 ## An idle node
 
 Each periodic timer had a phase of its own. Now they share the process's ticks (`runtime.Ticks`), and the JVM's search for unused locks is rarer.
