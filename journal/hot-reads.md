@@ -23,7 +23,7 @@ Only the chosen design was built. The others were set aside by reasoning, and ha
 A version is named by a random *lineage* for each term of a leader, since an override uses versions again and a move changes the shard. So every
 change of leader empties the copies. That costs some reads on the leader, and needs no reasoning about which pages survive.
 
-For read regions, `ReadSources.confirm` is the one place that decides when reads may run. The engine and the copy's pages do not know who was asked.
+[Read regions](read-regions.md) use the same engine and pages.
 
 ## Figures
 
@@ -67,6 +67,48 @@ The old build's client had 5 cores on 12 hosts, and the new one's had 12.
 **What limits it.** In a profile of a copy, 46% of the time is the kernel's, mostly for clients' sockets, and the SQL is 9%. So for a point read, an edge that
 only forwards already does most of the work, and the old build on 12 hosts was well above one host's rate. Copies gain most where the SQL is dearer.
 With 10% writes the leader's core is the limit. It has all the writes, and its own edge's clients cannot be sent elsewhere.
+
+## Why the table is missed
+
+The method above had three faults. Nodes were started for two cores and then given one. The leader alone had more clients than each of twelve hosts.
+And each query drew its edge at random, so a closed loop's clients gathered at the slowest host. These runs of 706e99f9 mend all three. They include
+other work on the query's path, so they are no gain of any one change.
+
+| A second, on an idle machine | Runs | µs each | Hosts' cores in use |
+|---|---|---|---|
+| Reads at the leader alone | 49,578; 53,993; 53,435 | 21 to 23 | 96% |
+| Three databases, each read at its own leader, with no copy | 114,524; 113,910; 95,221 | 24 to 30 | 86 to 92% |
+| One database on 3 hosts | 104,131; 105,721; 102,800 | 25 to 26 | Leader 92%, copies 82% |
+| On 12 hosts | 216,125; 218,015; 214,323 | 43 to 44 | Three hosts 86%, the others 61 to 77% |
+| With 10% writes | 112,184; 135,743; 113,860 | 53 to 58 | Leader 93%, two hosts 68%, the others about 44% |
+| A neighbour's p99 in ms at 70% of the peak of reads; of the peak with writes | 21; 41; 30, and 22; 9.8; 16 | | |
+| 64 clients on 4 shared cores; PostgreSQL gave 101,313; 104,184; 101,487 | 43,596; 45,920; 46,324 | 39 to 42; 38 to 39 | |
+
+- **On three hosts, copies are within a tenth of hosts that share nothing.** Those reach only 2.1 times one leader here, so the target of 2.2 is beyond this machine.
+- **The machine's cores are not whole ones.** SHA-512 ran at 721 MB/s on one, and at 612, 531 and 507 on each of 16, 24 and 32, in one run. That explains about a third of the rise in a read's cost on twelve hosts.
+  The rest is not explained: no profile was taken there. The client used 7 cores for its 9 threads, so it is near its limit too.
+- **Copies idle while their question waits for the leader's turn.** In a profile on a busy machine, a full leader answered each copy about 500 times a second. Answering questions ahead of clients' sockets is the next thing to try.
+- **With writes the leader is the limit,** as before. On 4 shared cores, 80% of the queries enter at one edge, which has one loop; the CPU of a read equals PostgreSQL's.
+
+## A database that turns hot at once
+
+In the customer's load, a cold database becomes the hottest every 5 s. Its leader needed 500 answers and then a whole window to notice, about 230 ms at twice what it can serve.
+Four changes were made together, by reasoning:
+
+- A window ends early in a surge. `HotReadsTest` shows 10,000 reads a second spread within 100 ms.
+- Copies are made on busy edges' own nodes, and only as many others as the remaining reads fill. A copy with 400 reads a second asks a question for nearly each.
+- Plans are renewed every 4 s and not every second, since a thousand edges read the hottest database.
+- One read loads a new copy's schema, and a token's first query at an edge may go to a copy.
+
+**No gain was measured.** `bin/compare --small-hosts --cores 9 --home-edges 4 --shifts 0.5 --open 17000,40000` ran both builds in turn on an idle machine:
+
+| Reads' p50 and p99, in ms | Before | After |
+|---|---|---|
+| 17,000 a second | 4.7, 97; 25, 348; 3.8, 112 | 11, 138; 5.6, 152; 5.1, 135 |
+| 40,000 a second | 89, 1,061; 105, 1,225; 15, 382 | 26, 1,011; 20, 1,200; 22, 956 |
+
+That run could not show one: after 20 s of warm-up the compilers still had 20 to 31% of the CPU, and one of these hosts serves 17,000 a second alone.
+On a busy machine, with three hosts at 12,000 a second, the mean wait in the 50 ms after a shift was 2.0 ms, no higher than at other times.
 
 ## What it costs the others
 

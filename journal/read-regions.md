@@ -21,6 +21,18 @@ Only the chosen design was built. The others were set aside by reasoning, and ha
 | A region with one host | It does not serve | Its one clock could make a read stale. |
 | A region that is named and idle | Its outpost closes after five minutes | Keeping it. A million such databases would send six million notices a second to each region. |
 
+## Figures
+
+[The manual](../docs/reference/performance.md#read-regions) has the method and the main figures. These are the worse ones, from the same three runs on an idle machine:
+
+| A far read's p99, in ms | Runs |
+|---|---|
+| As a host of the reader's region dies, with 10% writes | 9.7; 207.5; 17.0. In the last two, some reads went to the leader, and why is not known. |
+| As the other region falls silent | 10.5; 11.9; 8.3 |
+
+With four writes a second to the same page, that page is nearly always hidden, and the median read took 207 ms. That is where waiting for the notice would gain.
+On a busy machine, one run of two had writes of up to 1 s. Its shared disk is the guess; the idle machine showed none.
+
 ## What it costs the others
 
 | Who | Cost |
