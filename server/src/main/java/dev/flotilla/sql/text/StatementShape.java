@@ -90,10 +90,12 @@ public record StatementShape(String text, long hash) {
       case '`' -> after("`", sql, at);
       case '[' -> after("]", sql, at);
       default -> {
-        while ((isInName(first) || "?:@".indexOf(first) >= 0) && isInName(charAt(sql, at))) {
+        boolean isNamedParameter = "$:@#".indexOf(first) >= 0;
+        while ((isInName(first) || isNamedParameter || first == '?') && isInName(charAt(sql, at))) {
           at++;
         }
-        yield at;
+        // As in Tcl, a parameter's name may end in brackets, where a quote opens no string.
+        yield isNamedParameter && charAt(sql, at) == '(' ? after(")", sql, at) : at;
       }
     };
   }
