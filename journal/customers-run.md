@@ -14,3 +14,77 @@ It proves the scripts, and asks whether a site's five cores are best used by fou
 
 The first full run left a further question, again for three sites a layout: the hottest database overloads its leader's loop, while half of its site's cores idle.
 Do more hosts on the same cores help, or longer turns of the loop? Loopback cannot say, since a packet or a wake-up costs several times less there.
+
+[Scale](../docs/operate/scale.md) has the second full run's figures, and the machines. Every figure here is from a single run on such machines.
+
+## The layout
+
+Three fleets of three sites ran side by side at commit 509e7acc, each with 450,000 databases. Each site's nodes shared five cores. Waits are in ms.
+
+| Hosts in a site | At 18,750 queries and 225 lifecycles a second: cores of 15 | p50; p99 | An empty request's p99 | Refused at twice that |
+|---|---|---|---|---|
+| 4, with no client loops | 9.2 | 9.3; 49 | 15 | none |
+| 2 | 6.9 | 3.9; 94 | 21 | 1.9% |
+| 1 | 5.5 | 3.3; 16 | 4.9 | 21% |
+
+Fewer hosts send fewer packets, since fewer queries hop from their edge to another host, and Raft's batches are larger. But each host has one main loop, and that is its limit.
+The first full run took two hosts a site. That was the wrong guess: three sites' hottest database has 1,600 queries a second, and the fleet's has 17,500.
+
+## The first full run
+
+It was of 509e7acc too. The fill took 320 s. No answer was wrong, and the checker's judges of safety passed its 164,724 operations.
+One machine was lost before we had its records, so the usage of the two accounts that all sites share could not be judged. Fetch each record as soon as it is whole.
+
+| Part | Result |
+|---|---|
+| Ten minutes, without one site whose generator was at fault | 0.037% failed, and the p99 was 786 ms. The generators' own lateness had a p99 of 651 ms. |
+| 30 s with lifecycles, once the generator was mended | 0.77% were refused. |
+| 20 to 30 s after every node was restarted | 88% were answered. |
+| Twice the load | 12% were refused. |
+
+### The generator had three faults
+
+- A thread's pool for an edge took its size from its first request's URL. If that was `/health`, the site's own edge passed for a foreign one and got 32 connections.
+  One site lost 3% of its queries to time-outs, while its edges saw no wait over 1.2 s.
+- Each database belonged to one thread, which fell seconds behind on the hottest. That also spared the servers: they refused more once it was mended.
+- The edges that stand in for a destroyed site got as few connections as any other. That site's users then waited for seconds in the generator.
+
+### BBR holds small messages up
+
+Even at the quietest site, whose empty requests had a p99 of 1 ms, reads had 22 ms beyond their round trips. `ss` showed links between regions with unsent bytes and a window of four packets.
+These kernels use BBR, which narrows the window so every 10 s in order to measure the round trip. A window counts packets, and each of our messages is one.
+
+We gave a third of the machines each algorithm, and sampled the hosts' links 40 times under the full load.
+
+| Algorithm | Machines | Samples of a link with unsent bytes |
+|---|---|---|
+| BBR | 14 | 246 |
+| CUBIC | 13 | 10 |
+| Reno | 12 | 5 |
+
+A node now replaces BBR with Reno, except for bulk copies (4c05220c). CUBIC would do as well, but where it is not the default only root may choose it. A note to operators would have left the default wrong.
+Reno is slower than BBR for a large answer over a lossy link; that cost was not measured, nor the gain in the p99 by itself.
+
+Twice, when 6,000 changes a second began at once, the farthest regions answered 503 in place of 404 for 4 s, since their replicas lagged. Once that failed the checker's `available-without-centre`.
+We suspect BBR's slow rise after a rest. In the second run the lifecycles began with no such answer, but the fill still had a few.
+
+### The hottest database's leader
+
+Nearly every refusal came from the site that had the top of the ranking, when that was one of the slower machines. A host's main loop was 55% busy without it, and its leader gets 1,750 writes a second more.
+The profile is flat, and the site's other cores idle.
+
+**Eight of nine refused queries were reads,** most of which a client loop could have answered. We had [chosen](admission.md) to refuse reads and writes alike, before hot reads existed.
+Now each loop refuses only what it would have to run (bcfabb33). In the trial below, 1.3 reads were refused for each write.
+
+**A turn of the loop was too short.** It started queries for 1 ms, or half as long as its other work, and then paid for a packet to each peer and for waking other threads. So a backlog made no larger batches.
+Three sites took 66,000 queries a second at Zipf 1.3, which makes one database about as hot as the customer's. A trial build let a backlog stretch the slice to 5 ms, in every other span of 10 s.
+
+| Hosts in a site | Refused per million, short slices | Long slices | p50; p99 in ms over the last minute |
+|---|---|---|---|
+| 2 | 47,632; 19,137; 5,169; 19,313 | 1,464; 613; 529; 2,415 | 30; 606 |
+| 3, with one client loop each | 7,273; 0; 0; 0 | 0; 0; 0; 0 | 27; 159 |
+| 4, likewise | 29,902; 0; 0; 0 | 13,290; 0; 0; 0 | 43; 289 |
+
+The rows had different machines, and each one's first spans had cold JVMs. That rule failed `QuerySchedulerTest`: a modest account beside a flood waited 5.9 ms, where 5 are allowed.
+So the slice now grows with the other work, to three times that and at most 5 ms (fe9de225). It stays short where turns are cheap. This form was not timed by itself.
+The second run took three hosts a site.
