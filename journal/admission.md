@@ -10,7 +10,7 @@ The rule is in [Architecture](../docs/internals/architecture.md#overload).
 
 | Choice | Why | Set aside |
 |---|---|---|
-| The loop publishes the length of line at which an account is refused, and the client's loop reads it | Nothing crosses only to be refused, and reads and writes fare alike. It costs goodput: some of the refused reads would have been answered. | Counting queries under way, as f6cb6e1 did: distant and slow queries then look like a crowd. |
+| The loop publishes the length of line at which an account is refused, and the client's loop reads it | Nothing crosses only to be refused, and reads and writes fare alike. It costs goodput: some of the refused reads would have been answered. [They now are.](customers-run.md#the-hottest-databases-leader) | Counting queries under way, as f6cb6e1 did: distant and slow queries then look like a crowd. |
 | A refusal is written from bytes that are ready | In a profile, 3% of the queries were refused, and their way through `Exchange` took 2% of the threads' time. So one cost most of an answer. | The ration of refusals, which is gone. |
 | Patience is a token bucket of queries that join a crowd | A warm loop starts thousands of queries a second, so a slower stream is no overload. It needs no sum of waiting times. | 4,000 at once in place of 8,000. A flood would be refused sooner, but by our estimate so would the burst after a failover. |
 | The patience is whole again after 0.5 s with no crowd | Without that, the model's pauses of 200 ms every 2 s used it up. | |
