@@ -88,3 +88,41 @@ Three sites took 66,000 queries a second at Zipf 1.3, which makes one database a
 The rows had different machines, and each one's first spans had cold JVMs. That rule failed `QuerySchedulerTest`: a modest account beside a flood waited 5.9 ms, where 5 are allowed.
 So the slice now grows with the other work, to three times that and at most 5 ms (fe9de225). It stays short where turns are cheap. This form was not timed by itself.
 The second run took three hosts a site.
+
+## The second full run
+
+It differs from the first in its machines, its layout, the generator and other people's work on speed. So the gains cannot be shared out among the changes above.
+
+| | First | Second |
+|---|---|---|
+| Failed beside lifecycles, with a sound generator | 0.77% in 30 s | 0.008% in 180 s |
+| Answered 20 to 30 s after the restart | 88% | 95% |
+| Answered at twice the load | 88% | 96% |
+
+Its faults were played twice. The first time, the generators were given a start that had passed, and nobody noticed for eight minutes. That left the JVMs cold for the second time.
+The higher rates then had to follow the restart closely, so they are probably worse than a warm fleet's.
+
+What is left, none of it tried:
+
+- **The 503s when changes begin at once came back** at the centre's return, with Reno. So BBR was not their whole cause. They were 200 ms or more from the centre, and TCP's slow start is the next suspect.
+  A round gives up after 1 s if the replica has not caught up.
+- **Two reads by name took 11 and 16 s** at distant edges, while the JVMs were cold and those names were being reused. We did not find out why.
+- **A database that turns hot can pass its 1,024 waiting requests,** which are 60 ms of the hottest one's queries.
+- **A hot database's leader keeps its other shards.** The placer needs 10 s to act, and the top of the ranking moves every 5.
+- **The placer's moves toward users** made the remote share fall during the ten minutes. That is real behaviour, but it is part of why the last minutes were the best.
+- **A host gets 1,100 messages a second to confirm others' reads,** and 650 with log entries. Fewer packets would help every wait.
+
+## Soaks beside it
+
+They ran on four cores of a busy machine, each on the build of its hour.
+
+| Seed | Layout, delay and loss | Operations; faults | Result |
+|---|---|---|---|
+| 140801 | Three sites | 318,462; 48 | Passed |
+| 144902 | Two regions, 2 and 100 ms, 1% | 202,668; 38 | Passed |
+| 151603 | Three sites, 30 ms, 2% | 263,402; 44 | **Failed** |
+| 153604 | Two regions | 204,315; 28 | Passed |
+
+In the third, no judge of safety objected. Two changes of a quota were refused without the centre, which a new judge had wrongly counted. Three management calls got 504 with nothing broken,
+20 s after a power cut and 10 s after a node was added. For those 5 s, calls of every kind at every edge took about a second, so the cores were probably full of compilers. That is not shown, and the seed was not run again.
+The queue at its hottest lock was 23 s long then.
