@@ -283,7 +283,7 @@ A review by a non-author read the changes to tests, rigs and workloads after the
 After that review, `regions.test.ts` came to expect no round trip of confirmation for a read from a follower's edge. Both of its bounds moved with that.
 The set-up of `hostile.alone.ts` came to repeat its first create, which once met the sequencer's old view of a restarted host under a clean status. The next review judges both.
 
-## Tests changed after 9ee6d115, up to 706e99f9
+## Tests changed after 9ee6d115, up to dde31ac1
 
 A review by a non-author read every change to an existing test, rig, invariant, planted bug, judge, bench check or guarantee. It ran only what is marked *run*, on a busy machine. The cases that it added have had no second review.
 
@@ -325,3 +325,6 @@ A review by a non-author read every change to an existing test, rig, invariant, 
 | After an override that loses entries, or a restore from the backup, a read region may show the lost history for 2.5 s | **Narrower** in the same way. Only the page on the internals says so. |
 | An account of many databases can hold four fifths of a pool of bytes, and not two thirds | **Narrower** for other accounts, and the price of protecting an account's databases from each other. An edge still has room for another's largest request and answer (*run*). |
 | In its first minute, a node that is behind with many accounts' queries refuses creates with 429 | It is overload, which always got 429. But it can outlast the 10 s for which `available` excuses a restart, and that judge did not change. |
+
+Of the testers' 120 scripts that hold on 702dbc66, 97 were run once each on 28ad6833. None broke, 96 held, and `disk-known-override-delete` cannot run, as an earlier review says.
+Time ran out before the other 23, which include all ten on routing and the three that upgrade a fleet.
