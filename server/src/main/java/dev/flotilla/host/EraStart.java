@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A data shard's leader after an override or a restore. The entries that were lost may have held
@@ -40,6 +41,7 @@ final class EraStart {
   private final Set<String> asked = new HashSet<>();
 
   private boolean catchingUp;
+  private CompletableFuture<Void> leasesEnded = CompletableFuture.completedFuture(null);
 
   EraStart(NodeContext context, Shard shard, long caughtUpEra, Runnable onCaughtUp) {
     this.caughtUpEra = caughtUpEra;
@@ -48,15 +50,21 @@ final class EraStart {
     this.onCaughtUp = onCaughtUp;
   }
 
-  /** It logs deletes and changes with no word to the outposts, so their leases must have ended. */
+  /**
+   * It logs deletes and changes with no word to the outposts, so their leases must have ended. The
+   * entries that were lost may have named some.
+   */
   void start(boolean hasOutposts) {
     if (hasOutposts) {
-      Futures.on(
-          context.loop(),
-          LeaseWait.outwait(context, shard.replica()::members, () -> !ended),
-          _ -> ask());
-    } else {
-      ask();
+      outwaitLeases();
+    }
+    // The sequencer is asked meanwhile, or it would give this era up and begin another.
+    ask();
+  }
+
+  private void outwaitLeases() {
+    if (leasesEnded.isDone()) {
+      leasesEnded = LeaseWait.outwait(context, shard.replica()::members, () -> !ended);
     }
   }
 
@@ -108,13 +116,18 @@ final class EraStart {
             return catchUp.commands();
           }
         }),
-        this::log);
+        commands -> {
+          if (catchUp.hasMetReadRegions()) {
+            outwaitLeases();
+          }
+          log(commands);
+        });
   }
 
   private void log(List<Command> commands) {
     DataCommand era = DataCommand.newBuilder().setEra(shard.replica().era()).build();
     commands.add(Command.newBuilder().setOwn(era.toByteString()).build());
-    logFrom(commands, 0);
+    leasesEnded.thenRun(() -> context.loop().runOrHalt(() -> logFrom(commands, 0)));
   }
 
   private void logFrom(List<Command> commands, int first) {

@@ -355,9 +355,6 @@ public final class DatabaseCommands {
     LimitChanges.apply(change.getLimits(), configuration.getLimits())
         .ifPresentOrElse(configuration::setLimits, configuration::clearLimits);
     if (change.hasReadRegions()) {
-      configuration.clearReadRegions();
-    }
-    if (!change.getReadRegions().equals(ReadRegions.getDefaultInstance())) {
       configuration.setReadRegions(change.getReadRegions());
     }
     Database.Builder after = before.toBuilder();

@@ -215,6 +215,21 @@ class ReadRegionsTest extends ReadRig {
   }
 
   @Test
+  void anOverrideEndsThoughItWaitsForTheLeases() {
+    serveEverywhere();
+    OneShard.restartEmpty(home);
+    OneShard.restartEmpty(world.machine("site-2-a"));
+    world.runFor(Duration.ofSeconds(10));
+
+    int shard = database.getRoute().getShard();
+    world.await(fleet.edge(home).management().fleet().override(shard, deadline()));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(ask(home, INSERT).ok()).isTrue();
+    assertThat(fromCopy(far, COUNT)).isEqualTo(2);
+  }
+
+  @Test
   void autoFollowsTheReadsUnlessWritesOutnumberThem() {
     configure(ReadRegions.newBuilder().setChoice(ReadRegions.Choice.AUTO));
     assertThat(copies()).isEmpty();
