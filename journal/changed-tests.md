@@ -322,7 +322,7 @@ A review by a non-author read every change to an existing test, rig, invariant, 
 | Where the manual now promises less | Verdict |
 |---|---|
 | Two bad monotonic clocks can make a read stale in a read region that is cut off | **Narrower** than "reads are still never stale", but only for a database that has been given read regions. |
-| After an override that loses entries, or a restore from the backup, a read region may show the lost history for 2.5 s | **Narrower** in the same way. Only the page on the internals says so. |
+| After an override that loses entries, or a restore from the backup, a read region may show the lost history for 2.5 s | It was narrower in the same way. Since 6fa26fd8 the shard waits out the leases first. |
 | An account of many databases can hold four fifths of a pool of bytes, and not two thirds | **Narrower** for other accounts, and the price of protecting an account's databases from each other. An edge still has room for another's largest request and answer (*run*). |
 | In its first minute, a node that is behind with many accounts' queries refuses creates with 429 | It is overload, which always got 429. But it can outlast the 10 s for which `available` excuses a restart, and that judge did not change. |
 
