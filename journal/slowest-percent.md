@@ -107,7 +107,7 @@ Every database is asleep, no connection is open, and the code is the first compi
 
 ## Every run beside 702dbc66
 
-These are the runs of the [manual](../docs/reference/performance.md#three-small-hosts), at 067f68e9. A cell has the CPU a query in µs, and the p99 in ms of a read, a write and a create to its first answer.
+In these runs, 702dbc66 and 067f68e9 ran at the same time. A cell has the CPU a query in µs, and the p99 in ms of a read, a write and a create to its first answer.
 Four more clusters shared the first run's disk for two minutes, and its time ran out before the last steps and the check of its writes.
 
 | Seconds of load | Run | 702dbc66 | 067f68e9 |
@@ -139,3 +139,50 @@ Four systems ran at the same time on a quiet machine, each on 4 cores with 4 mor
 | PostgreSQL | 115, 96, 112 | 117, 127, 116 |
 
 So this release's work gained nothing on that load. Full inlining was cheaper in five of six pairs, by 2 to 24%. The limits stay, because they halve the compiler's work on a host of one core, but that trade has not been settled at a peak.
+
+## Taking turns with 702dbc66
+
+These are the runs of the [manual](../docs/reference/performance.md#three-small-hosts). On a quiet machine, 702dbc66 and 16830575 alternated three times, both under the generator of 16830575.
+A turn ran these three commands at once, on 6, 8 and 8 cores, and stopped them after 291 s. The rate before `crash` was 3,500 for 702dbc66.
+
+```sh
+bin/load usual 2000:15 5000:45 5000:60 5000:55 lifecycles:12 8000:2 crash:40 --dir /tmp/a --port 20000 --servers CHECKOUT
+bin/load usual 2000:5 5000:30 peak 70%:25 --dir /tmp/b --port 20100 --servers CHECKOUT
+bin/load wide 2000:5 4000:10 peak:30 --dir /tmp/c --port 20200 --servers CHECKOUT
+```
+
+**The turns were too short.** We had allowed about 35 s for the usual fill. It took 48 to 62 s, and the wide one took 184 to 255 s. So no `crash` finished, and no search for the wide load's peak.
+The final check of writes and usage ran only for the second command, in run 2 of 702dbc66 and runs 1 and 2 of 16830575, and counted no wrong answer. In every step of the next table, each query had a right answer within a second.
+
+A cell has the CPU a query in µs, and the p99 in ms of a read, a write and a create to its first answer.
+
+| Seconds of load | Run | 702dbc66 | 16830575 |
+|---|---|---|---|
+| 5 to 35, in the second command | 1 | 600; 165; 170; 652 | 509; 16; 20; 61 |
+| | 2 | 595; 52; 56; 194 | 514; 21; 26; 83 |
+| | 3 | 597; 98; 100; 261 | 542; 34; 40; 133 |
+| 15 to 60 | 1 | 595; 77; 83; 268 | 478; 20; 23; 70 |
+| | 2 | 591; 179; 195; 474 | 448; 10; 14; 52 |
+| | 3 | 589; 136; 157; 332 | 470; 15; 19; 65 |
+| 60 to 120 | 1 | 583; 97; 102; 400 | 400; 7.0; 9.6; 39 |
+| | 2 | 550; 173; 176; 420 | 418; 7.1; 10.2; 37 |
+| | 3 | 537; 113; 122; 373 | 387; 6.1; 8.8; 32 |
+| 120 to 175 | 1 | 561; 66; 73; 239 | 399; 7.5; 10.5; 38 |
+| | 2 | 519; 145; 154; 404 | 391; 6.7; 10.5; 46 |
+| | 3 | 519; 152; 164; 404 | 402; 6.6; 9.9; 39 |
+| At 70% of the run's peak | 1 | Out of time | 267; 30; 35; 152 |
+| | 2 | 469; 144; 159; 416 | 258; 31; 36; 147 |
+| | 3 | Out of time | Out of time |
+
+| In runs 1, 2 and 3 | 702dbc66 | 16830575 |
+|---|---|---|
+| A lifecycle's CPU in ms | 10.2; 10.3; 10.2 | 11.2; 7.3; 9.0 |
+| The usual load's peak | 6,382; 8,248; out of time after failing at 7,567 | 14,832; 16,200; 14,802 |
+| CPU µs a query at that peak | 451; 356 | 200; 184; 199 |
+| A read's p99 there, in ms | 132; 355 | 120; 218; 79 |
+| Seconds to fill the wide load | 255; 200; 205 | 219; 199; 184 |
+| Its highest rate that was held for 6 s, which is not a peak | not tried; none; 5,148 | 12,987; 10,976; 11,939 |
+| Its lowest rate that failed | not tried; 4,000; 4,723 | 10,976; 10,976; 10,953 |
+
+The usual peak is 2.3 and 1.96 times that of 702dbc66. In run 3 the search would have tried 6,942 next, so it could not have given under 2.1.
+We do not know why a lifecycle's cost varies so much at 16830575. Its step lasts only 12 s, and the other two clusters were busy meanwhile.
