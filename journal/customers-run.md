@@ -124,5 +124,10 @@ They ran on four cores of a busy machine, each on the build of its hour.
 | 153604 | Two regions | 204,315; 28 | Passed |
 
 In the third, no judge of safety objected. Two changes of a quota were refused without the centre, which a new judge had wrongly counted. Three management calls got 504 with nothing broken,
-20 s after a power cut and 10 s after a node was added. For those 5 s, calls of every kind at every edge took about a second, so the cores were probably full of compilers. That is not shown, and the seed was not run again.
+20 s after a power cut and 10 s after a node was added. For those 5 s, calls of every kind at every edge took about a second, so the cores were probably full of compilers. That is not shown.
 The queue at its hottest lock was 23 s long then.
+
+To find the cause, that seed ran once more at fb7e95bd, on eight cores of its own. **It failed again,** with one rotation that got 504 after 0.7 s, among 283,494 operations.
+The lossy link to the shard's leader had fallen silent, and the edge asked that leader only once, although most of its time was left. It now asks a second time, which `LossyRotationTest` holds.
+The soak has not been run with that fix, and the first run's three calls may have had another cause.
+The independent test's two-region seed 7302 also ran once on cores of its own, and passed with 155,794 operations. That does not explain its delete of 3,054 ms.

@@ -66,3 +66,6 @@ even if a follower was already there.
 In two of 13,000 seeds the placer had not come to rest after three minutes. A replay showed moves that stood still for 40 to 70 s.
 Each waited for the scrub that must compare a shard's copies before its last independent one is dropped, and every node had five routine scrubs in its queue before that one.
 The leader now says that a scrub is awaited, and each voter hashes that shard first, at the same pace. With only that change, both seeds pass at the commits where they failed: 7213 at b15ce812, and 9247 at b1c5a238.
+
+Seed 23659 at cbfffae0 fails the same check for another reason. The heir of an override lost its disk 0.4 s after it was appointed.
+The shard then rightly waits for the operator to accept the further loss, and the simulated operator never repeats the order. That is not mended.

@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.auth.Tokens;
@@ -34,6 +35,7 @@ import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.shard.ObjectInfo;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** An account's databases. */
 public final class Databases {
@@ -198,8 +200,18 @@ public final class Databases {
   /** The change has been made, so no failure here may pass for a refusal of it. */
   private CompletableFuture<Database> enforce(Database changed, Deadline deadline) {
     Route route = changed.getRoute();
-    return reads
-        .fromShardOnce(route.getShard(), ShardCalls.ENFORCE, route, deadline.untilLastReply())
+    Supplier<CompletableFuture<Empty>> ask =
+        () ->
+            reads
+                .shards()
+                .call(route.getShard(), ShardCalls.ENFORCE, route, deadline.untilLastReply());
+    return ask.get()
+        // The call changes nothing, and a lossy link can stall for a part of the time that is left.
+        .exceptionallyCompose(thrown ->
+            Failure.of(thrown).code() == Code.OUTCOME_UNKNOWN
+                    && deadline.untilLastReply().isPositive()
+                ? ask.get()
+                : CompletableFuture.failedFuture(thrown))
         .handle((_, thrown) -> {
           if (thrown != null) {
             throw Code.OUTCOME_UNKNOWN.because(
