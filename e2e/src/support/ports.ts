@@ -5,7 +5,8 @@ import { eventually } from "./wait.js";
 // Below the range from which the kernel picks the ports of outgoing connections.
 const FIRST = 18_200;
 const BLOCKS = 32;
-const BLOCK_SIZE = 25;
+// The largest cluster has nine sites, which take 31 ports.
+const BLOCK_SIZE = 35;
 
 export interface Ports {
   first: number;
