@@ -19,7 +19,16 @@ We read the client's source, and reasoned through these. Only the last was built
 | A chain for each replica, in the shard's state | Chosen. `info` gives a random generation, which names the replica. A sync that brings something costs one small log entry. |
 
 Its weakness is copied files: two copies share a name. A place keeps its first meaning while it is remembered, and a step from an unknown place skips 256 frames, so copies that run side by side stay right.
-A copy that has been forgotten can still come back to a count that the other has just been given. The protocol has no more bits to tell them apart, so the manual says not to copy the files.
+A copy that has been forgotten can still come back to a count that the other has just been given. [A script](../e2e/known/copied-replica-files.mjs) shows that with the real client, after a name is used again.
+We had taken it for a rare coincidence, but above 1,000 pages every whole download ends at the start of a generation, so two copies meet there easily.
+It is a [limit](../docs/reference/guarantees.md#limits-of-the-promises). These remedies were only reasoned about:
+
+| Remedy | Why not |
+|---|---|
+| Refuse a replica at an unknown place | Every app whose files were never copied would have to delete them after a reused name or a restore from a backup. |
+| Remember how far each replica has ever come, and give new meanings only to places beyond that | The mark is lost with the database, with a restored shard, and in a full slot. It would help only where three or more copies have pushed each other's steps out. |
+| Pad each step until its count is a checksum of the content | Each bit of the checksum doubles the padding, at 4 KiB a frame. |
+| Tie a place to the token | Copies share their token, and a new token would cost a whole download. |
 
 ## Traps
 
