@@ -300,6 +300,9 @@ public final class Host {
     network.serve(
         ShardCalls.HOLDINGS, (_, query) -> leader(query.getShard()).billing.holdings(query));
     network.serve(
+        ShardCalls.FORGET_ACCOUNT,
+        (_, gone) -> leader(gone.getShard()).billing.forget(gone.getAccount()));
+    network.serve(
         ShardCalls.SLOWEST,
         (_, query) -> completedFuture(leader(query.getShard()).slowStatements.list(query)));
     network.serve(
@@ -435,7 +438,7 @@ public final class Host {
         data.leadership().tick();
         outcomes.tick(data.leadership());
       } else if (shard instanceof LedgerShard ledger && phase == 0) {
-        ledger.auditSizes(services.shards());
+        ledger.tick(services.shards());
         jobs.resume(ledger);
       }
     }

@@ -4,6 +4,7 @@ import static dev.flotilla.storage.Space.STATE;
 
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
@@ -53,6 +54,14 @@ public record JobChanges(StoredJobs jobs) {
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
     store(after, batch);
+  }
+
+  /** Drops every job of a deleted account, even those that are under way. */
+  public void forget(long account, Batch batch) {
+    for (char kind :
+        List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT, StoredJobs.TARGET)) {
+      Records.deleteAll(jobs.store(), STATE, jobs.prefix(kind).int64(account).bytes(), batch);
+    }
   }
 
   private void applyToDraft(JobRecord draft, JobCommand command, Batch batch) {

@@ -26,6 +26,7 @@ import dev.flotilla.wire.usage.Holdings;
 import dev.flotilla.wire.usage.HoldingsQuery;
 import dev.flotilla.wire.usage.InsightList;
 import dev.flotilla.wire.usage.InsightQuery;
+import dev.flotilla.wire.usage.Leftover;
 import dev.flotilla.wire.usage.SlowList;
 import dev.flotilla.wire.usage.SlowQuery;
 
@@ -98,6 +99,10 @@ public final class ShardCalls {
   /** {@code UNAVAILABLE} while a database of the account is passing to or from the shard. */
   public static final Method<HoldingsQuery, Holdings> HOLDINGS =
       new Method<>(685, "shard.holdings", Lane.BULK, HoldingsQuery.parser(), Holdings.parser());
+
+  /** Removes all usage of a deleted account from a data shard. It can be repeated. */
+  public static final Method<Leftover, Empty> FORGET_ACCOUNT =
+      new Method<>(313, "shard.forget_account", Lane.BULK, Leftover.parser(), Empty.parser());
 
   /** Any host answers it, with what it has run itself. */
   public static final Method<InsightQuery, InsightList> INSIGHTS =

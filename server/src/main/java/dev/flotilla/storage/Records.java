@@ -15,6 +15,15 @@ public final class Records {
     return value == null ? null : parse(parser, value);
   }
 
+  /** A deleted range slows reads, so a prefix that has no records gets none. */
+  public static void deleteAll(View view, Space space, byte[] prefix, Batch batch) {
+    try (View.Scan scan = view.scanPrefix(space, prefix)) {
+      if (scan.next()) {
+        batch.deleteRange(space, prefix, Key.after(prefix));
+      }
+    }
+  }
+
   public static <T> T parse(Parser<T> parser, byte[] bytes) {
     try {
       return parser.parseFrom(bytes);

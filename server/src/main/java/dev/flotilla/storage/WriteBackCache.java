@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,10 @@ public final class WriteBackCache<K, V extends WriteBackCache.Value> {
     if (removed != null) {
       removed.changed = false;
     }
+  }
+
+  public void removeIf(Predicate<K> unwanted) {
+    values.keySet().stream().filter(unwanted).toList().forEach(this::remove);
   }
 
   /** Call it before any other value is fetched, or this one may have left. */

@@ -8,6 +8,7 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.storage.WriteBackCache;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,12 @@ final class CachedRecords<K, T extends MessageLite> {
   void delete(K id, Batch batch) {
     cache.remove(id);
     batch.delete(Space.STATE, keys.apply(id));
+  }
+
+  /** {@code hasPrefix} must pick the very records whose keys have the prefix. */
+  void deleteAll(byte[] prefix, Predicate<K> hasPrefix, Batch batch) {
+    cache.removeIf(hasPrefix);
+    Records.deleteAll(store, Space.STATE, prefix, batch);
   }
 
   /** See {@link WriteBackCache#store}. */

@@ -117,6 +117,11 @@ public final class Hours {
     return hour >= wholeFrom(hour * HOUR_MILLIS);
   }
 
+  void forget(long account, Batch batch) {
+    changes.deleteAll(
+        Shard.key(shard, HOUR).int64(account).bytes(), it -> it.account == account, batch);
+  }
+
   /** See {@link CachedRecords#store}. */
   boolean store(int limit, Batch batch) {
     return changes.store(limit, batch);

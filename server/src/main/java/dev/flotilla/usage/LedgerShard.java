@@ -25,6 +25,7 @@ import dev.flotilla.wire.audit.AuditBlock;
 import dev.flotilla.wire.audit.AuditPage;
 import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.search.Fullest;
@@ -90,6 +91,7 @@ public final class LedgerShard extends Shard {
   private final AccountLimits limits;
   private final DemandBook demands;
   private final SizeAudit audit;
+  private final DeletedAccounts deletedAccounts;
   private final AuditBlocks auditBlocks;
   private final JobChanges jobChanges;
   private final AgreedClock clock;
@@ -116,6 +118,11 @@ public final class LedgerShard extends Shard {
     this.demands = new DemandBook(context.loop());
     this.auditBlocks = new AuditBlocks(context.store(), replica.shard());
     this.jobChanges = new JobChanges(new StoredJobs(context.store(), replica.shard()));
+    this.deletedAccounts =
+        new DeletedAccounts(
+            context.store(),
+            replica.shard(),
+            done -> proposeUnhurried(Report.newBuilder().addAllForgotten(done).build()));
     this.audit =
         new SizeAudit(
             context.store(),
@@ -134,9 +141,10 @@ public final class LedgerShard extends Shard {
   }
 
   /** Call it about once a second. */
-  public void auditSizes(ShardClient shards) {
+  public void tick(ShardClient shards) {
     if (replica.isLeading()) {
       audit.run(shards);
+      deletedAccounts.step(shards);
     }
   }
 
@@ -334,7 +342,9 @@ public final class LedgerShard extends Shard {
     if (entry.hasAccount() || entry.hasGroupCreated()) {
       batch.put(Space.STATE, entryKey(entry.getSequence()), entry.toByteArray());
     }
-    if (entry.hasAccount()) {
+    if (entry.getAccount().getState() == AccountState.DELETED) {
+      forget(index, entry.getAccount().getId(), batch);
+    } else if (entry.hasAccount()) {
       Account account = entry.getAccount();
       Balance.Builder balance = balance(account.getId()).toBuilder().clearStorageLimitBytes();
       if (account.hasStorageLimitBytes()) {
@@ -345,11 +355,24 @@ public final class LedgerShard extends Shard {
     }
   }
 
+  private void forget(long index, long account, Batch batch) {
+    for (int source : sourcesOf(account)) {
+      totals.delete(new Source(source, account), batch);
+      deletedAccounts.note(index, account, source, batch);
+    }
+    hours.forget(account, batch);
+    audit.forget(account, batch);
+    jobChanges.forget(account, batch);
+    settle(index, account, Balance.newBuilder().setDeleted(true).build(), batch);
+  }
+
   @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
     Report report = Records.parse(Report.parser(), command);
     if (report.hasJob()) {
-      jobChanges.apply(report.getJob(), batch);
+      if (!balance(report.getJob().getRef().getAccount()).getDeleted()) {
+        jobChanges.apply(report.getJob(), batch);
+      }
       return;
     }
     if (report.hasAuditBlock()) {
@@ -365,6 +388,7 @@ public final class LedgerShard extends Shard {
     if (report.getAnew()) {
       hours.startAnew(batch);
     }
+    report.getForgottenList().forEach(leftover -> deletedAccounts.clear(leftover, batch));
     long timeMillis = report.getTimeMillis();
     if (timeMillis != 0) {
       hours.open(timeMillis, batch);
@@ -372,7 +396,9 @@ public final class LedgerShard extends Shard {
     Map<Long, Balance.Builder> changed = new LinkedHashMap<>();
     for (Total total : report.getTotalsList()) {
       Total counted = counted(total);
-      if (Source.isLater(total, counted)) {
+      if (counted.getVersion() == 0 && balance(total.getAccount()).getDeleted()) {
+        deletedAccounts.note(index, total.getAccount(), total.getShard(), batch);
+      } else if (Source.isLater(total, counted)) {
         totals.put(Source.of(total), total, batch);
         Balance.Builder balance =
             changed.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());

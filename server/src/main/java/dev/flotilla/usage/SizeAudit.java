@@ -70,6 +70,11 @@ final class SizeAudit {
     return true;
   }
 
+  /** Part of applying an account's deletion. A correction that is on its way becomes void. */
+  void forget(long account, Batch batch) {
+    batch.delete(Space.STATE, key(account));
+  }
+
   /** Makes a pass over the accounts in doubt, unless one is under way. For the leader. */
   void run(ShardClient shards) {
     if (!running) {

@@ -153,6 +153,15 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     store.write(batch);
   }
 
+  /** The tag of each stored record, in order. */
+  String storedTags() {
+    checkpoint();
+    StringBuilder tags = new StringBuilder();
+    forEachRecord(
+        world.context("ledger").store(), (key, _) -> tags.append((char) key[Integer.BYTES]));
+    return tags.toString();
+  }
+
   Usage usage(long account) {
     return world.await(ledger.usage(account));
   }

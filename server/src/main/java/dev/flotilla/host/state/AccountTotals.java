@@ -127,6 +127,11 @@ public final class AccountTotals {
     return total == null ? Usages.NONE : total.toTotal().getUsage();
   }
 
+  void forget(long account, Batch batch) {
+    cache.remove(account);
+    batch.delete(STATE, key(account));
+  }
+
   /** It may give an account twice. The later version counts. */
   public void forEach(Consumer<Total> action) {
     try (View.Scan scan = store.scanPrefix(STATE, Shard.key(shard, 't').bytes())) {

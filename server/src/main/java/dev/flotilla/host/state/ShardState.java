@@ -290,6 +290,10 @@ public final class ShardState {
       }
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
       case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
+      case FORGET_ACCOUNT -> {
+        stays.forget(command.getForgetAccount(), batch);
+        totals.forget(command.getForgetAccount(), batch);
+      }
       case FOLD -> stays.fold(command.getFold(), batch);
       case FORMAT -> sums.advanceFormat(command.getFormat());
       case HOUR -> sums.advanceHour(command.getHour());

@@ -20,6 +20,7 @@ import dev.flotilla.wire.host.Stay;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.DatabaseUsage;
+import java.util.List;
 
 /**
  * What each database has used during its stay in a data shard, hour by hour. The first change in an
@@ -161,6 +162,12 @@ public final class Stays {
       byte[] key = lostKey(shard, account, summary.getHour());
       Usage sofar = requireNonNullElse(Records.get(store, STATE, key, Usage.parser()), Usages.NONE);
       batch.put(STATE, key, Usages.sum(sofar, lost).toByteArray());
+    }
+  }
+
+  void forget(long account, Batch batch) {
+    for (char tag : List.of(MARK, ENDED, LOST, FoldedUsage.TAG)) {
+      Records.deleteAll(store, STATE, Shard.key(shard, tag).int64(account).bytes(), batch);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.flotilla.host.usage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.leader.ShardLeader;
@@ -196,6 +197,12 @@ public final class Billing {
     return turns.run(
         account,
         () -> runLatest(() -> new HoldingsScan(account, context.store(), leader.state())::run));
+  }
+
+  public CompletableFuture<Empty> forget(long account) {
+    return leader
+        .proposeUnhurried(DataCommand.newBuilder().setForgetAccount(account))
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<Breakdown> scan(BreakdownQuery query) {

@@ -20,6 +20,7 @@ import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.BreakdownQuery.Order;
 import dev.flotilla.wire.usage.DatabaseUsage;
+import dev.flotilla.wire.usage.Leftover;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -283,6 +284,24 @@ class BillingTest extends OneDatabase {
     assertThat(ask(ofOther).getFirstList()).hasSize(1);
     churn(KEPT / 2);
     assertThat(rig.keys("b", SHARD, 'u')).isZero();
+  }
+
+  @Test
+  void aShardForgetsADeletedAccountAndNoOther() {
+    rig.delete(rig.createFor(2));
+    passHours(1);
+    rig.run(database, INSERT);
+    churn(2 * KEPT);
+    rig.delete(database);
+
+    Leftover account = Leftover.newBuilder().setShard(SHARD).setAccount(1).build();
+    world.await(rig.call(SHARD, ShardCalls.FORGET_ACCOUNT, account));
+    world.runFor(Duration.ofMinutes(1));
+
+    for (String host : HOSTS) {
+      assertThat(Stream.of('u', 'g', 'f', 't').map(tag -> rig.keys(host, SHARD, tag)))
+          .containsExactly(0, 0, 1, 1);
+    }
   }
 
   private void churn(int databases) {
