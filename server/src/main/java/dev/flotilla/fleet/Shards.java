@@ -35,6 +35,13 @@ public final class Shards {
     return shard.hasHealedFrom() ? shard.getHealedFrom() : ledEra(shard);
   }
 
+  /** The same, or that of an override or a restore that is still under way. */
+  public static int lastLossEra(Placement shard) {
+    return shard.hasPending() && !shard.getPending().getHeals()
+        ? shard.getEra()
+        : wholeSinceEra(shard);
+  }
+
   /** The members, and then those that are joining, which may have the best copy or the only one. */
   public static List<String> holders(Placement shard) {
     return Stream.concat(shard.getMembersList().stream(), shard.getWantedMembersList().stream())

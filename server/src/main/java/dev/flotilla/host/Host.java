@@ -16,6 +16,7 @@ import dev.flotilla.host.job.JobDesk;
 import dev.flotilla.host.job.JobRunner;
 import dev.flotilla.host.job.OutcomeKeeper;
 import dev.flotilla.host.job.Reducer;
+import dev.flotilla.host.job.TargetLookup;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.read.HotDatabases;
@@ -232,6 +233,9 @@ public final class Host {
     HostPolls.serve(context, this::summary, replicas::sightings);
     jobs.serve(network);
     network.serve(JobCalls.KEPT, (_, query) -> outcomes.read(leader(query.getShard()), query));
+    network.serve(
+        JobCalls.MARKS,
+        (_, query) -> TargetLookup.marks(leader(query.getShard(), query.getEra()), query));
     readers.serve(network);
     LeaseWait.serve(context);
     network.serve(

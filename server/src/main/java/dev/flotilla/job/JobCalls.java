@@ -8,12 +8,13 @@ import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.KeptQuery;
+import dev.flotilla.wire.job.MarksQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.RunJob;
 
-/** The calls about jobs. The leader of the account's ledger shard serves all but the last two. */
+/** The calls about jobs. The leader of the account's ledger shard serves all but the last three. */
 public final class JobCalls {
   public static final Method<NewJob, JobRecord> CREATE =
       new Method<>(800, "job.create", Lane.REQUEST, NewJob.parser(), JobRecord.parser());
@@ -48,6 +49,13 @@ public final class JobCalls {
   /** To a data shard, for the outcomes that some stubs stand for. See {@link PinnedOutcomes}. */
   public static final Method<KeptQuery, JobTargets> KEPT =
       new Method<>(808, "job.kept", Lane.BULK, KeptQuery.parser(), JobTargets.parser());
+
+  /**
+   * To a data shard, with targets that are done. One that never had the job comes back {@code
+   * FAILED}, and one that must be asked for again {@code STARTED}.
+   */
+  public static final Method<MarksQuery, JobTargets> MARKS =
+      new Method<>(809, "job.marks", Lane.BULK, MarksQuery.parser(), JobTargets.parser());
 
   private JobCalls() {}
 }

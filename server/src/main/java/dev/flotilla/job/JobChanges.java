@@ -10,6 +10,8 @@ import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.Marked;
 import dev.flotilla.wire.job.TargetState;
 import java.util.List;
 
@@ -37,7 +39,12 @@ public record JobChanges(StoredJobs jobs) {
     JobRecord.Builder after = job.toBuilder();
     switch (command.getKindCase()) {
       case START -> command.getStart().getTargetsList().forEach(it -> start(after, it, batch));
-      case SETTLE -> command.getSettle().getTargetsList().forEach(it -> settle(after, it, batch));
+      case SETTLE -> {
+        JobTargets outcomes = command.getSettle();
+        outcomes.getTargetsList().forEach(it -> settle(after, it, outcomes.getEra(), batch));
+      }
+      case LOSE -> command.getLose().getTargetsList().forEach(it -> lose(after, it, batch));
+      case CHECKED -> onChecked(after, command.getChecked());
       case CANCEL -> {
         if (job.getStatus() == JobStatus.RUNNING) {
           after.setStatus(JobStatus.CANCELLED);
@@ -111,12 +118,12 @@ public record JobChanges(StoredJobs jobs) {
     }
   }
 
-  private void settle(JobRecord.Builder job, JobTarget outcome, Batch batch) {
+  private void settle(JobRecord.Builder job, JobTarget outcome, int era, Batch batch) {
     if (stateOf(job, outcome) != TargetState.STARTED) {
       return;
     }
     switch (outcome.getState()) {
-      case DONE -> job.setDone(job.getDone() + 1);
+      case DONE -> countDone(job, outcome, 1, era);
       case FAILED -> job.setFailed(job.getFailed() + 1);
       case SKIPPED -> job.setSkipped(job.getSkipped() + 1);
       case WAITING -> {}
@@ -125,6 +132,34 @@ public record JobChanges(StoredJobs jobs) {
     int rowBytes = outcome.getRows().size() + outcome.getKept().getRowBytes();
     job.setStarted(job.getStarted() - 1).setRowBytes(job.getRowBytes() + rowBytes);
     put(job, outcome.toBuilder(), batch);
+  }
+
+  private void lose(JobRecord.Builder job, JobTarget lost, Batch batch) {
+    JobTarget stored = jobs.target(job.getRef(), lost.getName());
+    if (stored.getState() == TargetState.DONE) {
+      countDone(job, stored, -1, Integer.MAX_VALUE);
+      if (stored.getRound() < job.getRound()) {
+        job.setDoneBeforeRound(job.getDoneBeforeRound() - 1);
+      }
+      put(job.setFailed(job.getFailed() + 1), lost.toBuilder(), batch);
+    }
+  }
+
+  private static void countDone(JobRecord.Builder job, JobTarget target, int change, int era) {
+    job.setDone(job.getDone() + change);
+    if (JobRules.isMigration(job.getTerms())) {
+      int shard = target.getRoute().getShard();
+      Marked before = job.getMarkedOrDefault(shard, Marked.newBuilder().setEra(era).build());
+      Marked.Builder after = Marked.newBuilder().setCount(before.getCount() + change);
+      job.putMarked(shard, after.setEra(Math.min(era, before.getEra())).build());
+    }
+  }
+
+  /** If the counts differ, more were settled than the check has seen, and it must run again. */
+  private static void onChecked(JobRecord.Builder job, JobCommand.Checked check) {
+    if (job.getMarkedOrThrow(check.getShard()).getCount() == check.getFound().getCount()) {
+      job.putMarked(check.getShard(), check.getFound());
+    }
   }
 
   private TargetState stateOf(JobRecord.Builder job, JobTarget target) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
@@ -104,15 +105,23 @@ public record StoredJobs(View store, int shard) {
     }
   }
 
-  /** One page of the targets that have an outcome. It may read all of them. */
-  public JobTargets results(JobRecord job, ResultsQuery query) {
+  /**
+   * One page of the targets that have an outcome, without those that a {@code doubted} shard has
+   * called done. It may read all of them.
+   */
+  public JobTargets results(JobRecord job, ResultsQuery query, Set<Integer> doubted) {
     JobTargets.Builder page = JobTargets.newBuilder();
     AtomicLong bytes = new AtomicLong();
     visit(
         job,
         query.getAfterName(),
         target -> {
-          if (!isSettled(target) || (query.hasState() && query.getState() != target.getState())) {
+          boolean isUnsure =
+              target.getState() == TargetState.DONE
+                  && doubted.contains(target.getRoute().getShard());
+          if (isUnsure
+              || !isSettled(target)
+              || (query.hasState() && query.getState() != target.getState())) {
             return true;
           }
           if (page.getTargetsCount() == query.getLimit() || bytes.get() > PAGE_BYTES) {

@@ -85,6 +85,11 @@ public final class ShardDirectory implements ShardClient.Directory {
   }
 
   @Override
+  public CompletableFuture<Void> catchUp() {
+    return search.join();
+  }
+
+  @Override
   public List<Placement> known() {
     return inOrder;
   }

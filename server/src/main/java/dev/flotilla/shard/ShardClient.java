@@ -37,6 +37,11 @@ public final class ShardClient {
           .orElse(0);
     }
 
+    /** Asks for the latest placements, where they would otherwise come within a second. */
+    default CompletableFuture<Void> catchUp() {
+      return CompletableFuture.completedFuture(null);
+    }
+
     /** The last news of the sequencer and its clock, which comes with the places of shards. */
     default Optional<ClockReading> sequencer() {
       return Optional.empty();

@@ -1,6 +1,7 @@
 package dev.flotilla.host.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
@@ -15,6 +16,7 @@ import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -57,8 +59,20 @@ record JobCatalog(RoutingClient routing) {
                 .collect(Collectors.toSet()));
   }
 
+  /** A shard's outcomes, with the catalog's word on those that the shard has left to it. */
+  CompletableFuture<List<JobTarget>> locate(long account, List<JobTarget> outcomes) {
+    var each =
+        outcomes.stream()
+            .map(it ->
+                it.getAskCatalog()
+                    ? locate(account, it.toBuilder().clearAskCatalog().build())
+                    : completedFuture(it))
+            .toList();
+    return Futures.all(each).thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
+  }
+
   /** The target at the route that the catalog now has for it, or else as deleted. */
-  CompletableFuture<JobTarget> locate(long account, JobTarget target) {
+  private CompletableFuture<JobTarget> locate(long account, JobTarget target) {
     return list(account, justBefore(target.getName()), 1)
         .thenApply(page ->
             page.getDatabasesList().stream()
@@ -66,7 +80,8 @@ record JobCatalog(RoutingClient routing) {
                 .filter(route -> route.getId().equals(target.getRoute().getId()))
                 .map(route -> target.toBuilder().setRoute(route).build())
                 .findFirst()
-                .orElseGet(() -> JobPipeline.deleted(target)));
+                .orElseGet(() -> JobPipeline.deleted(target)))
+        .exceptionally(_ -> target);
   }
 
   private CompletableFuture<DatabasePage> list(long account, String afterName, int limit) {

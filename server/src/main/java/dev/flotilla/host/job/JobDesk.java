@@ -54,6 +54,7 @@ public final class JobDesk {
   private final ShardClient shards;
   private final JobCatalog catalog;
   private final OutcomeFetcher outcomes;
+  private final Rechecks rechecks;
   private final Reducer reducer;
   private final IntFunction<LedgerShard> ledgers;
   private final Map<JobRef, JobDriver> drivers = new HashMap<>();
@@ -67,22 +68,18 @@ public final class JobDesk {
     this.shards = services.shards();
     this.catalog = new JobCatalog(services.routing());
     this.outcomes = new OutcomeFetcher(context, shards);
+    this.rechecks = new Rechecks(context, shards, catalog);
     this.reducer = reducer;
     this.ledgers = ledgers;
   }
 
   public void serve(Network network) {
-    network.serve(JobCalls.CREATE, (_, wanted) -> create(wanted));
-    network.serve(JobCalls.GET, (_, ref) -> read(ref, jobs -> jobs.require(ref)));
-    network.serve(
-        JobCalls.LIST,
-        (_, ref) ->
-            read(
-                ref,
-                jobs -> JobList.newBuilder().addAllJobs(jobs.ofAccount(ref.getAccount())).build()));
+    network.serve(JobCalls.CREATE, (_, wanted) -> create(wanted).thenApply(rechecks::shown));
+    network.serve(JobCalls.GET, (_, ref) -> checked(ref).thenApply(rechecks::shown));
+    network.serve(JobCalls.LIST, (_, ref) -> list(ref));
     network.serve(JobCalls.RESULTS, (_, query) -> results(query));
-    network.serve(JobCalls.CANCEL, (_, ref) -> cancel(ref));
-    network.serve(JobCalls.RETRY, (_, ref) -> retry(ref));
+    network.serve(JobCalls.CANCEL, (_, ref) -> cancel(ref).thenApply(rechecks::shown));
+    network.serve(JobCalls.RETRY, (_, ref) -> retry(ref).thenApply(rechecks::shown));
     network.serve(JobCalls.REDUCE, (_, query) -> reduce(query));
   }
 
@@ -121,7 +118,10 @@ public final class JobDesk {
           if (first.isPresent()) {
             return completedFuture(first.get());
           }
-          throwIf(JobRules.refusalOfNew(wanted.getTerms(), log.jobs().ofAccount(account)));
+          List<JobRecord> earlier = log.jobs().ofAccount(account);
+          throwIf(JobRules.refusalOfNew(wanted.getTerms(), earlier));
+          // Later migrations will displace the marks by which earlier ones are checked.
+          var _ = rechecks.start(log, earlier);
           if (drafts.stream().filter(it -> it.getAccount() == account).count()
               >= MAX_DRAFTS_OF_ACCOUNT) {
             throw Code.OVERLOADED.because("too many of the organization's jobs are being made");
@@ -183,6 +183,25 @@ public final class JobDesk {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(wanted.toByteArray()).asBytes());
   }
 
+  private CompletableFuture<JobList> list(JobRef ref) {
+    return checked(ref, jobs -> jobs.ofAccount(ref.getAccount()))
+        .thenApply(all ->
+            JobList.newBuilder().addAllJobs(all.stream().map(rechecks::shown).toList()).build());
+  }
+
+  private CompletableFuture<JobRecord> checked(JobRef ref) {
+    return checked(ref, jobs -> List.of(jobs.require(ref))).thenApply(List::getFirst);
+  }
+
+  /** Reads jobs once the {@link Rechecks} that they need have had a moment. */
+  private CompletableFuture<List<JobRecord>> checked(
+      JobRef ref, Function<StoredJobs, List<JobRecord>> select) {
+    JobLog log = logOf(ref);
+    return read(ref, select)
+        .thenCompose(jobs -> rechecks.update(log, jobs))
+        .thenApplyAsync(_ -> select.apply(log.jobs()), context.loop());
+  }
+
   private CompletableFuture<JobRecord> cancel(JobRef ref) {
     JobLog log = logOf(ref);
     return read(ref, jobs -> jobs.require(ref))
@@ -200,7 +219,7 @@ public final class JobDesk {
 
   private CompletableFuture<JobRecord> retry(JobRef ref) {
     JobLog log = logOf(ref);
-    return read(ref, jobs -> jobs.require(ref))
+    return checked(ref)
         .thenCompose(job -> {
           throwIf(JobRules.refusalOfRetry(job, log.jobs().ofAccount(ref.getAccount())));
           return log.append(ref, JobCommand.newBuilder().setRetry(job.getRound() + 1))
@@ -219,8 +238,8 @@ public final class JobDesk {
 
   private CompletableFuture<JobTargets> results(ResultsQuery query) {
     StoredJobs jobs = logOf(query.getRef()).jobs();
-    return read(query.getRef(), _ -> jobs.require(query.getRef()))
-        .thenCompose(job -> outcomes.page(jobs, job, query))
+    return checked(query.getRef())
+        .thenCompose(job -> outcomes.page(jobs, job, query, rechecks.doubted(job)))
         .thenApply(page -> ifKept(jobs, query.getRef(), page));
   }
 

@@ -170,30 +170,18 @@ final class JobDriver {
         shards
             .call(shard, JobCalls.RUN, run, SLACK.plusMillis(context.limits().requestMillis()))
             .thenApply(JobTargets::getTargetsList)
-            .thenCompose(this::located)
+            .thenCompose(outcomes -> catalog.locate(first.getRef().getAccount(), outcomes))
             .exceptionally(_ -> lot),
-        outcomes -> settle(lane, outcomes));
+        outcomes -> settle(lane, outcomes, run.getEra()));
   }
 
-  private CompletableFuture<List<JobTarget>> located(List<JobTarget> outcomes) {
-    var each = outcomes.stream().map(this::located).toList();
-    return Futures.all(each).thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
-  }
-
-  private CompletableFuture<JobTarget> located(JobTarget outcome) {
-    JobTarget target = outcome.toBuilder().clearAskCatalog().build();
-    return outcome.getAskCatalog()
-        ? catalog.locate(first.getRef().getAccount(), target).exceptionally(_ -> target)
-        : completedFuture(target);
-  }
-
-  private void settle(Lane lane, List<JobTarget> outcomes) {
+  private void settle(Lane lane, List<JobTarget> outcomes, int era) {
     List<JobTarget> known =
         outcomes.stream().filter(it -> it.getState() != TargetState.STARTED).toList();
     then(
         known.isEmpty()
             ? Futures.delay(context.loop(), PAUSE)
-            : append(known, JobCommand.newBuilder()::setSettle),
+            : append(known, it -> JobCommand.newBuilder().setSettle(it.setEra(era))),
         _ -> {
           outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
           long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
@@ -204,11 +192,10 @@ final class JobDriver {
   }
 
   private CompletableFuture<Void> append(
-      List<JobTarget> targets, Function<JobTargets, JobCommand.Builder> command) {
+      List<JobTarget> targets, Function<JobTargets.Builder, JobCommand.Builder> command) {
     return targets.isEmpty()
         ? completedFuture(null)
-        : log.append(
-            first.getRef(), command.apply(JobTargets.newBuilder().addAllTargets(targets).build()));
+        : log.append(first.getRef(), command.apply(JobTargets.newBuilder().addAllTargets(targets)));
   }
 
   private <T> void then(CompletableFuture<T> step, Consumer<T> next) {

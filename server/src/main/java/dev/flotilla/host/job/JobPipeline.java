@@ -3,6 +3,7 @@ package dev.flotilla.host.job;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.BatchResult;
@@ -131,6 +132,10 @@ final class JobPipeline {
 
   static JobTarget failed(JobTarget target, String code, String message) {
     return ended(target, TargetState.FAILED, code, message);
+  }
+
+  static JobTarget failed(JobTarget target, Failure failure) {
+    return failed(target, failure.code().forClients().name(), failure.getMessage());
   }
 
   static JobTarget deleted(JobTarget target) {

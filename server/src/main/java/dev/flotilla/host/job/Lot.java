@@ -12,7 +12,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.RunJob;
@@ -112,7 +111,7 @@ final class Lot {
                 isApplied(target.getRoute())
                     ? completedFuture(inState(target, TargetState.DONE))
                     : unlessApplied.apply(target))
-            .exceptionally(thrown -> unreached(target, Failure.of(thrown)))
+            .exceptionally(thrown -> TargetLookup.unreached(target, Failure.of(thrown)))
             .thenApply(this::count));
     return outcomes.getLast();
   }
@@ -131,7 +130,7 @@ final class Lot {
     try {
       quarantine.check(target.getRoute().getId());
     } catch (Failure refusal) {
-      return completedFuture(failed(target, refusal));
+      return completedFuture(JobPipeline.failed(target, refusal));
     }
     long sequence = target.getRoute().getSequence();
     boolean wasAsleep = leader.awake(sequence).isEmpty();
@@ -155,13 +154,8 @@ final class Lot {
 
   /** Whether the database has had the job. It throws if this shard cannot tell now. */
   private boolean isApplied(Route route) {
-    leader.checkLeading();
-    if (leader.isBehind(route.getSequence())) {
-      var _ = leader.catchUp();
-      throw Code.UNAVAILABLE.because("the database has not reached its shard");
-    }
     long id = job.getRef().getId();
-    if (JobMarks.has(leader.state().records.require(route), id)) {
+    if (JobMarks.has(TargetLookup.recordOf(leader, route), id)) {
       return true;
     }
     if (leader.awake(route.getSequence()).filter(it -> it.mayYetCommitJob(id)).isPresent()) {
@@ -176,25 +170,9 @@ final class Lot {
     }
     return switch (failure.code()) {
       case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL ->
-          failed(target, failure);
+          JobPipeline.failed(target, failure);
       default -> target;
     };
-  }
-
-  private static JobTarget unreached(JobTarget target, Failure failure) {
-    if (failure.code() == Code.MOVED) {
-      return target.toBuilder().setRoute(Forwarding.follow(target.getRoute(), failure)).build();
-    }
-    if (failure.code() == Code.NOT_FOUND) {
-      return Forwarding.mayBeElsewhere(failure)
-          ? target.toBuilder().setAskCatalog(true).build()
-          : JobPipeline.deleted(target);
-    }
-    return Forwarding.isLost(failure) ? failed(target, failure) : target;
-  }
-
-  private static JobTarget failed(JobTarget target, Failure failure) {
-    return JobPipeline.failed(target, failure.code().forClients().name(), failure.getMessage());
   }
 
   private static JobTarget inState(JobTarget target, TargetState state) {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -33,9 +34,10 @@ record OutcomeFetcher(NodeContext context, ShardClient shards) {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int PAGE = 10_000;
 
-  CompletableFuture<JobTargets> page(StoredJobs jobs, JobRecord job, ResultsQuery query) {
+  CompletableFuture<JobTargets> page(
+      StoredJobs jobs, JobRecord job, ResultsQuery query, Set<Integer> doubted) {
     return context
-        .offload(() -> jobs.results(job, query))
+        .offload(() -> jobs.results(job, query, doubted))
         .thenCompose(page -> complete(job.getRef(), page));
   }
 
@@ -48,7 +50,7 @@ record OutcomeFetcher(NodeContext context, ShardClient shards) {
   private CompletableFuture<Void> addRows(
       StoredJobs jobs, JobRecord job, String afterName, Map<String, ByteString> rows) {
     ResultsQuery.Builder query = ResultsQuery.newBuilder().setState(TargetState.DONE);
-    return page(jobs, job, query.setLimit(PAGE).setAfterName(afterName).build())
+    return page(jobs, job, query.setLimit(PAGE).setAfterName(afterName).build(), Set.of())
         .thenCompose(page -> {
           page.getTargetsList().forEach(it -> rows.put(it.getName(), it.getRows()));
           return page.getNext().isEmpty()

@@ -6,6 +6,7 @@ import dev.flotilla.object.TurnRunners;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sql.resource.StagedPages;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class ScratchDatabase implements Backing {
   private final LongSupplier contentIds;
   private final TurnRunners.Pace pace;
   private final Map<Integer, byte[]> pages = new HashMap<>();
+  private final Scratch scratch = new Scratch(new HeapFiles(), 0);
   private SchemaMemo schema = new SchemaMemo();
   private long contentId;
   private int pageCount;
@@ -105,6 +107,12 @@ final class ScratchDatabase implements Backing {
   @Override
   public long sizeLimitBytes() {
     return MAX_BYTES;
+  }
+
+  /** The rows may be those of a group that is pinned to another region. */
+  @Override
+  public Scratch ownScratch() {
+    return scratch;
   }
 
   @Override

@@ -30,6 +30,16 @@ public final class JobMarks {
     return record.getJobsList().stream().anyMatch(it -> it.getJob() == job && !isUndone(it));
   }
 
+  /**
+   * Whether any version has had the job. Its mark may have been displaced, which takes at least
+   * {@link JobRules#LIVE_MIGRATIONS} of the {@code later} jobs.
+   */
+  public static boolean hasEverHad(ObjectRecord record, long job, Set<Long> later) {
+    List<Long> jobs = record.getJobsList().stream().map(JobMark::getJob).distinct().toList();
+    return jobs.contains(job)
+        || jobs.stream().filter(later::contains).count() >= JobRules.LIVE_MIGRATIONS;
+  }
+
   /** The jobs that a version has had, oldest first. */
   public static List<Long> at(ObjectRecord record, long version) {
     return record.getJobsList().stream()

@@ -4,6 +4,7 @@ import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.Page;
 import dev.flotilla.sql.resource.DiskUser;
 import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
@@ -138,6 +139,11 @@ public interface Backing extends DiskUser {
 
   /** The most bytes in use that the database's configuration lets it grow to. */
   long sizeLimitBytes();
+
+  /** Takes all of the session's temporary files in place of the node's disk, or is null. */
+  default @Nullable Scratch ownScratch() {
+    return null;
+  }
 
   /** A statement has run for long, whether or not it succeeded. Its text has no literals. */
   default void onSlow(String sql, long nanos, long rowsRead) {}

@@ -4,6 +4,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.BLOCKED;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_READONLY;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_SCHEMA;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableSet;
 import dev.flotilla.limits.Tenant;
@@ -132,7 +133,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   public VfsFile createTemporaryFile() throws IOException {
     beforeLongWork();
     // A VACUUM's copy is as large as its database.
-    return guard.isVacuuming()
+    return guard.isVacuuming() || backing.ownScratch() != null
         ? newScratchFile()
         : new DiskFile(shared.tempDir(), this::chargeFile);
   }
@@ -146,7 +147,8 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private ScratchFile newScratchFile() {
     beforeLongWork();
     try {
-      return shared.scratch().create(backing, () -> onlyDeletes);
+      return requireNonNullElse(backing.ownScratch(), shared.scratch())
+          .create(backing, () -> onlyDeletes);
     } catch (IOException e) {
       throw Scratch.failureToWrite(e, backing);
     }

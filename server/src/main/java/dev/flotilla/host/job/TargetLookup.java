@@ -1,0 +1,69 @@
+package dev.flotilla.host.job;
+
+import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.MarksQuery;
+import dev.flotilla.wire.job.TargetState;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What a data shard's leader can say of a job's target without running anything. */
+public final class TargetLookup {
+  private TargetLookup() {}
+
+  /** See {@link dev.flotilla.job.JobCalls#MARKS}. */
+  public static CompletableFuture<JobTargets> marks(Leadership leader, MarksQuery query) {
+    Set<Long> later = Set.copyOf(query.getLaterJobsList());
+    return leader.readLatest(() -> {
+      JobTargets.Builder answer = JobTargets.newBuilder();
+      for (JobTarget target : query.getTargetsList()) {
+        answer.addTargets(recheck(leader, target, query.getRef().getId(), later));
+      }
+      return answer.build();
+    });
+  }
+
+  private static JobTarget recheck(Leadership leader, JobTarget target, long job, Set<Long> later) {
+    try {
+      return JobMarks.hasEverHad(recordOf(leader, target.getRoute()), job, later)
+          ? target.toBuilder().setState(TargetState.DONE).build()
+          : JobPipeline.failed(
+              target,
+              "MIGRATION_LOST",
+              "the migration was lost when the database's shard was restored or overridden; retry"
+                  + " the job");
+    } catch (Failure failure) {
+      return unreached(target.toBuilder().setState(TargetState.STARTED).build(), failure);
+    }
+  }
+
+  /** It throws if this shard cannot tell now, or no longer has the database. */
+  static ObjectRecord recordOf(Leadership leader, Route route) {
+    leader.checkLeading();
+    if (leader.isBehind(route.getSequence())) {
+      var _ = leader.catchUp();
+      throw Code.UNAVAILABLE.because("the database has not reached its shard");
+    }
+    return leader.state().records.require(route);
+  }
+
+  /** A started target, in the state that a failure to reach it gives it. */
+  static JobTarget unreached(JobTarget target, Failure failure) {
+    if (failure.code() == Code.MOVED) {
+      return target.toBuilder().setRoute(Forwarding.follow(target.getRoute(), failure)).build();
+    }
+    if (failure.code() == Code.NOT_FOUND) {
+      return Forwarding.mayBeElsewhere(failure)
+          ? target.toBuilder().setAskCatalog(true).build()
+          : JobPipeline.deleted(target);
+    }
+    return Forwarding.isLost(failure) ? JobPipeline.failed(target, failure) : target;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.flotilla.sim.fleet;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobStatus;
+import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.TargetState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A region's data shards are overridden, and lose a migration that the ledger calls done. */
+class JobLossTest extends JobsRig {
+  private List<Database> setBack;
+  private JobRecord kept;
+  private JobRecord lost;
+
+  @BeforeEach
+  void loseTheSecondMigration() {
+    boot(new Globe(3, 3, 1), 1);
+    client = coordinator();
+    String home = client.context().self().region();
+    int shard =
+        databases.stream()
+            .map(it -> it.getRoute().getShard())
+            .filter(it ->
+                membersOf(it).stream()
+                    .noneMatch(node -> node.context().self().region().equals(home)))
+            .findFirst()
+            .orElseThrow();
+    List<Machine> members = membersOf(shard);
+    setBack =
+        databases.stream()
+            .filter(it -> members.containsAll(membersOf(it.getRoute().getShard())))
+            .toList();
+    kept = run(INCREMENT, PLAIN);
+    pause();
+    members.getLast().crash();
+    lost = run(INCREMENT, PLAIN);
+    for (Machine ahead : members.subList(0, 2)) {
+      ahead.crash();
+      ahead.disk().wipe();
+    }
+    members.forEach(Machine::restart);
+    world.runFor(ofSeconds(10));
+    setBack.stream()
+        .map(it -> it.getRoute().getShard())
+        .distinct()
+        .forEach(it -> world.await(edge().management().fleet().override(it, now())));
+  }
+
+  @Test
+  void aLostMigrationIsFailedAtOnceAndARetryAppliesItOnce() {
+    JobRecord job = call(JobCalls.GET, lost.getRef());
+    assertThat(job.getDone()).isEqualTo(DATABASES - setBack.size());
+    assertFailedThenMended();
+  }
+
+  @Test
+  void aDatabaseThatHasMovedSinceIsCheckedWhereItIs() {
+    pause();
+    world.await(move(setBack.getFirst()));
+    pause();
+    assertFailedThenMended();
+  }
+
+  @Test
+  void untilTheShardAnswersItsDatabasesAreUnderWay() {
+    world.network().dropIf(it -> it.method().name().equals("job.marks"));
+    JobRecord job = call(JobCalls.LIST, lost.getRef()).getJobs(0);
+    assertCounts(job, JobStatus.RUNNING, DATABASES - setBack.size(), 0, 0);
+    assertThat(job.getStarted()).isEqualTo(setBack.size());
+    assertThat(results(lost, TargetState.DONE)).hasSize(DATABASES - setBack.size());
+  }
+
+  private void assertFailedThenMended() {
+    assertCounts(await(lost), JobStatus.FINISHED, DATABASES - setBack.size(), setBack.size(), 0);
+    assertThat(results(lost, TargetState.FAILED))
+        .allMatch(it -> it.getError().getCode().equals("MIGRATION_LOST"))
+        .map(JobTarget::getName)
+        .hasSameElementsAs(setBack.stream().map(Database::getName).toList());
+    assertCounts(await(kept), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertCounts(await(call(JobCalls.RETRY, lost.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(2L);
+  }
+
+  private List<Machine> membersOf(int number) {
+    Placement placement = world.await(edge().shards().directory().placement(number));
+    return placement.getMembersList().stream().map(world::machine).toList();
+  }
+}
