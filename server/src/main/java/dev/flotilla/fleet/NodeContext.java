@@ -1,5 +1,6 @@
 package dev.flotilla.fleet;
 
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Store;
 import dev.flotilla.transport.Network;
@@ -19,6 +20,7 @@ import java.util.random.RandomGenerator;
 public record NodeContext(
     Topology.Node self,
     Roster roster,
+    FleetLevel level,
     Limits limits,
     Loop loop,
     RandomGenerator random,
@@ -41,7 +43,7 @@ public record NodeContext(
    */
   public NodeContext on(Loop other, RandomGenerator itsRandom) {
     return new NodeContext(
-        self, roster, limits, other, itsRandom, network, store, background, metrics);
+        self, roster, level, limits, other, itsRandom, network, store, background, metrics);
   }
 
   /** Runs {@code work} in the background. The future completes on the loop. */

@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.backup.archive.Backup;
@@ -24,7 +25,9 @@ import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.ObjectMemory;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Descriptors;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sql.resource.Scratch;
@@ -36,6 +39,7 @@ import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
 import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.status.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -133,11 +137,13 @@ public final class Node {
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
     Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
     Identity identity = new Identity(name, fleet.secrets().node(), tls);
-    this.network = new NettyNetwork(loop, identity, maxMessageBytes, metrics);
+    FleetLevel level = new FleetLevel(Release.THIS, store.levelAtStart(), store::markLevel);
+    this.network = new NettyNetwork(loop, identity, level, maxMessageBytes, metrics);
     this.context =
         new NodeContext(
             topology.node(name),
             new Roster(topology, store),
+            level,
             limits,
             loop,
             new SecureRandom(),
@@ -171,6 +177,7 @@ public final class Node {
     NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
     loop.execute(() -> roles.describeWith(monitor::describe));
+    loop.execute(() -> roles.describeWith(this::describeRefusedPeers));
     if (self.has(Role.EDGE)) {
       String url = fleet.edgeUrl(self).toString();
       loop.execute(() -> roles.describeWith(status -> status.setUrl(url)));
@@ -201,6 +208,12 @@ public final class Node {
       roles.describeWith(status -> status.setBackupPlace(fleet.requireBackup().place()));
     }
     return roles;
+  }
+
+  private void describeRefusedPeers(NodeStatus.Builder status) {
+    Maps.filterKeys(network.levelRefusals(), context.topology()::isInService).values().stream()
+        .distinct()
+        .forEach(status::addStuck);
   }
 
   private void connect(NodeRecord node) {

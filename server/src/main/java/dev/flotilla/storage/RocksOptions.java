@@ -23,6 +23,9 @@ import org.rocksdb.RocksObject;
  * 7 bytes for each database.
  */
 final class RocksOptions implements AutoCloseable {
+  /** A later RocksDB's default might not be read by the release that a node goes back to. */
+  private static final int TABLE_FORMAT = 7;
+
   /** A shard, a tag and an id: what the keys of one hot scan in {@link Space#STATE} share. */
   static final int PREFIX_BYTES = 13;
 
@@ -116,7 +119,10 @@ final class RocksOptions implements AutoCloseable {
         // Each create looks for its name in every run, so filters and indexes stay in memory,
         // whole.
         .setTableFormatConfig(
-            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(bloom))
+            new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT)
+                .setBlockCache(cache)
+                .setFilterPolicy(bloom))
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(10)
         .setCompactionOptionsUniversal(
@@ -151,6 +157,7 @@ final class RocksOptions implements AutoCloseable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT)
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(bloom)

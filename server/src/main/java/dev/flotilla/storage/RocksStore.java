@@ -229,6 +229,20 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     }
   }
 
+  /** The level that the folder had when the store was opened. */
+  public int levelAtStart() {
+    return resources.folder.level();
+  }
+
+  /** From now on, only a release that runs this level opens the folder. It waits for the disk. */
+  public void markLevel(int level) {
+    try {
+      LevelMark.write(resources.folder.dataDir(), level);
+    } catch (IOException e) {
+      throw resources.folder.failure("raise the level of", e);
+    }
+  }
+
   @Override
   public void noteOnlyCopy(boolean isOnlyCopy) {
     if (!Objects.equals(notedOnlyCopy.getAndSet(isOnlyCopy), isOnlyCopy)) {

@@ -7,12 +7,12 @@ import static org.rocksdb.WALRecoveryMode.AbsoluteConsistency;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.LogRecovery.CorruptLog;
 import dev.flotilla.storage.Rocks.Access;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,14 +22,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The folder of a store, and what to do about each state that it can be found in. The highest
- * {@code store-vN} in the data folder names the format. Formats 3 and 4 have the files of format 2,
- * with records that older releases would misread, so their names are only empty files.
+ * The folder of a store, and what to do about each state that it can be found in. Every format
+ * since 2 has the same files, and the {@link LevelMark} says what their records may hold.
  *
  * <pre>
  * whole, or missing                   open it, or make it
  * format 1                            migrate it
- * a newer format                      refuse
+ * a level that this release lacks     refuse, and change nothing
  * log damaged past the last sync      write over the torn tail
  * log damaged before the last sync    corrupt
  * any other damage, now or earlier    corrupt
@@ -39,8 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
-  private static final String PREFIX = "store-v";
-  private static final int FORMAT = 4;
 
   interface Opener<T> {
     /** Throws if the store of these read-only tables is corrupt. It closes them. */
@@ -54,14 +51,15 @@ final class StoreFolder {
   private final Path format1;
   private final Path copiesNote;
   private volatile boolean onlyCopy;
+  private int level;
 
   /** Where the store is. That is {@link #path}, unless one of format 1 is being opened. */
   private volatile Path existing;
 
   StoreFolder(Path dataDir, boolean onlyCopy) {
-    this.path = dataDir.resolve(PREFIX + 2);
+    this.path = dataDir.resolve(LevelMark.PREFIX + 2);
     this.existing = path;
-    this.format1 = dataDir.resolve(PREFIX + 1);
+    this.format1 = dataDir.resolve(LevelMark.PREFIX + 1);
     this.copiesNote = dataDir.resolve("only-copy");
     this.onlyCopy = onlyCopy;
   }
@@ -76,6 +74,11 @@ final class StoreFolder {
     return onlyCopy;
   }
 
+  /** As it was found by {@link #lock}. */
+  int level() {
+    return level;
+  }
+
   Path dataDir() {
     return path.resolveSibling("");
   }
@@ -86,7 +89,7 @@ final class StoreFolder {
 
   /** Keeps other processes out until it is closed. RocksDB's own lock is only for writers. */
   FileChannel lock() throws IOException {
-    refuseNewerFormats();
+    level = LevelMark.read(PrivateFiles.createFolder(dataDir()), Release.THIS);
     FileChannel file = FileChannel.open(path.resolveSibling("lock"), CREATE, WRITE);
     try {
       if (file.tryLock() != null) {
@@ -104,9 +107,8 @@ final class StoreFolder {
       onlyCopy = !Arrays.equals(Files.readAllBytes(copiesNote), "false".getBytes(UTF_8));
     }
     T store = openOrReplace(mark, opener);
-    Files.write(path.resolveSibling(PREFIX + FORMAT), new byte[0]);
     PrivateFiles.syncFolder(path);
-    PrivateFiles.syncFolder(dataDir());
+    LevelMark.write(dataDir(), level);
     return store;
   }
 
@@ -160,6 +162,7 @@ final class StoreFolder {
 
   /** A store appears whole or not at all, so one that lacks a file is never taken for a new one. */
   private Rocks create() throws IOException, RocksDBException {
+    LevelMark.write(dataDir(), level);
     Path draft = Files.createDirectories(path.resolveSibling("store-draft"));
     MoreFiles.deleteDirectoryContents(draft, RecursiveDeleteOption.ALLOW_INSECURE);
     new Rocks(draft, Access.CREATE, AbsoluteConsistency).close();
@@ -174,7 +177,7 @@ final class StoreFolder {
     var _ = FileChecks.exists(existing.resolve("CURRENT"));
     RecordTypes.check(existing);
     if (FileChecks.exists(format1)) {
-      LOG.info("Migrating the store in {} to format {}", format1, FORMAT);
+      LOG.info("Migrating the store in {} to format {}", format1, level);
       Format1.moveLogIntoTables(format1, mark);
       existing = Files.move(format1, path);
       PrivateFiles.syncFolder(dataDir());
@@ -186,20 +189,6 @@ final class StoreFolder {
 
   private Path condemnation() {
     return existing.resolve("CORRUPT");
-  }
-
-  private void refuseNewerFormats() throws IOException {
-    Path dataDir = PrivateFiles.createFolder(dataDir());
-    try (DirectoryStream<Path> stores = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
-      for (Path store : stores) {
-        String version = store.getFileName().toString().substring(PREFIX.length());
-        if (version.matches("[0-9]{1,9}") && Integer.parseInt(version) > FORMAT) {
-          throw new StoreFailure(
-              "%s was written by a newer release of Flotilla; this one reads format %s"
-                  .formatted(store, FORMAT));
-        }
-      }
-    }
   }
 
   /**

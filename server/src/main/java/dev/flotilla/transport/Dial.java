@@ -126,9 +126,14 @@ final class Dial implements FrameSocket.Owner {
       throw new IOException("it skipped the handshake");
     }
     connection.checkCertificate(hello.getTo());
-    Proof proof = endpoint.handshake().prove(hello, Messages.parse(Welcome.parser(), body));
+    Welcome welcome = Messages.parse(Welcome.parser(), body);
+    Proof proof = endpoint.handshake().prove(hello, welcome);
     connection.trust();
     connection.write(FrameSocket.PROOF, 0, 0, proof);
+    endpoint
+        .handshake()
+        .levels
+        .join(connection, hello.getTo(), welcome.getLevels(), hello.getLevels());
     trusted = true;
     if (delay != null) {
       delay.halve();

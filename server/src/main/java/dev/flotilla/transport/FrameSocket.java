@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.DirectSocket;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.transport.Levels;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -43,6 +44,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   static final byte ANSWER = 8;
   static final byte FAILED = 9;
   static final byte PART = 10;
+  static final byte LEVEL = 11;
 
   static final int HEADER_BYTES = 15;
   static final String CLOSED = "the connection was closed";
@@ -256,12 +258,20 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
         continue;
       }
       try {
-        owner.onFrame(kind, tag, method, append(body, in, length));
+        deliver(kind, tag, method, append(body, in, length));
       } finally {
         body.clear();
       }
     }
     return 0;
+  }
+
+  private void deliver(byte kind, long tag, int method, Buffer body) throws IOException {
+    if (kind == LEVEL && trusted) {
+      endpoint.handshake().levels.onAnnounced(this, Messages.parse(Levels.parser(), body));
+    } else {
+      owner.onFrame(kind, tag, method, body);
+    }
   }
 
   private void onNoRoom(byte kind, long tag) throws IOException {
@@ -282,6 +292,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    endpoint.handshake().levels.onClosed(this);
     parts.clear();
     end(CLOSED);
     partOfFrame.clear();

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
+import dev.flotilla.wire.transport.WelcomeOrBuilder;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -17,14 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Two nodes prove to each other that they hold the fleet's secret, without sending it. Each signs
- * both nonces, both names and its own side, so a proof is of no use on another connection or in the
- * other direction. Later frames are protected only by TLS, if the connection has it.
+ * both nonces, both names, both levels and its own side, so a proof is of no use on another
+ * connection or in the other direction. Later frames are protected only by TLS, if the connection
+ * has it.
  */
 final class Handshake {
+  /**
+   * It tells apart the releases that had no levels. Later changes are told apart by their level.
+   */
   private static final int VERSION = 4;
+
   private static final int NONCE_BYTES = 16;
   private static final byte DIALLER = 'd';
   private static final byte ACCEPTOR = 'a';
+
+  final LevelExchange levels;
 
   private final SecureRandom random = new SecureRandom();
   private final String self;
@@ -32,7 +41,8 @@ final class Handshake {
   private final HashFunction hmac;
   private @Nullable NodeRecord record;
 
-  Handshake(String self, Set<String> nodes, String secret) {
+  Handshake(String self, Set<String> nodes, String secret, FleetLevel level) {
+    this.levels = new LevelExchange(level);
     this.self = self;
     this.nodes = nodes;
     this.hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
@@ -51,6 +61,7 @@ final class Handshake {
         .setTo(peer)
         .setLane(lane.name())
         .setNonce(nonce())
+        .setLevels(levels.own())
         .build();
   }
 
@@ -62,8 +73,8 @@ final class Handshake {
     } else if (!hello.getTo().equals(self) || !mayConnect(hello)) {
       welcome.setRefusal("the nodes' fleet files disagree on names or addresses");
     } else {
-      ByteString nonce = nonce();
-      welcome.setNonce(nonce).setProof(ByteString.copyFrom(sign(ACCEPTOR, hello, nonce)));
+      welcome.setNonce(nonce()).setLevels(levels.own());
+      welcome.setProof(ByteString.copyFrom(sign(ACCEPTOR, hello, welcome)));
     }
     return welcome.build();
   }
@@ -73,13 +84,13 @@ final class Handshake {
     if (!welcome.getRefusal().isEmpty()) {
       throw new IOException(welcome.getRefusal());
     }
-    check(welcome.getProof(), sign(ACCEPTOR, hello, welcome.getNonce()));
-    byte[] proof = sign(DIALLER, hello, welcome.getNonce());
+    check(welcome.getProof(), sign(ACCEPTOR, hello, welcome));
+    byte[] proof = sign(DIALLER, hello, welcome);
     return Proof.newBuilder().setProof(ByteString.copyFrom(proof)).build();
   }
 
   void verify(Hello hello, Welcome welcome, Proof proof) throws IOException {
-    check(proof.getProof(), sign(DIALLER, hello, welcome.getNonce()));
+    check(proof.getProof(), sign(DIALLER, hello, welcome));
   }
 
   private boolean mayConnect(Hello hello) {
@@ -92,12 +103,14 @@ final class Handshake {
     }
   }
 
-  private byte[] sign(byte side, Hello hello, ByteString acceptorNonce) {
+  private byte[] sign(byte side, Hello hello, WelcomeOrBuilder welcome) {
     return hmac.newHasher()
         .putByte(side)
         .putInt(hello.getSerializedSize())
         .putBytes(hello.toByteArray())
-        .putBytes(acceptorNonce.toByteArray())
+        .putInt(welcome.getNonce().size())
+        .putBytes(welcome.getNonce().toByteArray())
+        .putBytes(welcome.getLevels().toByteArray())
         .hash()
         .asBytes();
   }

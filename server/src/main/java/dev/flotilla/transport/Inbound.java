@@ -92,6 +92,10 @@ final class Inbound implements FrameSocket.Owner {
           onHello(Messages.parse(Hello.parser(), body));
       case AwaitingProof(Hello hello, Welcome welcome) when kind == FrameSocket.PROOF -> {
         endpoint.handshake().verify(hello, welcome, Messages.parse(Proof.parser(), body));
+        endpoint
+            .handshake()
+            .levels
+            .join(connection, hello.getFrom(), hello.getLevels(), welcome.getLevels());
         handshakeTimer.cancel();
         connection.trust();
         Enums.getIfPresent(Method.Lane.class, hello.getLane())

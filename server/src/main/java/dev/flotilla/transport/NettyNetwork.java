@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
@@ -18,6 +19,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,13 +52,17 @@ public final class NettyNetwork implements Network {
 
   /** Makes no connection until one is needed. */
   public NettyNetwork(
-      NettyLoop loop, Identity identity, int maxMessageBytes, MeterRegistry metrics) {
+      NettyLoop loop,
+      Identity identity,
+      FleetLevel level,
+      int maxMessageBytes,
+      MeterRegistry metrics) {
 
     this.self = identity.name();
     this.loop = loop;
     this.handlers = new Handlers(self, metrics);
     this.ownCalls = new OpenCalls(self);
-    Handshake handshake = new Handshake(self, peers.keySet(), identity.secret());
+    Handshake handshake = new Handshake(self, peers.keySet(), identity.secret(), level);
     this.endpoint =
         new LocalEnd(
             loop,
@@ -99,6 +105,11 @@ public final class NettyNetwork implements Network {
    */
   public void onIntroduced(Consumer<NodeRecord> listener) {
     onIntroduced = listener;
+  }
+
+  /** A sentence for each peer with whose release or level this node cannot run. */
+  public Map<String, String> levelRefusals() {
+    return Collections.unmodifiableMap(endpoint.handshake().levels.refusals());
   }
 
   /** Closes a node's connections, and refuses new ones. */

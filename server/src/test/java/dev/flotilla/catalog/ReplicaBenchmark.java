@@ -7,7 +7,9 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.RocksStore;
@@ -69,6 +71,7 @@ public final class ReplicaBenchmark {
             new NodeContext(
                 topology.node("a"),
                 new Roster(topology, store),
+                FleetLevel.inMemory(Release.THIS),
                 Limits.DEFAULT,
                 loop,
                 null,

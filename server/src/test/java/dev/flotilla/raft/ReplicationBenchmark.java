@@ -12,7 +12,9 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.raft.driver.StateMachine;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -106,12 +108,15 @@ final class ReplicationBenchmark {
     NettyLoop loop = new NettyLoop(Throwable::printStackTrace);
     var settings = new RocksStore.Settings(folder.resolve(name), name, true, marks);
     RocksStore store = RocksStore.open(settings, loop, metrics, Throwable::printStackTrace);
-    var network = new NettyNetwork(loop, new Identity(name, "secret", null), 8 << 20, metrics);
+    FleetLevel level = FleetLevel.inMemory(Release.THIS);
+    var network =
+        new NettyNetwork(loop, new Identity(name, "secret", null), level, 8 << 20, metrics);
     loop.execute(() -> NODES.forEach(peer -> network.admit(peer, address(peer, port))));
     Topology topology = Topologies.of(NODES.toArray(String[]::new));
     return new NodeContext(
         topology.node(name),
         new Roster(topology, store),
+        level,
         Limits.DEFAULT,
         loop,
         new Random(),

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.runtime.FleetLevel;
+import dev.flotilla.runtime.Release;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -195,6 +197,7 @@ public final class Machine {
         new NodeContext(
             node,
             new Roster(fleetFile, store),
+            FleetLevel.inMemory(Release.THIS),
             world.limits(),
             loop,
             world.splitRandom(),

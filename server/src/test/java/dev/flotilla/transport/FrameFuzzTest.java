@@ -8,6 +8,8 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fuzz.Fuzz;
 import dev.flotilla.fuzz.Mutator;
+import dev.flotilla.runtime.FleetLevel;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Welcome;
 import java.io.DataInputStream;
@@ -41,7 +43,8 @@ class FrameFuzzTest {
       new TestNode(
           new Identity("b", SECRET, null), 0, Map.of("a", new InetSocketAddress("127.0.0.1", 0)));
 
-  private final Handshake handshake = new Handshake("a", Set.of("b"), SECRET);
+  private final Handshake handshake =
+      new Handshake("a", Set.of("b"), SECRET, FleetLevel.inMemory(Release.THIS));
 
   @AfterEach
   void theNodeStillServes() throws IOException {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Release;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -58,7 +60,7 @@ class PartsTest implements FrameSocket.Owner {
         new LocalEnd(
             loop,
             null,
-            new Handshake("edge", Set.of(), "secret"),
+            new Handshake("edge", Set.of(), "secret", FleetLevel.inMemory(Release.THIS)),
             new Handlers("edge", new SimpleMeterRegistry()),
             Map.of(),
             ANSWER_BYTES,

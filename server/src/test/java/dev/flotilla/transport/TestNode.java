@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.BytesValue;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.transport.Method.Lane;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.InetSocketAddress;
@@ -34,7 +36,11 @@ final class TestNode implements AutoCloseable {
   private final CountDownLatch resumed = new CountDownLatch(1);
 
   TestNode(Identity identity, int port, Map<String, InetSocketAddress> peers) {
-    network = new NettyNetwork(loop, identity, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
+    this(identity, FleetLevel.inMemory(Release.THIS), port, peers);
+  }
+
+  TestNode(Identity identity, FleetLevel level, int port, Map<String, InetSocketAddress> peers) {
+    network = new NettyNetwork(loop, identity, level, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
     loop.execute(() -> peers.forEach(network::admit));
     network.serve(ECHO, (_, request) -> completedFuture(request));
     network.serve(

@@ -1,7 +1,6 @@
 package dev.flotilla.edge.api.hrana;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.ClientLoop;
@@ -25,6 +24,7 @@ import dev.flotilla.hrana.VersionOne;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Release;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,9 +49,7 @@ public final class HranaEndpoints {
           List.of("v1", "batch"), VersionOne.BATCH,
           List.of(), new StatementList());
 
-  private static final String VERSION =
-      "flotilla "
-          + requireNonNullElse(HranaEndpoints.class.getPackage().getImplementationVersion(), "dev");
+  private static final String VERSION = "flotilla " + Release.THIS.name();
 
   /** Clients send these with no token. They say nothing of the database. */
   private static final ImmutableMap<String, Supplier<Response>> PROBES =

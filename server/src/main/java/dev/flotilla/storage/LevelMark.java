@@ -1,0 +1,47 @@
+package dev.flotilla.storage;
+
+import dev.flotilla.runtime.Release;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The level of a data folder, which is the highest N among its names {@code store-vN}. Releases
+ * from before levels read that as the format. From 3 on, the names are only empty files.
+ */
+final class LevelMark {
+  static final String PREFIX = "store-v";
+
+  private LevelMark() {}
+
+  /** The level at which {@code release} starts in the folder. It throws if there is none. */
+  static int read(Path dataDir, Release release) throws IOException {
+    int marked = 0;
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
+      for (Path mark : marks) {
+        String number = mark.getFileName().toString().substring(PREFIX.length());
+        if (number.matches("[0-9]{1,9}")) {
+          marked = Math.max(marked, Integer.parseInt(number));
+        }
+      }
+    }
+    int level = marked == 0 ? release.oldestLevel() : Math.max(marked, Release.FIRST_LEVEL);
+    if (level > release.newestLevel()) {
+      throw new StoreFailure(
+          "%s was written by a newer release of Flotilla, at level %s, and this is %s; there is no way back after a finalize"
+              .formatted(dataDir, level, release));
+    }
+    if (level < release.oldestLevel()) {
+      throw new StoreFailure(
+          "%s is at level %s, and this is %s; first upgrade to the release before it, and finalize that"
+              .formatted(dataDir, level, release));
+    }
+    return level;
+  }
+
+  static void write(Path dataDir, int level) throws IOException {
+    Files.write(dataDir.resolve(PREFIX + level), new byte[0]);
+    PrivateFiles.syncFolder(dataDir);
+  }
+}
