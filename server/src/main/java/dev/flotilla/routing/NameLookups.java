@@ -117,7 +117,7 @@ final class NameLookups {
         candidates.addDatabases(Changes.database(latest));
       } else if (latest != null && latest.getSequence() > map.delivered()) {
         // The object may still answer, and it must not do so after a 404.
-        candidates.addDatabases(latest.getDatabaseDeleted());
+        candidates.addDatabases(latest.getDatabaseDeleted()).setFirstIsDeleted(true);
       }
       Entry hint = complete ? latest : hints.database(latest, name.getAccount(), name.getName());
       if (hint != null && !hint.equals(latest)) {

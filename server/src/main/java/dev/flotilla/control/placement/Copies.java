@@ -72,6 +72,7 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     best().map(this::of).filter(Copy::hasFound).map(Copy::getFound).ifPresent(accepted::setSought);
     return accepted
         .setLeast(least)
+        .addAllCountedOn(withoutHungDisks().byNode.keySet())
         .setFoundsEmpty(earlier.getFoundsEmpty() && !Positions.isBefore(least, earlier.getLeast()))
         .build();
   }
@@ -84,22 +85,25 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
    */
   public String heir(PendingOverride accepted) {
     requireEnough();
-    return withoutHungDisks()
-        .best()
-        .filter(node -> !accepted.getHeals() || new NoLoss(this, of(node)).isProven())
+    Copies able = withoutHungDisks();
+    boolean hasConsent =
+        !accepted.getHeals() && able.missing(accepted.getCountedOnList()).isEmpty();
+    return able.best()
+        .filter(node -> hasConsent || new NoLoss(this, of(node)).isProven())
         .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
         .filter(node -> of(node).hasFound() || !accepted.hasSought())
-        .orElseThrow(() -> refusal("the best copy that the override found cannot take part"));
+        .orElseThrow(() -> refusal("a node that may have the best copy cannot take part"));
   }
 
   /**
-   * An override needs a majority of both the members and the wanted members, since either may be
-   * the voters. Only all of them together can tell that no copy is left.
+   * An override can do without one node at most. While a shard moves, any two of its old and new
+   * members may be a quorum, and would go on in the old era. Only all of them together can tell
+   * that no copy is left.
    */
   public void requireEnough() {
     Copies able = withoutHungDisks();
     if (!able.haveMajorityOf(placement.getMembersList())
-        || !able.haveMajorityOf(Spread.target(placement))) {
+        || able.missing(Shards.holders(placement)).size() > 1) {
       throw refusal("too few of its members can take part");
     }
     if (areAllEmpty() && !missing(Shards.holders(placement)).isEmpty()) {

@@ -90,7 +90,9 @@ public final class Bills {
         .thenApply(located -> {
           Set<String> ids = new HashSet<>(Lists.transform(databases, DatabaseUsage::getId));
           for (Candidates named : located.getAnswersList()) {
-            named.getDatabasesList().forEach(it -> ids.remove(it.getRoute().getId()));
+            named.getDatabasesList().stream()
+                .skip(named.getFirstIsDeleted() ? 1 : 0)
+                .forEach(it -> ids.remove(it.getRoute().getId()));
           }
           if (!ids.isEmpty() && !located.getAnswers(0).getComplete()) {
             throw Code.UNAVAILABLE.because("it is not known now whether a moved database exists");

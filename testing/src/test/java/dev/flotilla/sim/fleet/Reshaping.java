@@ -89,10 +89,24 @@ record Reshaping(
       return List.of();
     }
     Node first = leavers.getFirst();
-    return leavers.stream()
-        .filter(it ->
-            it.distanceTo(first) <= 1 && founders.nodes().contains(it) && !it.has(Role.CONTROL))
-        .toList();
+    List<Node> site =
+        leavers.stream()
+            .filter(it ->
+                it.distanceTo(first) <= 1 && founders.nodes().contains(it) && !it.has(Role.CONTROL))
+            .toList();
+    return shareShards(site, founders) ? List.of() : site;
+  }
+
+  /** A region of three hosts keeps its shards to itself, even if it has only two sites. */
+  private static boolean shareShards(List<Node> site, Topology founders) {
+    List<Node> hosts = site.stream().filter(it -> it.has(Role.HOST)).toList();
+    return hosts.size() > 1
+        && founders.with(Role.HOST).stream()
+                .filter(it -> !it.isFarFrom(hosts.getFirst()))
+                .map(Node::site)
+                .distinct()
+                .count()
+            < 3;
   }
 
   private static List<Node> drawJoiners(RandomGenerator random, Topology founders) {
