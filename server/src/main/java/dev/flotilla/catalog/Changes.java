@@ -35,6 +35,16 @@ public final class Changes {
     };
   }
 
+  /** Whether it is about a database that has ever had read regions. */
+  public static boolean mentionsReadRegions(Entry entry) {
+    return switch (entry.getChangeCase()) {
+      case DATABASE_CREATED, DATABASE_CHANGED, DATABASE_DELETED, MOVE_STARTED ->
+          database(entry).getConfiguration().hasReadRegions();
+      case OBJECT_RESTORED -> entry.getObjectRestored().getConfiguration().hasReadRegions();
+      default -> false;
+    };
+  }
+
   /**
    * A branch of format 1 has only its parent's name. If it is older than {@code parent}, it came
    * from an earlier database of that name.

@@ -175,11 +175,6 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  protected boolean takesFeed() {
-    return !isStarting();
-  }
-
-  @Override
   protected CompletableFuture<Void> makeWayFor(Entry entry) {
     return leadership().farReads.withdrawFor(entry);
   }
@@ -203,12 +198,13 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (state.summary().getEra() == replica.era()) {
       serve();
     } else {
-      eraStart = new EraStart(context, this, state.summary().getEra(), this::serve);
-      eraStart.start(/* hasOutposts= */ state.summary().getOutpostsCount() > 0);
+      eraStart = new EraStart(context, this, state.summary(), this::serve);
+      eraStart.start();
     }
   }
 
-  private boolean isStarting() {
+  @Override
+  public boolean isStarting() {
     return awaitsCatalog() || awaitsClock;
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.host;
 
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -12,6 +13,7 @@ import dev.flotilla.storage.Store;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.shard.Command;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A data shard's leader after an override or a restore. The entries that were lost may have held
- * deletes, rotations, blocks and moves, so it serves nothing until it has made up for them. Only
- * the sequencer can tell it: a routing replica may be behind. Before it does, it notes in the
- * catalog that this era has had a leader.
+ * deletes, rotations, blocks and moves, so it serves nothing, and confirms no entry, until it has
+ * made up for them. Only the sequencer can tell it: a routing replica may be behind. Before it
+ * does, it notes in the catalog that this era has had a leader.
  */
 final class EraStart {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -34,6 +36,7 @@ final class EraStart {
   private final NodeContext context;
   private final Shard shard;
   private final long caughtUpEra;
+  private final boolean hasHadReadRegions;
   private final Runnable onCaughtUp;
   private boolean ended;
 
@@ -41,31 +44,17 @@ final class EraStart {
   private final Set<String> asked = new HashSet<>();
 
   private boolean catchingUp;
-  private CompletableFuture<Void> leasesEnded = CompletableFuture.completedFuture(null);
 
-  EraStart(NodeContext context, Shard shard, long caughtUpEra, Runnable onCaughtUp) {
-    this.caughtUpEra = caughtUpEra;
+  EraStart(NodeContext context, Shard shard, SummaryOrBuilder summary, Runnable onCaughtUp) {
+    this.caughtUpEra = summary.getEra();
+    this.hasHadReadRegions = summary.getHasHadReadRegions();
     this.context = context;
     this.shard = shard;
     this.onCaughtUp = onCaughtUp;
   }
 
-  /**
-   * It logs deletes and changes with no word to the outposts, so their leases must have ended. The
-   * entries that were lost may have named some.
-   */
-  void start(boolean hasOutposts) {
-    if (hasOutposts) {
-      outwaitLeases();
-    }
-    // The sequencer is asked meanwhile, or it would give this era up and begin another.
+  void start() {
     ask();
-  }
-
-  private void outwaitLeases() {
-    if (leasesEnded.isDone()) {
-      leasesEnded = LeaseWait.outwait(context, shard.replica()::members, () -> !ended);
-    }
   }
 
   private void ask() {
@@ -111,23 +100,28 @@ final class EraStart {
         new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), feed.getCommitted(), feed);
     Futures.on(
         context.loop(),
-        context.offload(() -> {
-          try (snapshot) {
-            return catchUp.commands();
-          }
-        }),
-        commands -> {
-          if (catchUp.hasMetReadRegions()) {
-            outwaitLeases();
-          }
-          log(commands);
-        });
+        context
+            .offload(() -> {
+              try (snapshot) {
+                return catchUp.commands();
+              }
+            })
+            .thenCombine(outwaitLeases(feed), (commands, _) -> commands),
+        this::log);
+  }
+
+  /** The records of outposts may have been lost, and those still serve what the last era had. */
+  private CompletableFuture<Void> outwaitLeases(ShardFeed feed) {
+    return hasHadReadRegions
+            || feed.getEntriesList().stream().anyMatch(Changes::mentionsReadRegions)
+        ? LeaseWait.outwait(context, shard.replica()::members, () -> !ended)
+        : CompletableFuture.completedFuture(null);
   }
 
   private void log(List<Command> commands) {
     DataCommand era = DataCommand.newBuilder().setEra(shard.replica().era()).build();
     commands.add(Command.newBuilder().setOwn(era.toByteString()).build());
-    leasesEnded.thenRun(() -> context.loop().runOrHalt(() -> logFrom(commands, 0)));
+    logFrom(commands, 0);
   }
 
   private void logFrom(List<Command> commands, int first) {

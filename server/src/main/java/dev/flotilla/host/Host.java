@@ -372,7 +372,8 @@ public final class Host {
     return shard
         .follow(follow.getEntriesList())
         .thenApply(sequence -> {
-          Cursor.Builder cursor = Cursor.newBuilder().setSequence(sequence);
+          Cursor.Builder cursor =
+              Cursor.newBuilder().setSequence(sequence).setIsStarting(shard.isStarting());
           if (shard instanceof DataShard data) {
             cursor.addAllUnborn(data.state.summary().getUnbornList());
           }

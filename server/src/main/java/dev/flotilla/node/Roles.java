@@ -94,7 +94,7 @@ public final class Roles {
     return Optional.ofNullable(host);
   }
 
-  Optional<Replicas> replicas() {
+  public Optional<Replicas> replicas() {
     return host().map(Host::replicas);
   }
 

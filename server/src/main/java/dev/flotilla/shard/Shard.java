@@ -75,11 +75,12 @@ public abstract class Shard implements StateMachine {
   protected abstract void applyEntry(long index, Entry entry, Batch batch);
 
   /**
-   * False while a leader moves its cursor by commands of its own. It then calls {@link
-   * #resumeFeed}.
+   * True while a leader moves its cursor by commands of its own. It then calls {@link #resumeFeed}.
+   * Until then it confirms no entry: a restore may have applied a delete that does not hold in the
+   * read regions yet.
    */
-  protected boolean takesFeed() {
-    return true;
+  public boolean isStarting() {
+    return false;
   }
 
   /**
@@ -111,7 +112,7 @@ public abstract class Shard implements StateMachine {
     if (!replica.isLeading()) {
       return failedFuture(replica.notLeader());
     }
-    if (!takesFeed()) {
+    if (isStarting()) {
       return CompletableFuture.completedFuture(cursor);
     }
     CompletableFuture<Void> obstacle = null;
@@ -146,6 +147,9 @@ public abstract class Shard implements StateMachine {
   public final CompletableFuture<Void> applying(long sequence) {
     if (!replica.isLeading()) {
       return failedFuture(replica.notLeader());
+    }
+    if (isStarting()) {
+      return failedFuture(Code.UNAVAILABLE.because("the shard's leader does not serve yet"));
     }
     return Futures.within(
             context.loop(),

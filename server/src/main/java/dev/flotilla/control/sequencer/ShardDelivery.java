@@ -110,13 +110,16 @@ final class ShardDelivery {
   }
 
   private void onReply(Cursor reply, long through) {
-    long cursor = reply.getSequence();
-    if (cursor > epoch.log.published().getSequence()) {
+    if (reply.getSequence() > epoch.log.published().getSequence()) {
       // The cursor counts a successor's entries, which have the numbers of this epoch's next ones.
       epoch.end(Code.NOT_LEADER.because("shard " + shard + " has entries of a later sequencer"));
       return;
     }
     reply.getUnbornList().forEach(onUnborn);
+    long cursor =
+        reply.getIsStarting()
+            ? Math.min(reply.getSequence(), committed.level())
+            : reply.getSequence();
     if (cursor < through) {
       retryAfter(cursor);
     } else {

@@ -29,7 +29,6 @@ public final class CatchUp {
   private final List<Command> commands = new ArrayList<>();
   private final long lostThrough;
   private long cursor;
-  private boolean hasMetReadRegions;
 
   /**
    * The store holds the shard at {@code cursor}. Databases that came to it after that, and up to
@@ -90,19 +89,7 @@ public final class CatchUp {
     return commands;
   }
 
-  /**
-   * Whether any of the shard's databases has ever had read regions. Ask it after {@link #commands}.
-   */
-  public boolean hasMetReadRegions() {
-    return hasMetReadRegions
-        || feed.getEntriesList().stream()
-            .flatMap(it ->
-                Stream.of(it.getDatabaseChanged(), it.getDatabaseDeleted(), it.getMoveStarted()))
-            .anyMatch(it -> it.getConfiguration().hasReadRegions());
-  }
-
   private void reconcile(ObjectRecord record) {
-    hasMetReadRegions |= record.getDatabase().getConfiguration().hasReadRegions();
     long sequence = ObjectRecords.sequenceOf(record);
     // With no entry missed, an unknown object was not deleted, and may be the last of its data.
     if (!ObjectRecords.isTemplate(record) && !live.contains(sequence) && cursor < feed.getLast()) {

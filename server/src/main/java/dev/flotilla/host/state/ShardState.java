@@ -139,6 +139,9 @@ public final class ShardState {
 
   /** Applies the next entry of the shard's feed. */
   public void follow(long index, Entry entry, Batch batch) {
+    if (Changes.mentionsReadRegions(entry)) {
+      sums.onReadRegions();
+    }
     Route joining = Changes.joining(entry);
     if (joining != null && entry.getSequence() <= summary().getLostThrough()) {
       markLost(

@@ -115,6 +115,11 @@ final class ShardSums {
     changed = true;
   }
 
+  void onReadRegions() {
+    sums.setHasHadReadRegions(true);
+    changed = true;
+  }
+
   void addOutpost(OutpostRecord outpost) {
     sums.addOutposts(outpost);
     changed = true;

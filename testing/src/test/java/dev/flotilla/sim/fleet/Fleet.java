@@ -14,6 +14,7 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.node.Roles;
 import dev.flotilla.object.TurnRunners;
+import dev.flotilla.raft.Replicas;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sql.connection.Backing;
@@ -107,6 +108,17 @@ final class Fleet implements AutoCloseable {
 
   Edge edge(Machine machine) {
     return roles.get(machine.name()).edge().orElseThrow();
+  }
+
+  Machine sequencer() {
+    return world.machines().stream()
+        .filter(it -> it.isUp() && reports().get(it.name()).hasSequencerEpoch())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Replicas replicas(Machine machine) {
+    return roles.get(machine.name()).replicas().orElseThrow();
   }
 
   CompletableFuture<Void> handOver(Machine machine) {

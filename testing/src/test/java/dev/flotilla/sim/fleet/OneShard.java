@@ -96,10 +96,7 @@ final class OneShard implements AutoCloseable {
   }
 
   Machine sequencer() {
-    return world.machines().stream()
-        .filter(it -> it.isUp() && fleet.reports().get(it.name()).hasSequencerEpoch())
-        .findFirst()
-        .orElseThrow();
+    return fleet.sequencer();
   }
 
   void runSeconds(int seconds) {

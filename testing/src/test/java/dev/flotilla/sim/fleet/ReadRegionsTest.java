@@ -1,18 +1,26 @@
 package dev.flotilla.sim.fleet;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
+import dev.flotilla.host.state.CatchUp;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ReadCalls;
+import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.control.ChangeDatabase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -230,6 +238,46 @@ class ReadRegionsTest extends ReadRig {
   }
 
   @Test
+  void aWriteAfterAnOverrideWaitsForAnOutpostWhoseRecordWasLost() {
+    Machine heir = world.machine("site-3-a");
+    world.network().dropIf(it -> it.to().equals(heir.name()));
+    serveEverywhere();
+    OneShard.restartEmpty(home);
+    OneShard.restartEmpty(world.machine("site-2-a"));
+    dropWordToOutposts();
+    world.runFor(Duration.ofSeconds(1));
+
+    int shard = database.getRoute().getShard();
+    world.await(fleet.edge(home).management().fleet().override(shard, deadline()));
+
+    assertThat(ask(home, INSERT).ok()).isTrue();
+    assertThat(servedBy(far)).isNotEqualTo(far.name());
+  }
+
+  @Test
+  void aDeleteThatARestoreHasAppliedIsNotAcknowledgedWhileAnOutpostMayServe() {
+    serveEverywhere();
+
+    dropWordToOutposts();
+    var delete = NewDatabases.delete(fleet.edge(other), account, "app", "key");
+    world.runFor(Duration.ofMillis(400));
+    Stream.of("site-1-a", "site-2-a", "site-3-a")
+        .map(world::machine)
+        .forEach(OneShard::restartEmpty);
+    world.runFor(Duration.ofSeconds(1));
+
+    restoreShardFromEmptyBackup();
+    for (int tries = 0; tries < 2; tries++) {
+      delete =
+          delete.exceptionallyCompose(
+              _ -> NewDatabases.delete(fleet.edge(other), account, "app", "key"));
+    }
+    world.await(delete);
+
+    assertThat(ask(far, COUNT).ok()).isFalse();
+  }
+
+  @Test
   void autoFollowsTheReadsUnlessWritesOutnumberThem() {
     configure(ReadRegions.newBuilder().setChoice(ReadRegions.Choice.AUTO));
     assertThat(copies()).isEmpty();
@@ -259,6 +307,37 @@ class ReadRegionsTest extends ReadRig {
 
     assertThat(describe().getUsage().getRowsRead() - before).isEqualTo(30);
     assertThat(describe().getReadsByCopyMap()).containsKey(far.name());
+  }
+
+  private void dropWordToOutposts() {
+    world
+        .network()
+        .dropIf(it ->
+            List.of(ReadCalls.NOTIFY, ReadCalls.WITHDRAW, ReadCalls.PLAN).contains(it.method()));
+  }
+
+  /** These are the steps of {@code ShardLoad}, which needs threads and files. */
+  private void restoreShardFromEmptyBackup() {
+    int shard = database.getRoute().getShard();
+    String sequencer = fleet.sequencer().name();
+    var network = home.context().network();
+    Duration timeout = Duration.ofSeconds(3);
+    FeedQuery query = FeedQuery.newBuilder().setShard(shard).build();
+    var feed = world.await(network.call(sequencer, BackupCalls.FEED, query, timeout));
+    Restoration target = fleet.replicas(home).restore(shard);
+    long index = 0;
+    for (var it : new CatchUp(home.context().store(), shard, 0, Long.MAX_VALUE, feed).commands()) {
+      target.apply(++index, it.toByteString());
+    }
+    target.finish(0);
+    network.serve(
+        BackupCalls.LOAD, (_, _) -> completedFuture(Loading.newBuilder().setDone(true).build()));
+    world.await(
+        fleet
+            .edge(other)
+            .management()
+            .fleet()
+            .restore(shard, false, new Deadline(other.context().loop())));
   }
 
   private void serveEverywhere() {
