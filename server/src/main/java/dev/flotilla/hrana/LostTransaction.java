@@ -44,7 +44,7 @@ public final class LostTransaction {
    */
   public static Buffer answer(Buffer requests, SqlError error, String baton) {
     LostTransaction lost = new LostTransaction(error);
-    lost.ended = baton.startsWith(BatonMarks.AUTOCOMMIT);
+    lost.ended = BatonMarks.in(baton).isInAutocommit();
     Buffer answer = new Buffer();
     WireReader all = new WireReader().open(requests);
     for (WireReader one = new WireReader(); all.next(PipelineRequest.REQUESTS_FIELD_NUMBER); ) {

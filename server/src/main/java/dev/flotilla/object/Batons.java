@@ -56,7 +56,7 @@ final class Batons {
     if (stream.bequest != null) {
       baton.setDatabase(database).setBequest(stream.bequest);
     }
-    stream.baton = stream.mark + BatonMarks.encode(baton.build());
+    stream.baton = stream.marks.baton(baton.build());
   }
 
   /** The stream is gone, though its baton has not been used. */
@@ -80,8 +80,9 @@ final class Batons {
 
   /** The state that a baton carries, whether or not it has been used. */
   @Nullable StreamState stateIn(String text) {
-    if (text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)) {
-      return StreamState.newBuilder().setForeignKeysOff(true).build();
+    BatonMarks marks = BatonMarks.in(text);
+    if (marks.isNew()) {
+      return StreamState.newBuilder().setForeignKeysOff(marks.hasKeysOff()).build();
     }
     Baton baton = parse(text);
     return baton.hasState() && baton.getDatabase() == database
@@ -99,9 +100,7 @@ final class Batons {
 
   /** See {@link Baton}. */
   static long contextOf(String text) {
-    return text.isEmpty() || text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)
-        ? 0
-        : parse(text).getContext();
+    return text.isEmpty() || BatonMarks.in(text).isNew() ? 0 : parse(text).getContext();
   }
 
   /** The same of stored SQL. */
@@ -117,8 +116,7 @@ final class Batons {
   }
 
   static boolean hasKeysOff(String text) {
-    return BatonMarks.has(text, BatonMarks.KEYS_OFF)
-        || text.startsWith(BatonMarks.NEW_WITH_KEYS_OFF)
+    return BatonMarks.in(text).hasKeysOff()
         || parse(text).getState().getForeignKeysOff()
         || parse(text).getBesideStoredSql().getForeignKeysOff();
   }

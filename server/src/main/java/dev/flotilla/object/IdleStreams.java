@@ -98,14 +98,14 @@ final class IdleStreams {
     boolean isPlain =
         own.isEmpty()
             || before != null
-            || (Batons.contextOf(own) != 0 && !BatonMarks.has(own, BatonMarks.TIED));
+            || (Batons.contextOf(own) != 0 && !BatonMarks.in(own).isTied());
     long context = Batons.contextOf(left);
     Map<Integer, String> storedSql = context == 0 ? Map.of() : storedSqlAfter(repeat);
     if (after == null
         || !isPlain
         || mayHideSetting(repeat, first, after)
         || (context != 0 && context != Batons.contextOf(storedSql))) {
-      return left.substring(0, left.lastIndexOf('.') + 1) + BatonMarks.DEAD;
+      return BatonMarks.in(left).deadBaton();
     }
     StreamState.Builder state = after.toBuilder().putAllStoredSql(storedSql);
     if (after.getForeignKeysOff() == first.getForeignKeysOff()) {
@@ -116,7 +116,7 @@ final class IdleStreams {
     }
     Stream stream = new Stream(tenant, state.build());
     stream.context = context;
-    stream.markFor(own.startsWith(BatonMarks.TRACKED) || left.startsWith(BatonMarks.TRACKED));
+    stream.markFor(BatonMarks.in(own).isTracked() || BatonMarks.in(left).isTracked());
     stream.scope = TableScope.of(repeat.grant);
     batons().issue(stream, null);
     suspend(stream);

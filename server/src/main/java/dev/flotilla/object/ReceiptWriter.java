@@ -2,7 +2,6 @@ package dev.flotilla.object;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
@@ -86,7 +85,7 @@ final class ReceiptWriter {
       int answer = WireWriter.begin(out, Receipt.ANSWER_FIELD_NUMBER);
       Stream stream = request.stream();
       if (stream != null) {
-        String baton = stream.connection == null ? stream.baton : stream.mark + BatonMarks.DEAD;
+        String baton = stream.connection == null ? stream.baton : stream.marks.deadBaton();
         WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);
       }
       out.put(results.array(), 0, results.size());

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonMarks.Tracking;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
@@ -30,8 +31,7 @@ final class Stream {
   /** A version that it reads, and that no answer has waited for yet. The next one must. */
   long unshownVersion;
 
-  /** What its baton starts with. See {@link BatonMarks}. */
-  String mark = "";
+  BatonMarks marks = BatonMarks.NONE;
 
   /** See {@link dev.flotilla.wire.move.Baton}. */
   long context;
@@ -82,7 +82,7 @@ final class Stream {
   }
 
   /**
-   * Sets its mark and its bequest. {@code isAsked} says that its last request ended by asking
+   * Sets its marks and its bequest. {@code isAsked} says that its last request ended by asking
    * whether it is in autocommit.
    */
   void markFor(boolean isAsked) {
@@ -93,19 +93,19 @@ final class Stream {
         connection == null
             ? state.toBuilder().clearStoredSql().build()
             : connection.session.numbers();
-    String keys = numbers.getForeignKeysOff() ? BatonMarks.KEYS_OFF : "";
+    boolean hasKeysOff = numbers.getForeignKeysOff();
     boolean hasStoredSql = connection == null ? !fitsInBaton() : storedSqlBytes > 0;
     boolean hasNumbers = !numbers.equals(StreamState.getDefaultInstance());
     // A new stream lacks the stored SQL, so only a setting is worth one.
-    boolean isWorthKeeping = !keys.isEmpty() || (!hasStoredSql && hasNumbers);
+    boolean isWorthKeeping = hasKeysOff || (!hasStoredSql && hasNumbers);
     if (connection != null && inTransaction) {
-      mark =
-          (isAsked ? BatonMarks.TRACKED : "")
-              + keys
-              + (connection.session.isTied() ? BatonMarks.TIED : "")
-              + (holdsLock ? BatonMarks.WRITING : "");
+      Tracking tracking = isAsked ? Tracking.IN_TRANSACTION : Tracking.NONE;
+      marks =
+          new BatonMarks(
+              tracking, hasKeysOff, connection.session.isTied(), holdsLock, /* isNew= */ false);
     } else if (connection != null || isWorthKeeping) {
-      mark = BatonMarks.AUTOCOMMIT + (connection != null ? BatonMarks.TIED : keys);
+      boolean isTied = connection != null;
+      marks = BatonMarks.inAutocommit(hasKeysOff && !isTied, isTied, /* isNew= */ false);
     }
     if (isAsked && hasNumbers && !fitsInBaton()) {
       bequest = numbers;

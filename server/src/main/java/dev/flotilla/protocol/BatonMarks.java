@@ -2,59 +2,119 @@ package dev.flotilla.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.wire.move.Baton;
 import java.util.Base64;
+import java.util.regex.Pattern;
 
-/** The starts of batons that mean something to an edge. The rest of a baton is its host's. */
-public final class BatonMarks {
+/**
+ * What the start of a baton tells an edge about its stream. The rest of a baton is its host's.
+ *
+ * <p>Each mark is written as a letter and a dot, in the order of these fields. Stored answers hold
+ * batons, so that text is a stored format, and only this class knows it.
+ *
+ * @param hasKeysOff the stream has {@code foreign_keys} off
+ * @param isTied the stream has temporary tables or another setting, which tie it to a connection
+ * @param holdsLock the stream has the write lock
+ * @param isNew an edge has named the stream, and it has no state but these marks
+ */
+public record BatonMarks(
+    Tracking tracking, boolean hasKeysOff, boolean isTied, boolean holdsLock, boolean isNew) {
+  /** What a client has been told, if it ends its requests by asking whether it is in autocommit. */
+  public enum Tracking {
+    /** It did not ask, or its stream has nothing to lose. */
+    NONE(""),
+    IN_TRANSACTION(TRACKED_START),
+    /** The stream is in no transaction, but has a setting or has changed rows. */
+    AUTOCOMMIT(TRACKED_START + "a."),
+    /** The transaction has been lost. The other marks are those of its last baton. */
+    LOST(TRACKED_START + "lost.");
+
+    private final String text;
+
+    Tracking(String text) {
+      this.text = text;
+    }
+  }
+
+  /** How every baton that {@link #isTracked} starts, for a look at a body that is not parsed. */
+  public static final String TRACKED_START = "t.";
+
+  public static final BatonMarks NONE = of(Tracking.NONE);
+
   /**
-   * The stream is in a transaction or has a setting or has changed rows, and its last request ended
-   * by asking whether it is in autocommit.
-   */
-  public static final String TRACKED = "t.";
-
-  /** Such a stream is in no transaction. */
-  public static final String AUTOCOMMIT = TRACKED + "a.";
-
-  /**
-   * Such a transaction has been lost. Its last baton follows, perhaps after a keyed request's hash.
-   */
-  public static final String LOST = TRACKED + "lost.";
-
-  /** The stream has {@code foreign_keys} off. */
-  public static final String KEYS_OFF = "k.";
-
-  /** The stream has temporary tables or another setting. */
-  public static final String TIED = "s.";
-
-  /** A new stream with {@code foreign_keys} off. Its name follows. */
-  public static final String NEW_WITH_KEYS_OFF = AUTOCOMMIT + KEYS_OFF + "n.";
-
-  /**
-   * The stream has only read, and no host knows of it. Only an edge that keeps its batons gets this
-   * one, and it goes on with none.
+   * The baton of a stream that has only read, and that no host knows of. Only an edge that keeps
+   * its batons gets this one, and it goes on with none.
    */
   public static final String UNUSED = "unused";
 
-  /** No stream has it. A client would take no baton as leave to go on in a new stream. */
-  public static final String DEAD = "expired";
-
-  /** The stream has the write lock. It comes after any other mark. */
-  public static final String WRITING = "w.";
-
   private static final int NAME_BYTES = 18;
+  private static final Pattern LOST_START =
+      Pattern.compile("^" + Pattern.quote(Tracking.LOST.text) + "([0-9a-f]{16}\\.)?");
 
-  private BatonMarks() {}
-
-  public static boolean has(String baton, String mark) {
-    return ("." + baton).contains("." + mark);
+  /** These marks say nothing else. */
+  public static BatonMarks of(Tracking tracking) {
+    return new BatonMarks(
+        tracking,
+        /* hasKeysOff= */ false,
+        /* isTied= */ false,
+        /* holdsLock= */ false,
+        /* isNew= */ false);
   }
 
-  public static String hostPart(String baton) {
-    return baton.substring(baton.lastIndexOf('.') + 1);
+  public static BatonMarks inAutocommit(boolean hasKeysOff, boolean isTied, boolean isNew) {
+    return new BatonMarks(Tracking.AUTOCOMMIT, hasKeysOff, isTied, /* holdsLock= */ false, isNew);
+  }
+
+  public static BatonMarks in(String baton) {
+    return baton.indexOf('.') < 0
+        ? NONE
+        : new BatonMarks(
+            trackingIn(baton),
+            has(baton, "k."),
+            has(baton, "s."),
+            has(baton, "w."),
+            has(baton, "n."));
+  }
+
+  public boolean isTracked() {
+    return tracking != Tracking.NONE;
+  }
+
+  public boolean isInAutocommit() {
+    return tracking == Tracking.AUTOCOMMIT;
+  }
+
+  public boolean isLost() {
+    return tracking == Tracking.LOST;
+  }
+
+  /** The baton with these marks. */
+  public String baton(Baton hostPart) {
+    return before(Base64.getUrlEncoder().withoutPadding().encodeToString(hostPart.toByteArray()));
+  }
+
+  /** One that no stream has. A client would take no baton as leave to go on in a new stream. */
+  public String deadBaton() {
+    return before("expired");
+  }
+
+  /** The baton of a transaction that has been lost. */
+  public static String lost(String lastBaton) {
+    return Tracking.LOST.text + lastBaton;
+  }
+
+  /** The same, with the 64-bit hash of the request that may have committed it. */
+  public static String lostTo(HashCode request, String lastBaton) {
+    return lost(request + "." + lastBaton);
+  }
+
+  /** The baton that the host last gave, whether or not its transaction has been lost since. */
+  public static String original(String baton) {
+    return LOST_START.matcher(baton).replaceFirst("");
   }
 
   /**
@@ -62,32 +122,57 @@ public final class BatonMarks {
    * never drops a setting in silence, and keeps the last rowid and the counts of changes.
    */
   public static String afterRollback(String baton) {
-    if (has(baton, TIED)) {
-      return AUTOCOMMIT + TIED + DEAD;
+    BatonMarks marks = in(baton);
+    if (marks.isTied) {
+      return inAutocommit(/* hasKeysOff= */ false, /* isTied= */ true, /* isNew= */ false)
+          .deadBaton();
     }
     // The refused request may have written, and so have spent the old name.
     ByteString name =
         ByteString.copyFrom(Hashing.sha256().hashString(baton, UTF_8).asBytes(), 0, NAME_BYTES);
     Baton.Builder next = Baton.newBuilder().setSecret(name);
     Baton last = parse(baton);
-    if (last.hasBequest() || (baton.startsWith(AUTOCOMMIT) && last.hasState())) {
+    if (last.hasBequest() || (marks.isInAutocommit() && last.hasState())) {
       next.setDatabase(last.getDatabase());
       next.setState(last.hasBequest() ? last.getBequest() : last.getState());
-      return AUTOCOMMIT + (has(baton, KEYS_OFF) ? KEYS_OFF : "") + encode(next.build());
     }
-    return has(baton, KEYS_OFF) ? NEW_WITH_KEYS_OFF + encode(next.build()) : "";
-  }
-
-  public static String encode(Baton hostPart) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(hostPart.toByteArray());
+    return next.hasState() || marks.hasKeysOff
+        ? inAutocommit(marks.hasKeysOff, /* isTied= */ false, /* isNew= */ !next.hasState())
+            .baton(next.build())
+        : "";
   }
 
   /** Its host's part, which is empty if it is forged. */
   public static Baton parse(String baton) {
     try {
-      return Baton.parseFrom(Base64.getUrlDecoder().decode(hostPart(baton)));
+      return Baton.parseFrom(
+          Base64.getUrlDecoder().decode(baton.substring(baton.lastIndexOf('.') + 1)));
     } catch (IllegalArgumentException | InvalidProtocolBufferException forged) {
       return Baton.getDefaultInstance();
     }
+  }
+
+  private static Tracking trackingIn(String baton) {
+    if (baton.startsWith(Tracking.LOST.text)) {
+      return Tracking.LOST;
+    }
+    if (baton.startsWith(Tracking.AUTOCOMMIT.text)) {
+      return Tracking.AUTOCOMMIT;
+    }
+    return baton.startsWith(Tracking.IN_TRANSACTION.text) ? Tracking.IN_TRANSACTION : Tracking.NONE;
+  }
+
+  private static boolean has(String baton, String mark) {
+    int at = baton.indexOf(mark);
+    return at == 0 || (at > 0 && baton.charAt(at - 1) == '.');
+  }
+
+  private String before(String hostPart) {
+    return tracking.text
+        + (hasKeysOff ? "k." : "")
+        + (isTied ? "s." : "")
+        + (holdsLock ? "w." : "")
+        + (isNew ? "n." : "")
+        + hostPart;
   }
 }

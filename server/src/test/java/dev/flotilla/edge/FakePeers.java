@@ -55,6 +55,9 @@ import java.util.function.Consumer;
 
 /** A routing replica, a host and a sequencer whose knowledge a test sets by hand. */
 public final class FakePeers {
+  /** A {@link #batonMark}. */
+  public static final String HOLDS_LOCK = "w.";
+
   public static final long ACCOUNT = 7;
 
   /** The databases that shards hold, by sequence number. */

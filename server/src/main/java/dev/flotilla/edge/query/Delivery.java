@@ -251,7 +251,7 @@ final class Delivery extends QueryCall implements Call {
 
   private static boolean leavesWriteLock(Buffer answer) {
     WireReader fields = new WireReader().open(answer);
-    return fields.next(Answer.BATON_FIELD_NUMBER) && fields.string().contains(BatonMarks.WRITING);
+    return fields.next(Answer.BATON_FIELD_NUMBER) && BatonMarks.in(fields.string()).holdsLock();
   }
 
   /** It goes on in a task, because that may call the host, which may be what has called this. */

@@ -111,7 +111,7 @@ final class SocketStream {
   }
 
   boolean holdsLock() {
-    return baton.contains(BatonMarks.WRITING);
+    return BatonMarks.in(baton).holdsLock();
   }
 
   /** The database that gave its latest results. */

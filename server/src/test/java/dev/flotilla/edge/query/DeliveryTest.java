@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
-import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -68,7 +67,7 @@ class DeliveryTest {
 
   @Test
   void aTransactionWhoseClientLeftAsItGotTheLockIsEnded() {
-    peers.batonMark = BatonMarks.WRITING;
+    peers.batonMark = FakePeers.HOLDS_LOCK;
     assertThat(send().receive().status()).isEqualTo(200);
     assertThat(settled).isEmpty();
 
@@ -78,7 +77,7 @@ class DeliveryTest {
 
   @Test
   void soIsOneWithAnIdempotencyKey() {
-    peers.batonMark = BatonMarks.WRITING;
+    peers.batonMark = FakePeers.HOLDS_LOCK;
 
     hangUpBeforeTheAnswer("Idempotency-Key: key");
     assertThat(settled).containsExactly(peers.queries.getLast().getAttempt());

@@ -8,10 +8,10 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.known.ExpectedToFail;
-import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Heap;
@@ -234,7 +234,7 @@ class SocketTest {
   @Test
   void butNotWhileTheLocksHolderHasYetToCommit() {
     greet();
-    rig.peers.batonMark = BatonMarks.WRITING;
+    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"), on(2, OPEN));
     receive(3);
     rig.peers.queryTime = Duration.ofSeconds(20);
@@ -285,7 +285,7 @@ class SocketTest {
   @Test
   void butTheLocksHolderCommitsBehindALargeAnswer() {
     greet();
-    rig.peers.batonMark = BatonMarks.WRITING;
+    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"), on(2, OPEN), on(3, OPEN));
     receive(4);
     wire.setReading(false);
@@ -304,7 +304,7 @@ class SocketTest {
   @Test
   void whileItsOwnAnswersStayBounded() {
     greet();
-    rig.peers.batonMark = BatonMarks.WRITING;
+    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
     wire.setReading(false);
     send(OPEN);
     send(Collections.nCopies(500, execute("x".repeat(20_000))).toArray(String[]::new));
@@ -355,7 +355,7 @@ class SocketTest {
   @Test
   void andForATransactionThatGoesOn() {
     greet();
-    rig.peers.batonMark = BatonMarks.WRITING;
+    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     var stopped = rig.stop();
@@ -597,7 +597,7 @@ class SocketTest {
   @Test
   void soASocketThatIsNeverQuietGivesUpTheLockAndHearsWhatWasNotRun() {
     greet();
-    rig.peers.batonMark = BatonMarks.WRITING;
+    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     var stopped = rig.stop();
@@ -610,7 +610,7 @@ class SocketTest {
     wire.runFor(Duration.ofSeconds(1));
     rig.peers.queryTime = Duration.ofSeconds(2);
     wire.runFor(Duration.ofMillis(4_200));
-    assertThat(queries.getLast().getBaton()).startsWith(BatonMarks.WRITING);
+    assertThat(queries.getLast().getBaton()).startsWith(FakePeers.HOLDS_LOCK);
     assertThat(queries.getLast().getRequests(0).hasClose()).isTrue();
 
     send(on(3, OPEN), on(3, execute("too late")), on(3, CLOSE_STREAM));
@@ -744,7 +744,7 @@ class SocketTest {
   @Test
   void aStreamThatFailsWithTheLockGivesItUp() {
     greet();
-    rig.peers.batonMark = BatonMarks.WRITING;
+    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));

@@ -208,24 +208,24 @@ class DeduplicatorTest extends OneDatabase {
     Query.Builder asks = rig.open(database, INSERT, "BEGIN");
     asks.addRequestsBuilder().getGetAutocommitBuilder();
 
-    assertThat(rig.run(asks).getBaton()).startsWith(BatonMarks.TRACKED);
+    assertThat(rig.run(asks).getBaton()).startsWith(BatonMarks.TRACKED_START);
     assertThat(Records.parse(Answer.parser(), settle(asks).getApplied().getAnswer()).getBaton())
-        .startsWith(BatonMarks.TRACKED);
+        .startsWith(BatonMarks.TRACKED_START);
     assertThat(rig.run(rig.open(database, "BEGIN")).getBaton())
-        .doesNotStartWith(BatonMarks.TRACKED);
+        .doesNotStartWith(BatonMarks.TRACKED_START);
   }
 
   @Test
   void andAStreamWithASettingThatIsAskedAbout() {
     rig.run(database, INSERT);
-    assertThat(asked("", COUNT)).doesNotStartWith(BatonMarks.TRACKED);
+    assertThat(asked("", COUNT)).doesNotStartWith(BatonMarks.TRACKED_START);
     assertThat(BatonMarks.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
-        .isEqualTo(BatonMarks.AUTOCOMMIT + BatonMarks.TIED + BatonMarks.DEAD);
+        .isEqualTo("t.a.s.expired");
 
     String baton = asked("", "PRAGMA foreign_keys = OFF");
     for (int refusals = 0; refusals < 3; refusals++) {
-      assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
-      assertThat(asked(baton, INSERT)).startsWith(BatonMarks.AUTOCOMMIT);
+      assertThat(baton).matches(it -> BatonMarks.in(it).isInAutocommit());
+      assertThat(asked(baton, INSERT)).matches(it -> BatonMarks.in(it).isInAutocommit());
       baton = BatonMarks.afterRollback(baton);
     }
     assertThat(foreignKeys(baton)).isZero();
@@ -236,7 +236,7 @@ class DeduplicatorTest extends OneDatabase {
   void andOneThatHasInsertedARow() {
     String baton = asked("", "INSERT INTO t (rowid) VALUES (7)");
     for (int refusals = 0; refusals < 2; refusals++) {
-      assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
+      assertThat(baton).matches(it -> BatonMarks.in(it).isInAutocommit());
       baton = BatonMarks.afterRollback(baton);
     }
 
@@ -256,7 +256,7 @@ class DeduplicatorTest extends OneDatabase {
   void theLastRowidOutlivesALostTransaction() {
     String baton = asked(asked("", "INSERT INTO t (rowid) VALUES (7)"), "BEGIN");
 
-    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.LOST + baton));
+    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.lost(baton)));
     assertThat(BatonMarks.afterRollback(asked("", "BEGIN"))).isEmpty();
   }
 
@@ -275,7 +275,7 @@ class DeduplicatorTest extends OneDatabase {
     Query.Builder stores = rig.open(database, "INSERT INTO t (rowid) VALUES (7)");
     stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
     String baton = asked(stores);
-    assertThat(baton).doesNotStartWith(BatonMarks.TRACKED);
+    assertThat(baton).doesNotStartWith(BatonMarks.TRACKED_START);
 
     baton = BatonMarks.afterRollback(asked(baton, "PRAGMA foreign_keys = OFF"));
     assertThat(foreignKeys(baton)).isZero();
@@ -288,7 +288,7 @@ class DeduplicatorTest extends OneDatabase {
     stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
     String baton = asked(asked(stores), "BEGIN");
 
-    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.LOST + baton));
+    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.lost(baton)));
   }
 
   private void assertLastRowidIsSeven(String baton) {
@@ -438,7 +438,7 @@ class DeduplicatorTest extends OneDatabase {
         firstHadItToo ? keyed("PRAGMA foreign_keys = OFF", INSERT) : keyed(INSERT).setBaton(lax);
     String baton = rig.run(asking(repeat)).getBaton();
 
-    assertThat(baton).startsWith(BatonMarks.AUTOCOMMIT);
+    assertThat(baton).matches(it -> BatonMarks.in(it).isInAutocommit());
     for (String next : List.of(baton, BatonMarks.afterRollback(baton))) {
       assertThat(foreignKeys(next)).isZero();
     }

@@ -52,7 +52,7 @@ final class QueryBodies {
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .whenComplete((_, _) -> onDecoded.run())
         .thenCompose(baton ->
-            baton.startsWith(BatonMarks.LOST)
+            BatonMarks.in(baton).isLost()
                     && QueryShortcut.takes(endpoint.format())
                     && !TrackedTransactions.isRepeat(baton, caller.idempotencyKey(), requests)
                 ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
@@ -61,8 +61,7 @@ final class QueryBodies {
 
   private CompletableFuture<Response> run(
       QueryEndpoint endpoint, Queries.Caller caller, String baton, Buffer requests) {
-    String sent =
-        QueryShortcut.takes(endpoint.format()) ? TrackedTransactions.original(baton) : baton;
+    String sent = QueryShortcut.takes(endpoint.format()) ? BatonMarks.original(baton) : baton;
     return budget
         .holding(
             endpoint.tenant(),
@@ -85,8 +84,8 @@ final class QueryBodies {
   private CompletableFuture<Response> refuse(
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
-    if (!EncodedResult.batonIn(answer).startsWith(BatonMarks.LOST)) {
-      clientLoop.close(endpoint.access(), TrackedTransactions.original(baton));
+    if (!BatonMarks.in(EncodedResult.batonIn(answer)).isLost()) {
+      clientLoop.close(endpoint.access(), BatonMarks.original(baton));
     }
     return budget.encode(
         endpoint.tenant(), answer.size(), () -> encode(endpoint, requests, answer));

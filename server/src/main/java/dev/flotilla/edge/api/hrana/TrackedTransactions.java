@@ -10,6 +10,7 @@ import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.LostTransaction;
 import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonMarks.Tracking;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -32,10 +33,8 @@ import java.util.regex.Pattern;
  */
 final class TrackedTransactions {
   private static final String OPENING = "{\"baton\":\"";
-  private static final byte[] START = (OPENING + BatonMarks.TRACKED).getBytes(US_ASCII);
+  private static final byte[] START = (OPENING + BatonMarks.TRACKED_START).getBytes(US_ASCII);
   private static final Pattern BATON = Pattern.compile(Pattern.quote(OPENING) + "([\\w.-]+)\"");
-  private static final Pattern LOST =
-      Pattern.compile("^" + Pattern.quote(BatonMarks.LOST) + "([0-9a-f]{16}\\.)?");
   private static final int MAX_START_BYTES = 256;
 
   /**
@@ -58,12 +57,12 @@ final class TrackedTransactions {
    * and from a {@code ROLLBACK}, whose errors an app ignores.
    */
   static boolean covers(String baton, Buffer requests, Failure failure) {
-    if (!baton.startsWith(BatonMarks.TRACKED) || !mayPass(failure) || isTooMinor(baton, failure)) {
+    BatonMarks marks = BatonMarks.in(baton);
+    if (!marks.isTracked() || !mayPass(failure) || isTooMinor(baton, failure)) {
       return false;
     }
     PipelinePeek peek = new PipelinePeek();
-    boolean isNews =
-        baton.startsWith(BatonMarks.AUTOCOMMIT) && failure.code() == Code.STREAM_EXPIRED;
+    boolean isNews = marks.isInAutocommit() && failure.code() == Code.STREAM_EXPIRED;
     return peek.asksAutocommit(requests)
         && (!isNews
             || peek.onlyAsksAutocommit(requests)
@@ -76,8 +75,8 @@ final class TrackedTransactions {
             .setMessage(failure.getMessage())
             .setCode(failure.code().forClients().name())
             .build();
-    boolean isOpen = !baton.startsWith(BatonMarks.LOST) && !baton.startsWith(BatonMarks.AUTOCOMMIT);
-    return LostTransaction.answer(requests, error, isOpen ? BatonMarks.LOST + baton : baton);
+    return LostTransaction.answer(
+        requests, error, isInTransaction(baton) ? BatonMarks.lost(baton) : baton);
   }
 
   /**
@@ -85,32 +84,27 @@ final class TrackedTransactions {
    * only its host can tell a repeat what became of it, so the baton names that request.
    */
   static String batonAfter(String baton, String key, Buffer requests, Failure failure) {
-    return key.isEmpty()
-            || !failure.mayHaveApplied()
-            || baton.startsWith(BatonMarks.LOST)
-            || baton.startsWith(BatonMarks.AUTOCOMMIT)
+    return key.isEmpty() || !failure.mayHaveApplied() || !isInTransaction(baton)
         ? baton
-        : lostTo(key, requests) + baton;
+        : BatonMarks.lostTo(hash(key, requests), baton);
   }
 
   /** Whether a lost transaction's baton comes with the very request that it names. */
   static boolean isRepeat(String baton, String key, Buffer requests) {
-    return !key.isEmpty() && baton.startsWith(lostTo(key, requests));
+    return !key.isEmpty()
+        && baton.equals(BatonMarks.lostTo(hash(key, requests), BatonMarks.original(baton)));
   }
 
-  private static String lostTo(String key, Buffer requests) {
-    HashCode hash =
-        Hashing.farmHashFingerprint64()
-            .newHasher()
-            .putString(key, UTF_8)
-            .putBytes(requests.array(), 0, requests.size())
-            .hash();
-    return BatonMarks.LOST + hash + ".";
+  private static boolean isInTransaction(String baton) {
+    return BatonMarks.in(baton).tracking() == Tracking.IN_TRANSACTION;
   }
 
-  /** The baton that the host last gave. */
-  static String original(String baton) {
-    return LOST.matcher(baton).replaceFirst("");
+  private static HashCode hash(String key, Buffer requests) {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putString(key, UTF_8)
+        .putBytes(requests.array(), 0, requests.size())
+        .hash();
   }
 
   /** For a request that was refused before it was read. Empty if that is to be an HTTP error. */
@@ -128,8 +122,7 @@ final class TrackedTransactions {
     Buffer requests = new Buffer();
     try {
       format.read(body, requests);
-      if (!baton.group(1).startsWith(BatonMarks.LOST)
-          && !covers(baton.group(1), requests, failure)) {
+      if (!BatonMarks.in(baton.group(1)).isLost() && !covers(baton.group(1), requests, failure)) {
         return Optional.empty();
       }
     } catch (Failure malformedOrPartial) {
@@ -150,7 +143,7 @@ final class TrackedTransactions {
    * A stream with only a last rowid and counts to lose gets the HTTP errors that invite no repeat.
    */
   private static boolean isTooMinor(String baton, Failure failure) {
-    return baton.equals(BatonMarks.AUTOCOMMIT + BatonMarks.hostPart(baton))
+    return BatonMarks.in(baton).equals(BatonMarks.of(Tracking.AUTOCOMMIT))
         && failure.code().httpStatus() < Code.OVERLOADED.httpStatus();
   }
 

@@ -64,7 +64,7 @@ class TrackedTransactionsTest {
     JsonNode end = post(script("t.lost.t.k.w.open", "ROLLBACK")).json();
     wire.runFor(Duration.ofSeconds(1));
 
-    assertThat(end.get("baton").asText()).startsWith(BatonMarks.NEW_WITH_KEYS_OFF);
+    assertThat(end.get("baton").asText()).startsWith("t.a.k.n.");
     assertThat(rig.peers.queries).singleElement().matches(it -> it.getRequests(0).hasClose());
   }
 
@@ -79,10 +79,10 @@ class TrackedTransactionsTest {
       assertThat(answer.at("/results/0/type").asText()).isEqualTo("error");
       assertThat(answer.at("/results/1/response/is_autocommit").asBoolean()).isTrue();
       baton = answer.get("baton").asText();
-      assertThat(baton).startsWith(BatonMarks.NEW_WITH_KEYS_OFF).matches(batons::add);
+      assertThat(baton).startsWith("t.a.k.n.").matches(batons::add);
     }
     assertThat(post(script("t.a.k.s.open", "INSERT")).json().get("baton").asText())
-        .isEqualTo("t.a.s." + BatonMarks.DEAD);
+        .isEqualTo("t.a.s.expired");
     wire.runFor(Duration.ofSeconds(1));
   }
 
