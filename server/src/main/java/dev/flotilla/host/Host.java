@@ -27,7 +27,6 @@ import dev.flotilla.host.services.HostUsageGate;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.object.AwakeDatabases;
-import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.object.UsageGate;
 import dev.flotilla.pages.Volumes;
@@ -359,7 +358,7 @@ public final class Host {
     Leadership leader = leader(route.getShard());
     return leader
         .awake(route.getSequence())
-        .map(DatabaseObject::enforceConfiguration)
+        .map(object -> object.ruleChanges().enforce())
         .orElseGet(() -> completedFuture(null))
         .thenCompose(_ -> leader.confirmLeadership())
         .thenRun(leader::checkLeading)

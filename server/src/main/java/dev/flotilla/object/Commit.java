@@ -1,5 +1,8 @@
 package dev.flotilla.object;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.wire.shard.WriteKey;
@@ -17,6 +20,20 @@ record Commit(
     Version version, List<CommitEntry> parts, boolean grows, List<WriteKey> keys, CommitTime time) {
   Commit at(CommitTime settled) {
     return new Commit(version, parts, grows, keys, settled);
+  }
+
+  /**
+   * Gives its version and its last entry their final time. That is later than it was if its own
+   * time, or an earlier commit's, was settled after it was made.
+   */
+  ByteString date(ByteString lastEntry) {
+    Version previous = requireNonNull(version.changes).previous();
+    long millis = Math.max(time.latestMillis(), previous.revision.getTimeMillis());
+    if (millis <= version.revision.getTimeMillis()) {
+      return lastEntry;
+    }
+    version.revision = version.revision.toBuilder().setTimeMillis(millis).build();
+    return new CommitEntry(lastEntry).commandAt(millis, time.earliestMillis());
   }
 
   /** False for the host's own upkeep, which only happens to run in a client's request. */

@@ -2,23 +2,16 @@ package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.pages.DamagedPageException;
-import dev.flotilla.pages.Header;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Attempt;
-import dev.flotilla.wire.shard.Grant;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -36,15 +29,12 @@ public final class DatabaseObject {
       Watchdog watchdog,
       Consumer<DatabaseObject> onStopped) {}
 
-  /** How long the answer to a change waits for the requests that the change has overtaken. */
-  private static final long CHANGE_GRACE_NANOS = Duration.ofMillis(500).toNanos();
-
-  private static final Duration CHANGE_POLL = Duration.ofMillis(5);
-
   private final Node node;
   private final Consumer<DatabaseObject> onGone;
   final OpenDatabase database;
   private final Engine engine;
+  private final CommitStage stage;
+  private final CommitLog log;
   private final OutputGate gate;
   private final ActiveRequests requests;
   private final IdleStreams streams;
@@ -65,10 +55,12 @@ public final class DatabaseObject {
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
     this.engine =
         new Engine(node.resources, node.requests, node.watchdog::checkClient, database, events);
-    this.gate = new OutputGate(node.resources.context, database, events);
+    this.log = new CommitLog(node.resources.context.background(), database, events);
+    this.stage = new CommitStage(node.resources.context, database, log, events);
     this.requests = new ActiveRequests(node.resources, node.requests, database);
     this.streams = new IdleStreams(node.resources.context, database, node.streams, engine::close);
     this.replies = new Replies(node.resources, database, engine, requests, streams);
+    this.gate = new OutputGate(database, replies);
   }
 
   public Database database() {
@@ -87,6 +79,10 @@ public final class DatabaseObject {
     return new Repeats(database, requests, streams, replies);
   }
 
+  public RuleChanges ruleChanges() {
+    return new RuleChanges(node.resources, database, engine, requests, log);
+  }
+
   public ObjectHandOver handOver() {
     return new ObjectHandOver(node.resources.loop, engine, requests, streams);
   }
@@ -99,51 +95,6 @@ public final class DatabaseObject {
   /** Ask it while the commit of that version is being applied. */
   public TableChanges tablesChangedBy(long version) {
     return database.pages.tablesChangedBy(version);
-  }
-
-  /**
-   * Takes the database's new configuration, from the next statement on. A request that has not
-   * finished is dropped if {@code checkAccess} now throws a failure for it.
-   */
-  public void reconfigure(Database changed, BiConsumer<Grant, Database> checkAccess) {
-    database.record = changed;
-    database.activity.onChanged(changed);
-    for (Request request : requests.list()) {
-      if (!request.hasEnded()) {
-        try {
-          checkAccess.accept(request.call.grant, changed);
-        } catch (Failure refusal) {
-          request.permit.withdraw(refusal);
-          if (!request.isHeld()) {
-            engine.drop(request, refusal);
-          }
-        }
-      }
-    }
-  }
-
-  /**
-   * Completes once no commit that the configuration now forbids can yet be stored. The requests
-   * that are under way have a moment to store what they committed before it changed, and lose the
-   * rest.
-   */
-  public CompletableFuture<Void> enforceConfiguration() {
-    List<Request> earlier = requests.list();
-    long sinceNanos = node.resources.loop.nanoTime();
-    return waitWhile(() ->
-            node.resources.loop.nanoTime() - sinceNanos < CHANGE_GRACE_NANOS
-                && earlier.stream()
-                    .anyMatch(
-                        it -> it.isOnWorker() || (!it.hasEnded() && it.permit.unsentCommits > 0)))
-        .thenCompose(_ -> {
-          earlier.forEach(it -> it.permit.enforce());
-          long sent = gate.lastSentVersion();
-          return waitWhile(() -> !gate.hasSettled(sent));
-        });
-  }
-
-  private CompletableFuture<Void> waitWhile(BooleanSupplier condition) {
-    return Futures.whileTrue(condition, () -> Futures.delay(node.resources.loop, CHANGE_POLL));
   }
 
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
@@ -183,27 +134,13 @@ public final class DatabaseObject {
   /**
    * Whether a commit that is not stored yet is known to keep the schema, and the header's settings.
    */
-  @SuppressWarnings("ReferenceEquality") // A memo is its identity.
-  public boolean changesOnlyRows(long number) {
-    Version version = database.pages.head();
-    for (Version.Changes changes;
-        (changes = version.changes) != null;
-        version = changes.previous()) {
-      if (version.number == number) {
-        byte[] before = changes.previous().header;
-        byte[] after = version.header;
-        return database.stopped == null
-            && version.schema == changes.previous().schema
-            && before != null
-            && after != null
-            && Header.sameSettings(before, after);
-      }
-    }
-    return false;
+  public boolean changesOnlyRows(long version) {
+    return database.stopped == null && database.pages.changesOnlyRows(version);
   }
 
+  /** If so, any parts of a commit that the store has are those of an abandoned one. */
   public boolean hasNothingInLog() {
-    return database.pages.head().number == database.pages.stored().number;
+    return stage.isEmpty() && database.pages.head().number == database.pages.stored().number;
   }
 
   /**
@@ -248,7 +185,7 @@ public final class DatabaseObject {
   /** Stops, and throws away what is not committed. Any commit in the log may still be applied. */
   public void stop(Failure cause) {
     // The next leader may be too young to tell that a commit which no log got whole was lost.
-    stop(cause, cause.code() == Code.NOT_LEADER ? gate.lastSentVersion() : Request.NO_COMMIT - 1);
+    stop(cause, database.pages.head().number);
   }
 
   /**
@@ -265,6 +202,8 @@ public final class DatabaseObject {
     streams.clear();
     node.onStopped.accept(this);
     gate.close();
+    stage.clear();
+    log.close();
     for (Request request : requests.list()) {
       replies.fail(request, request.firstCommit <= lastVersion ? Replies.unknown(cause) : cause);
     }
@@ -291,7 +230,7 @@ public final class DatabaseObject {
     Failure stopped = database.stopped;
     if (stopped != null) {
       replies.failOrDoubt(request, stopped);
-    } else if (!request.isHeld() || request.permit.unsentCommits > 0) {
+    } else if (!request.isHeld() || request.staged != null) {
       node.watchdog.watch(request, engine, () -> abandon(request));
     }
   }
@@ -308,41 +247,7 @@ public final class DatabaseObject {
     stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
   }
 
-  /**
-   * Takes back the commits from {@code first} on, which is {@code owner}'s, and ends the requests
-   * and streams that rest on them. Their edges send again what has changed nothing.
-   */
-  private void dropCommits(long first, Request owner, Failure cause) {
-    Failure again = Code.FENCED.because(cause.getMessage());
-    if (database.stopped != null || database.pages.stored().number != first - 1) {
-      // The log has lost an earlier commit, or this leader, so that one may yet be applied.
-      stop(again, first - 1);
-      return;
-    }
-    List<Request> lost = requests.list().stream().filter(it -> it.restsOn(first)).toList();
-    gate.dropUnsent();
-    database.pages.dropUnstored();
-    streams.endThoseReading(first);
-    for (Request request : lost) {
-      if (request.firstCommit >= first) {
-        request.firstCommit = Request.NO_COMMIT;
-      }
-    }
-    for (Request request : lost) {
-      Failure failure = request.equals(owner) ? cause : again;
-      if (request.isOnWorker()) {
-        engine.drop(request, failure);
-      } else if (!request.hasEnded()) {
-        replies.failOrDoubt(request, failure);
-      }
-    }
-    gate.releaseRest();
-    engine.grantIfFree();
-    // The next commits have the same numbers, and a worker must not read a mix of both.
-    var _ = waitWhile(() -> lost.stream().anyMatch(Request::isOnWorker)).thenRun(gate::resume);
-  }
-
-  private final class Events implements Engine.Listener, OutputGate.Listener {
+  private final class Events implements Engine.Listener, CommitStage.Listener, CommitLog.Listener {
     @Override
     public void onTurnKept(Request request) {
       Stream left = request.stream();
@@ -351,18 +256,21 @@ public final class DatabaseObject {
       }
       if (!request.connection.commits.isEmpty()) {
         request.connection.onPublished();
-        gate.submit(request, request.connection.commits);
+        stage.submit(request, request.connection.commits);
       }
     }
 
     @Override
     public void onCommitted(Request request, List<Commit> commits) {
-      gate.submit(request, commits);
+      stage.submit(request, commits);
     }
 
     @Override
     public void onOutcome(Request request) {
-      gate.hold(request);
+      // One with staged commits would keep the replies behind it waiting, so it comes later.
+      if (request.staged == null) {
+        gate.hold(request);
+      }
     }
 
     @Override
@@ -376,36 +284,35 @@ public final class DatabaseObject {
     }
 
     @Override
-    public void onReleased(Request request) {
-      replies.onReleased(request);
+    public boolean repeatsKey(Commit commit) {
+      return log.repeatsKey(commit);
+    }
+
+    @Override
+    public void onPublished(Request request) {
+      if (request.isHeld()) {
+        gate.hold(request);
+      }
+      engine.onStagingEnded();
+    }
+
+    @Override
+    public void onRefused(Request request, Failure cause) {
+      request.forgetCommitsAfter(database.pages.head().number);
+      if (request.isHeld()) {
+        replies.failOrDoubt(request, cause);
+      } else {
+        engine.drop(request, cause);
+      }
+      // The next commits have the same numbers, and its worker must not read a mix of both.
+      var _ = node.resources.waitWhile(request::isOnWorker).thenRun(engine::onStagingEnded);
     }
 
     @Override
     public void onStored() {
       engine.grantIfFree();
-    }
-
-    @Override
-    public boolean repeatsKey(Commit commit) {
-      return gate.repeatsKey(commit);
-    }
-
-    @Override
-    public boolean mayLoseHead() {
-      return gate.hasUnsent();
-    }
-
-    @Override
-    public void onUnsendable(Request request, Version version, Failure cause) {
-      dropCommits(version.number, request, cause);
-    }
-
-    @Override
-    public void onRefused(Request request, Version version, Failure cause) {
-      dropCommits(
-          version.number,
-          request,
-          request.isRestartable() ? Code.FENCED.because(cause.getMessage()) : cause);
+      gate.releaseDue();
+      stage.resume();
     }
 
     @Override

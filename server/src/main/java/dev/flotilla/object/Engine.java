@@ -1,5 +1,7 @@
 package dev.flotilla.object;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.flotilla.limits.FairShare;
@@ -43,9 +45,6 @@ final class Engine {
 
     /** The request has its answer, or has been dropped. */
     void onOutcome(Request request);
-
-    /** Whether the head is a commit that may yet be dropped. */
-    boolean mayLoseHead();
 
     /** Whether a published commit has one of this one's idempotency keys. */
     boolean repeatsKey(Commit commit);
@@ -177,6 +176,13 @@ final class Engine {
     }
   }
 
+  /** The staged commits have been published or thrown away, so the next writer may go on. */
+  void onStagingEnded() {
+    lock.setStaging(false);
+    failStaleWriters();
+    grantIfFree();
+  }
+
   int waitingWriters() {
     return parked.size();
   }
@@ -222,7 +228,7 @@ final class Engine {
     request.permit.watchRestriction();
     long version = beginTurn(request).number;
     long oldest = Longs.min(request.connection.heldVersion(), version, pages.stored().number);
-    request.moveTo(new OnWorker(version, oldest));
+    request.moveTo(new OnWorker(oldest));
     node.workers.of(database.tenant).execute(() -> work(request));
   }
 
@@ -296,17 +302,16 @@ final class Engine {
 
   /**
    * A lone read sees the last stored version, and so waits for nobody's commit. That is
-   * linearizable, because no answer that saw a later one has left. So does a request that cannot
-   * run afresh, while the head may be dropped, since its stream would go with that.
+   * linearizable, because no answer that saw a later one has left. A request with staged commits
+   * goes on from those.
    */
   private Version beginTurn(Request request) {
-    Version version = pages.head();
+    Version version = requireNonNullElse(request.staged, pages.head());
     if (version != pages.stored()
         && !request.started
         && !request.granted
-        && (request.isRestartable()
-            ? request.grant.getReadOnly() || node.peek.looksLikeRead(request.requests)
-            : listener.mayLoseHead() && !readsPastStored(request.connection))) {
+        && request.isRestartable()
+        && (request.grant.getReadOnly() || node.peek.looksLikeRead(request.requests))) {
       version = pages.stored();
     }
     // One that ends a transaction and may leave the next one open queues again between the two.
@@ -315,11 +320,6 @@ final class Engine {
     request.connection.setQueueing(
         request.granted, request.wasKeptWaiting, request.transactionsAhead);
     return version;
-  }
-
-  private boolean readsPastStored(SessionView connection) {
-    long held = connection.heldVersion();
-    return held != SessionView.NO_SNAPSHOT && held > pages.stored().number;
   }
 
   private void onTurnEnded(Request request, Progress progress, @Nullable Throwable bug) {
@@ -371,11 +371,10 @@ final class Engine {
     }
   }
 
-  /** One that has left no trace is sent again, so that each statement gets its own verdict. */
+  /** Why the turn must not stand, or null. */
   private @Nullable Failure refusal(Request request, List<Commit> unpublished) {
     if (request.refusalOfWrites != null
-        && (request.connection.isWriting()
-            || unpublished.stream().anyMatch(it -> it.parts().getLast().isTenants()))) {
+        && (request.connection.isWriting() || unpublished.stream().anyMatch(Commit::isTenants))) {
       return request.refusalOfWrites;
     }
     if (!unpublished.isEmpty() && Iterables.any(unpublished, listener::repeatsKey)) {
@@ -383,10 +382,7 @@ final class Engine {
           "the transaction was rolled back, since another has committed one of its writes, with"
               + " the same Idempotency-Key and statements");
     }
-    Failure refusal = request.permit.refusal(unpublished);
-    return refusal != null && request.isRestartable()
-        ? Code.FENCED.because(refusal.getMessage())
-        : refusal;
+    return request.refusalOf(unpublished);
   }
 
   private void finish(Request request) {
@@ -446,7 +442,7 @@ final class Engine {
    * still have room. One that is half done is never refused.
    */
   private @Nullable Failure refusalToPark(Request request) {
-    if (parked.size() < ASSURED_PARKED || request.firstCommit != Request.NO_COMMIT) {
+    if (parked.size() < ASSURED_PARKED || request.hasWritten()) {
       return null;
     }
     FairShare share = request.closesStream() ? FairShare.TWO_FIFTHS : FairShare.THIRD;
@@ -533,9 +529,7 @@ final class Engine {
   private void reportDropped(Request request) {
     if (!request.hasEnded()) {
       request.moveTo(new Dropped());
-      boolean hasPublished =
-          request.firstCommit != Request.NO_COMMIT || request.lastCommit > pages.stored().number;
-      request.awaitedVersion = hasPublished ? pages.head().number : 0;
+      request.awaitedVersion = request.lastCommit;
       listener.onOutcome(request);
     }
   }

@@ -93,8 +93,7 @@ public final class ObjectHandOver {
   /** Has the requests that have committed answer now, or nobody could tell what they have done. */
   public void cutShortHalfDone() {
     for (Request request : requests.list()) {
-      if (request.firstCommit != Request.NO_COMMIT
-          && (request.isWaitingForLock() || request.isOnWorker())) {
+      if (request.hasWritten() && (request.isWaitingForLock() || request.isOnWorker())) {
         engine.cutShort(request, "interrupted: the database's leader is being stopped");
       }
     }
@@ -120,10 +119,9 @@ public final class ObjectHandOver {
     if (request.isHeld()) {
       // Only its last turn's last commit has its answer.
       return request.lastCommit > request.firstCommit
-          || (request.firstCommit != Request.NO_COMMIT && !request.committedInLastTurn());
+          || (request.hasWritten() && !request.committedInLastTurn());
     }
-    return request.firstCommit != Request.NO_COMMIT
-        || (request.workedNanos >= LONG_NANOS && !isSimple(request.call));
+    return request.hasWritten() || (request.workedNanos >= LONG_NANOS && !isSimple(request.call));
   }
 
   /** Only an idle stream is sent on, and one whose request has its answer is about to be idle. */

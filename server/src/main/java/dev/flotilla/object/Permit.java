@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import com.google.common.collect.Iterables;
 import dev.flotilla.pages.Page;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -29,9 +30,6 @@ final class Permit {
   private boolean wasFreeToGrow;
   private long freeToGrowNanos;
 
-  /** Its commits that the output gate has, and whose last parts it has not sent. */
-  int unsentCommits;
-
   Permit(OpenDatabase database, Loop clock) {
     this.database = database;
     this.clock = clock;
@@ -54,30 +52,23 @@ final class Permit {
     }
   }
 
-  /** Why one of these commits, none of which is stored, must be thrown away, or null. */
+  /** Why one of these commits, none of which is published, must be thrown away, or null. */
   @Nullable Failure refusal(List<Commit> commits) {
-    for (int i = 0; i < commits.size(); i++) {
-      Failure refusal = refusal(commits.get(i));
-      if (refusal != null) {
-        return refusal;
+    boolean isLate = wasFreeToGrow && clock.nanoTime() - freeToGrowNanos >= LATE_GROWTH_NANOS;
+    Restriction ban = isLate ? database.shard.banOnGrowth(database.account) : null;
+    if (!enforced && ban == null) {
+      return null;
+    }
+    for (Commit commit : Iterables.filter(commits, Commit::isTenants)) {
+      Failure byChange = enforced ? refusalByChange(commit.version()) : null;
+      if (byChange != null) {
+        return byChange;
+      }
+      if (ban != null && commit.grows()) {
+        return Code.BLOCKED.because(ban.reason());
       }
     }
     return null;
-  }
-
-  @Nullable Failure refusal(Commit commit) {
-    if (!commit.parts().getLast().isTenants()) {
-      return null;
-    }
-    Failure byChange = enforced ? refusalByChange(commit.version()) : null;
-    if (byChange != null) {
-      return byChange;
-    }
-    if (!wasFreeToGrow || clock.nanoTime() - freeToGrowNanos < LATE_GROWTH_NANOS) {
-      return null;
-    }
-    Restriction ban = database.shard.banOnGrowth(database.account);
-    return ban != null && commit.grows() ? Code.BLOCKED.because(ban.reason()) : null;
   }
 
   private @Nullable Failure refusalByChange(Version version) {

@@ -39,7 +39,7 @@ final class ReceiptWriter {
   /** Whether a repeat should get a finished request's answer, which none of its commits has. */
   static boolean lacksAnswer(Request request) {
     return !request.call.idempotencyKey.isEmpty()
-        && request.firstCommit != Request.NO_COMMIT
+        && request.hasWritten()
         && !request.committedInLastTurn()
         && request.connection.answer.size() <= MAX_ANSWER_BYTES;
   }

@@ -59,15 +59,13 @@ final class Replies {
    * Fails a request with {@code cause}, or with an unknown outcome if it has published a commit.
    */
   void failOrDoubt(Request request, Failure cause) {
-    fail(request, request.firstCommit == Request.NO_COMMIT ? cause : unknown(cause));
+    fail(request, request.hasWritten() ? unknown(cause) : cause);
   }
 
   void fail(Request request, Failure cause) {
     engine.abort(request, cause);
     requests.remove(request);
-    if (request.firstCommit == Request.NO_COMMIT
-        && request.carried != null
-        && database.stopped == null) {
+    if (!request.hasWritten() && request.carried != null && database.stopped == null) {
       streams.adopt(
           IdleStream.newBuilder().setBaton(request.call.baton).setState(request.carried).build());
     }
@@ -113,7 +111,7 @@ final class Replies {
 
   /** See {@link OpenDatabase#nextTime}. */
   private void confirmInTime(Request request) {
-    if (request.firstCommit == Request.NO_COMMIT
+    if (!request.hasWritten()
         || database.pages.stored().revision.getTimeMillis() != database.nextTime().latestMillis()) {
       confirm(request);
       return;

@@ -13,11 +13,13 @@ import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -117,10 +119,13 @@ final class Request {
   /** The {@link LockQueue}'s count of those when it last began to wait. */
   long transactionsAtParking;
 
-  /** The version of its first commit that was handed to the log. */
+  /** The version of its first commit that is staged or published. */
   long firstCommit = NO_COMMIT;
 
   long lastCommit;
+
+  /** Its last commit, while the {@link CommitStage} has that. No other request sees it. */
+  @Nullable Version staged;
 
   /** Its answer may leave once this version is stored. */
   long awaitedVersion;
@@ -237,13 +242,33 @@ final class Request {
     awaitedVersion = Math.max(awaitedVersion, version);
   }
 
-  /** Whether it has made or seen this version or a later one, or its worker may be seeing one. */
-  boolean restsOn(long version) {
-    boolean reads =
-        state instanceof OnWorker running
-            ? running.turnVersion() >= version
-            : heldVersion() >= version && heldVersion() != SessionView.NO_SNAPSHOT;
-    return reads || lastCommit >= version || awaitedVersion >= version;
+  /** Whether a commit of its own is staged or published. */
+  boolean hasWritten() {
+    return firstCommit != NO_COMMIT;
+  }
+
+  void onCommitted(Commit commit) {
+    lastCommit = commit.version().number;
+    // Upkeep ahead of its first write must not say that it has written.
+    if (commit.isTenants()) {
+      firstCommit = Math.min(firstCommit, lastCommit);
+    }
+  }
+
+  void forgetCommitsAfter(long version) {
+    lastCommit = Math.min(lastCommit, version);
+    if (firstCommit > version) {
+      firstCommit = NO_COMMIT;
+    }
+  }
+
+  /**
+   * Why its permit refuses these commits, or null. If it has left no trace it is sent again, so
+   * that each statement gets its own verdict.
+   */
+  @Nullable Failure refusalOf(List<Commit> unpublished) {
+    Failure refusal = permit.refusal(unpublished);
+    return refusal != null && isRestartable() ? Code.FENCED.because(refusal.getMessage()) : refusal;
   }
 
   void onUnparked(long nowNanos) {
@@ -266,7 +291,7 @@ final class Request {
   /** Whether its edge should look for its client before it uses the lock. */
   boolean needsClientCheck(long nowNanos) {
     return client == Client.UNSURE
-        && firstCommit == NO_COMMIT
+        && !hasWritten()
         && nowNanos - admittedNanos > UNCHECKED_NANOS
         && deadlineNanos - nowNanos > ASK_TIMEOUT.toNanos();
   }

@@ -27,10 +27,9 @@ sealed interface RequestState {
   /**
    * A worker has its connection.
    *
-   * @param turnVersion the version that the turn began with
    * @param pinnedVersion the oldest version that the worker may be reading
    */
-  record OnWorker(long turnVersion, long pinnedVersion) implements RequestState {}
+  record OnWorker(long pinnedVersion) implements RequestState {}
 
   /** It waits for the write lock, in the {@link LockQueue}. */
   record Parked(long sinceNanos) implements RequestState {}

@@ -3,12 +3,16 @@ package dev.flotilla.object;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.limits.MemoryBudget;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a node's objects run their SQL with. It belongs to the loop. */
@@ -50,5 +54,10 @@ final class Resources {
       loopThread = SqlThread.current();
     }
     return loopThread;
+  }
+
+  /** Looks every few milliseconds, and so is only for waits that are rare. */
+  CompletableFuture<Void> waitWhile(BooleanSupplier condition) {
+    return Futures.whileTrue(condition, () -> Futures.delay(loop, Duration.ofMillis(5)));
   }
 }

@@ -110,7 +110,7 @@ final class SessionView implements Backing {
     this.mayWait = mayWait;
   }
 
-  /** The turn's commits, and so their files, now belong to the output gate. */
+  /** The turn's commits, and so their files, now belong to the {@link CommitStage}. */
   void onPublished() {
     published = true;
   }

@@ -60,7 +60,7 @@ final class Watchdog {
     }
 
     boolean isOver() {
-      return request.hasEnded() || (request.isHeld() && request.permit.unsentCommits == 0);
+      return request.hasEnded() || (request.isHeld() && request.staged == null);
     }
   }
 
@@ -202,10 +202,7 @@ final class Watchdog {
             Code.UNAVAILABLE.because("the request's token is no longer known to be good"));
         request.permit.enforce();
       }
-      if (!request.isHeld()
-          && (isRevoked
-              || request.firstCommit == Request.NO_COMMIT
-              || request.isWaitingForLock())) {
+      if (!request.isHeld() && (isRevoked || !request.hasWritten() || request.isWaitingForLock())) {
         it.engine.drop(request, cause);
       }
     }

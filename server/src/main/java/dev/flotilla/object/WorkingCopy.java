@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.sql.connection.SchemaMemo;
@@ -60,6 +61,25 @@ final class WorkingCopy {
     return version.number == number ? version.tables : TableChanges.UNKNOWN;
   }
 
+  /** Whether such a commit is known to keep the schema, and the header's settings. */
+  @SuppressWarnings("ReferenceEquality") // A memo is its identity.
+  public boolean changesOnlyRows(long number) {
+    Version version = head;
+    for (Version.Changes changes;
+        (changes = version.changes) != null;
+        version = changes.previous()) {
+      if (version.number == number) {
+        byte[] before = changes.previous().header;
+        byte[] after = version.header;
+        return version.schema == changes.previous().schema
+            && before != null
+            && after != null
+            && Header.sameSettings(before, after);
+      }
+    }
+    return false;
+  }
+
   /** Says whether the pages that are read or committed from now on are to pass the caches by. */
   void keepOutOfCache(boolean uncached) {
     if (isUncached != uncached) {
@@ -75,11 +95,6 @@ final class WorkingCopy {
   void publish(Version next) {
     checkState(next.number == head.number + 1, "a commit does not follow the head");
     head = next;
-  }
-
-  /** Takes back the commits that are not stored. The log must never get one of them whole. */
-  void dropUnstored() {
-    head = stored;
   }
 
   synchronized void markStored(Version next) {

@@ -4,10 +4,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A database's one writer. Any thread may take it. It is held until the loop has published the
- * holder's commits, so the head moves only under it.
+ * A database's one writer. Any thread may take it. It is held until the loop has published or
+ * staged the holder's commits.
  *
- * <p>It is also the brake on writers: nobody gets it while the log is far behind.
+ * <p>It is also the brake on writers: nobody gets it while a commit is staged, or the log is far
+ * behind.
  */
 @SuppressWarnings("ReferenceEquality") // A writer is its identity.
 final class WriteLock {
@@ -20,7 +21,10 @@ final class WriteLock {
 
   private volatile @Nullable Object holder;
 
-  /** Of the commits that are published and not stored. The loop writes it. */
+  /** See {@link CommitStage}. */
+  private volatile boolean isStaging;
+
+  /** Of the commits that are staged or published, and not stored. The loop writes it. */
   private volatile long backlogBytes;
 
   WriteLock(WorkingCopy pages, AtomicLong nodeBacklogBytes) {
@@ -30,10 +34,15 @@ final class WriteLock {
 
   /** Takes it, unless another has it or has committed since {@code seen}. */
   synchronized boolean tryTake(Object writer, Version seen) {
-    if (holder == null && pages.head() == seen) {
+    if (holder == null && !isStaging && pages.head() == seen) {
       holder = writer;
     }
     return holder == writer;
+  }
+
+  /** Staging begins while the lock is held, and ends after the head has moved. */
+  synchronized void setStaging(boolean now) {
+    isStaging = now;
   }
 
   boolean isHeldBy(Object writer) {
@@ -51,6 +60,9 @@ final class WriteLock {
 
   /** Whether a transaction may start to write, after commits of this weight in its own turn. */
   boolean hasRoomAfter(long unpublishedBytes) {
+    if (isStaging) {
+      return false;
+    }
     long own = backlogBytes + unpublishedBytes;
     return own == 0
         || (own < Version.DATABASE_BACKLOG_BYTES && nodeBacklogBytes.get() < NODE_BACKLOG_BYTES);

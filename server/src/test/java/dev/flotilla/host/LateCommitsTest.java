@@ -123,15 +123,15 @@ class LateCommitsTest extends OneDatabase {
     String temporary = rig.run(rig.open(database, "CREATE TEMP TABLE u(v)")).getBaton();
     CompletableFuture<Answer> large = sendSlowly(14_000);
     var meanwhile = rig.send(rig.open(database, COUNT).setBaton(temporary));
-    Query.Builder builtOnIt = rig.open(database, COUNT).setBaton(stored);
-    builtOnIt.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
-    var sentBack = rig.send(builtOnIt);
+    Query.Builder storedRead = rig.open(database, COUNT).setBaton(stored);
+    storedRead.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSqlId(1);
+    var unharmed = rig.send(storedRead);
 
     make(change);
 
     assertThat(world.awaitFailure(large).code()).isEqualTo(Code.FENCED);
-    assertThat(world.awaitFailure(sentBack).code()).isEqualTo(Code.FENCED);
-    assertThat(rig.run(builtOnIt).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(world.await(unharmed).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(HostRig.number(world.await(unharmed))).isZero();
     for (String baton : List.of(reading, world.await(meanwhile).getBaton())) {
       assertThat(HostRig.number(rig.run(rig.query(database, COUNT).setBaton(baton)))).isZero();
     }
@@ -161,17 +161,35 @@ class LateCommitsTest extends OneDatabase {
   }
 
   @Test
-  void aWorkerThatReadsALostCommitIsSentBack() {
+  void aWorkerNeverReadsACommitThatMayBeLost() {
     CompletableFuture<Answer> large = sendSlowly(14_000);
     var late =
         rig.sendAndMeanwhile(
             rig.open(database, "BEGIN", COUNT, LONG_READ), () -> make(Change.OVER_LIMIT));
 
     assertThat(world.awaitFailure(large).code()).isEqualTo(Code.FENCED);
-    assertThat(world.awaitFailure(late).code()).isEqualTo(Code.FENCED);
+    Answer count = Answer.newBuilder().addResults(world.await(late).getResults(1)).build();
+    assertThat(HostRig.number(count)).isZero();
     rig.isOverLimit = false;
     rig.run(database, INSERT);
     assertThat(rows()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_900, 6_000}) // In memory, and spilled.
+  void aStagedCommitHoldsUpWritersButNoReader(int rows) {
+    world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
+    var large = rig.send(query(randomRows(rows)));
+    world.runFor(Duration.ofMillis(100));
+    var writer = rig.send(query("DELETE FROM t WHERE rowid > 50"));
+    // A lone read would see the last stored version in any case.
+    var reader = rig.send(query(COUNT, "CREATE TEMP TABLE u(v)"));
+
+    assertThat(HostRig.number(world.await(reader))).isZero();
+    assertThat(List.of(large, writer)).noneMatch(CompletableFuture::isDone);
+    world.await(large);
+    world.await(writer);
+    assertThat(rows()).isEqualTo(50);
   }
 
   @Test

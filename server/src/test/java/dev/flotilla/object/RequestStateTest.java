@@ -17,7 +17,7 @@ class RequestStateTest {
   private static final List<RequestState> STATES =
       List.of(
           new Ready(),
-          new OnWorker(1, 1),
+          new OnWorker(1),
           new Parked(0),
           new CheckingClient(),
           new Finished(0, false, null),

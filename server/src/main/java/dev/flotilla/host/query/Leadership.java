@@ -339,7 +339,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     feeds.onRecordChanged(database.getRoute().getSequence());
     DatabaseObject object = awake.get(database.getRoute().getSequence());
     if (object != null) {
-      object.reconfigure(database, Grants::checkRead);
+      object.ruleChanges().apply(database, Grants::checkRead);
       billing.quotas.judge(object.activity());
     }
   }

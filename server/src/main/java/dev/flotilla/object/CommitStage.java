@@ -1,0 +1,214 @@
+package dev.flotilla.object;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the commits of a turn to the log. It belongs to the loop.
+ *
+ * <p>Nearly all go at once. One that is large, finds no room in the log or has a provisional time
+ * is <em>staged</em>: it waits here, while nobody else sees it or gets the write lock. The rules
+ * can change meanwhile, so it may still be refused, and that concerns only its own request.
+ */
+final class CommitStage {
+  /** It is never called from within {@link #submit}. */
+  interface Listener {
+    /** The last of the request's staged commits has been published. */
+    void onPublished(Request request);
+
+    /** The request's staged commits have been thrown away. The log has settled all others. */
+    void onRefused(Request request, Failure cause);
+  }
+
+  /** A disk's reserve has room for this much of one commit, but may have none for the rest. */
+  private static final long UNCHECKED_BYTES = 16 << 20;
+
+  private final NodeContext context;
+  private final OpenDatabase database;
+  private final CommitLog log;
+  private final Listener listener;
+
+  /** Those that are staged, in order. */
+  private final List<Commit> commits = new ArrayList<>(1);
+
+  /** The last entry of each, with its receipt. */
+  private final Deque<ByteString> lastEntries = new ArrayDeque<>(1);
+
+  /** The request that made them. */
+  private @Nullable Request owner;
+
+  /** How many entries of the first commit the log has. */
+  private int sentParts;
+
+  /** The next entry is being read from its file, or dated. */
+  private boolean paused;
+
+  /** It is reported once the log is empty, so that no entry outlasts its request. */
+  private @Nullable Failure refusal;
+
+  CommitStage(NodeContext context, OpenDatabase database, CommitLog log, Listener listener) {
+    this.context = context;
+    this.database = database;
+    this.log = log;
+    this.listener = listener;
+  }
+
+  boolean isEmpty() {
+    return commits.isEmpty();
+  }
+
+  /**
+   * Takes commits that have just been judged, while the write lock is still held for them. Each has
+   * a receipt, so that the shard can tell from its log alone whether the request wrote.
+   */
+  void submit(Request request, List<Commit> made) {
+    checkState(isEmpty(), "a commit was made while another was staged");
+    for (int i = 0; i < made.size(); i++) {
+      Commit commit = made.get(i);
+      database.lock.addBacklog(commit.version().weightBytes);
+      request.onCommitted(commit);
+      CommitEntry last = commit.parts().getLast();
+      boolean hasAnswer = request.isHeld() && i == made.size() - 1;
+      commits.add(commit);
+      lastEntries.add(
+          request.hasWritten()
+              ? ReceiptWriter.attach(last, request, commit.keys(), hasAnswer)
+              : last.command());
+    }
+    send();
+    if (!isEmpty()) {
+      owner = request;
+      request.staged = commits.getLast().version();
+      database.lock.setStaging(true);
+    }
+  }
+
+  /** Judges the staged commits again, and sends as much of them as the log has room for. */
+  void resume() {
+    Request request = owner;
+    if (request == null || paused) {
+      return;
+    }
+    if (refusal == null) {
+      refusal = request.refusalOf(commits);
+    }
+    Failure cause = refusal;
+    if (cause == null) {
+      send();
+      if (isEmpty() && database.stopped == null) {
+        clear();
+        listener.onPublished(request);
+      }
+    } else if (log.isEmpty()) {
+      clear();
+      listener.onRefused(request, cause);
+    }
+  }
+
+  /** Throws away what is staged. */
+  void clear() {
+    commits.forEach(log::release);
+    commits.clear();
+    lastEntries.clear();
+    sentParts = 0;
+    refusal = null;
+    if (owner != null) {
+      owner.staged = null;
+      owner = null;
+      database.shard.releaseDisk(this);
+    }
+  }
+
+  private void send() {
+    while (!paused && !isEmpty() && log.hasRoom()) {
+      Commit commit = commits.getFirst();
+      Spill spill = commit.version().spill;
+      int inMemory = sentParts - (spill == null ? 0 : spill.parts.size());
+      if (spill != null && inMemory < 0) {
+        fetch(commit, spill, spill.parts.get(sentParts));
+      } else if (inMemory < commit.parts().size() - 1) {
+        sendPart(commit.parts().get(inMemory).command());
+      } else if (commit.time().isProvisional()) {
+        // Rounded up, as by OpenDatabase.nextTime.
+        pauseFor(
+            database.shard.settled(commit.time()),
+            time -> commits.set(0, commit.at(time.plusMillis(1))));
+      } else {
+        if (spill != null) {
+          database.shard.releaseDisk(this);
+        }
+        sentParts = 0;
+        log.publish(commits.removeFirst(), commit.date(lastEntries.removeFirst()));
+      }
+    }
+  }
+
+  private void sendPart(ByteString entry) {
+    sentParts++;
+    log.addPart(entry);
+  }
+
+  private void fetch(Commit commit, Spill spill, Spill.Extent part) {
+    pauseFor(
+        context.offload(() -> spill.readPart(part)),
+        entry -> {
+          if (claimRoomFor(commit, spill, part)) {
+            sendPart(requireNonNull(entry));
+          } else {
+            // Another database's commit may fit in that room, if it is free at once.
+            database.shard.releaseDisk(this);
+            refusal =
+                Code.UNAVAILABLE.because(
+                    "a disk that holds the database is nearly full, so a large commit was dropped");
+          }
+        });
+  }
+
+  /**
+   * Commits that are no growth, such as deletes, may together take as much as they will leave free.
+   */
+  private boolean claimRoomFor(Commit commit, Spill spill, Spill.Extent part) {
+    long bytes = spill.parts.getLast().offset() + spill.parts.getLast().length();
+    long unsentBytes = bytes - part.offset();
+    ShardPort.DiskClaim claim = database.shard.claimDisk(this, bytes + unsentBytes);
+    if (!database.shard.isOutOfDisk()) {
+      return true;
+    }
+    return part.offset() <= UNCHECKED_BYTES
+        ? claim.isAlone() || claim.isCovered()
+        : claim.isCovered() && !commit.grows();
+  }
+
+  private <T> void pauseFor(CompletableFuture<T> step, Consumer<T> onResult) {
+    paused = true;
+    Futures.on(
+        context.loop(),
+        step,
+        result -> {
+          paused = false;
+          if (!isEmpty()) {
+            onResult.accept(result);
+            resume();
+          }
+        },
+        failure -> {
+          paused = false;
+          refusal = failure;
+          resume();
+        });
+  }
+}
