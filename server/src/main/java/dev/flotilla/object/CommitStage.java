@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.ShardPort.LargeCommit;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -33,9 +34,6 @@ final class CommitStage {
     /** The request's staged commits have been thrown away. The log has settled all others. */
     void onRefused(Request request, Failure cause);
   }
-
-  /** A disk's reserve has room for this much of one commit, but may have none for the rest. */
-  private static final long UNCHECKED_BYTES = 16 << 20;
 
   private final NodeContext context;
   private final OpenDatabase database;
@@ -166,31 +164,15 @@ final class CommitStage {
     pauseFor(
         context.offload(() -> spill.readPart(part)),
         entry -> {
-          if (claimRoomFor(commit, spill, part)) {
+          LargeCommit large = new LargeCommit(spill.entryBytes(), part.offset(), commit.grows());
+          if (database.shard.claimDisk(this, large)) {
             sendPart(requireNonNull(entry));
           } else {
-            // Another database's commit may fit in that room, if it is free at once.
-            database.shard.releaseDisk(this);
             refusal =
                 Code.UNAVAILABLE.because(
                     "a disk that holds the database is nearly full, so a large commit was dropped");
           }
         });
-  }
-
-  /**
-   * Commits that are no growth, such as deletes, may together take as much as they will leave free.
-   */
-  private boolean claimRoomFor(Commit commit, Spill spill, Spill.Extent part) {
-    long bytes = spill.parts.getLast().offset() + spill.parts.getLast().length();
-    long unsentBytes = bytes - part.offset();
-    ShardPort.DiskClaim claim = database.shard.claimDisk(this, bytes + unsentBytes);
-    if (!database.shard.isOutOfDisk()) {
-      return true;
-    }
-    return part.offset() <= UNCHECKED_BYTES
-        ? claim.isAlone() || claim.isCovered()
-        : claim.isCovered() && !commit.grows();
   }
 
   private <T> void pauseFor(CompletableFuture<T> step, Consumer<T> onResult) {

@@ -15,6 +15,7 @@ import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -343,13 +344,8 @@ final class SessionView implements Backing {
   }
 
   @Override
-  public long diskReserveBytes() {
-    return database.shard.diskReserveBytes();
-  }
-
-  @Override
-  public long spareDiskBytes() {
-    return database.shard.spareDiskBytes();
+  public Store.Room diskRoom() {
+    return database.shard.diskRoom();
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.sandbox.DeleteCeilings;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an object needs of the shard that holds it. It is called on the loop. */
 public interface ShardPort {
-  /**
-   * How a claim stands on the disks that are short of room.
-   *
-   * @param isCovered they have enough for it, beside this host's other claims
-   * @param isAlone there is no other claim on them
-   */
-  record DiskClaim(boolean isCovered, boolean isAlone) {}
+  /** A commit that is on its way. See {@link Commit#grows}. */
+  record LargeCommit(long bytes, long sentBytes, boolean grows) {}
 
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
   CompletableFuture<Void> replicate(ByteString entry);
@@ -57,17 +53,14 @@ public interface ShardPort {
   /** The time to log in place of one that may be provisional. */
   CompletableFuture<CommitTime> settled(CommitTime time);
 
-  /** For any thread. */
-  long diskReserveBytes();
+  /** The room on this node's disk. For any thread. */
+  Store.Room diskRoom();
 
-  /** What this node's disk has free above its reserve. For any thread. */
-  long spareDiskBytes();
-
-  /** Whether some replica's disk is into its reserve. */
-  boolean isOutOfDisk();
-
-  /** Asks for room on each replica's disk, in place of what {@code sender} has asked for before. */
-  DiskClaim claimDisk(Object sender, long bytes);
+  /**
+   * Asks for room on each replica's disk for the rest of a large commit, in place of what {@code
+   * sender} has asked for before. False, and nothing is held, if the commit must be given up.
+   */
+  boolean claimDisk(Object sender, LargeCommit commit);
 
   void releaseDisk(Object sender);
 

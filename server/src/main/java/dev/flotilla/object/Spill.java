@@ -40,6 +40,10 @@ final class Spill {
     entryBytes += command.size();
   }
 
+  long entryBytes() {
+    return entryBytes;
+  }
+
   void keepPages(StagedPages written) {
     pages = written.takeFile();
   }

@@ -264,8 +264,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
 
   @Override
   public boolean isCrowdedByCorruptCopy() {
-    Room room = room();
-    return room.freeBytes() < 2 * room.reserveBytes() && hasCorruptCopy();
+    return !room().allows(DiskUse.CORRUPT_COPY) && hasCorruptCopy();
   }
 
   @Override

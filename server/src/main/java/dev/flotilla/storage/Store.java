@@ -25,9 +25,13 @@ public interface Store extends View {
       return Math.min(capacityBytes / 5, MAX_RESERVE_BYTES);
     }
 
-    /** With less than this free, the disk is short of room. */
-    public long shortBelowBytes() {
-      return reserveBytes() + reserveBytes() / 2;
+    /** See {@link DiskUse#spareBytes}. */
+    public long spareBytes(DiskUse use) {
+      return use.spareBytes(freeBytes, reserveBytes());
+    }
+
+    public boolean allows(DiskUse use) {
+      return spareBytes(use) >= 0;
     }
   }
 

@@ -3,11 +3,13 @@ package dev.flotilla.sql;
 import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.math.LongMath;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.sql.sandbox.DeleteCeilings;
+import dev.flotilla.storage.Store;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -236,13 +238,9 @@ public final class MemoryDatabase {
     }
 
     @Override
-    public long spareDiskBytes() {
-      return database.spareDiskBytes;
-    }
-
-    @Override
-    public long diskReserveBytes() {
-      return database.diskReserveBytes;
+    public Store.Room diskRoom() {
+      long reserve = database.diskReserveBytes;
+      return new Store.Room(LongMath.saturatedAdd(database.spareDiskBytes, reserve), 5 * reserve);
     }
 
     @Override

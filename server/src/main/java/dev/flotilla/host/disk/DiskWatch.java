@@ -3,9 +3,10 @@ package dev.flotilla.host.disk;
 import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.state.ShardState;
-import dev.flotilla.object.ShardPort.DiskClaim;
+import dev.flotilla.object.ShardPort.LargeCommit;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.placer.DiskReport;
 import dev.flotilla.wire.placer.DiskReport.Pressure;
@@ -23,14 +24,17 @@ import org.slf4j.LoggerFactory;
  * How close this host's disk is to full, and the disks of the hosts that share a shard with it.
  * Replicas hold the same bytes, so a leader has to stop for the fullest of them.
  *
- * <p>The reserve is a fifth of the disk, and at most 2 GiB. It is what compaction, the log and
- * deletes work in. A host speaks only while it is short of room, so silence means that all is well.
+ * <p>{@link DiskUse} has the thresholds. A host speaks only while it is short of room, so silence
+ * means that all is well.
  */
 public final class DiskWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
 
   /** A fast writer must not get through the reserve between two ticks. */
   private static final long BYTES_BETWEEN_LOOKS = 8 << 20;
+
+  /** The reserve has room for this much of one commit, but may have none for the rest. */
+  private static final long UNCHECKED_BYTES = 16 << 20;
 
   /** A report is repeated at each tick, and counts for a few. */
   private static final Duration REPORT_LIFE = Duration.ofSeconds(4);
@@ -99,8 +103,7 @@ public final class DiskWatch {
 
   /** What the disk can take before it is short of room. */
   public long spareBytes() {
-    Store.Room room = context.store().room();
-    return Math.max(0, room.freeBytes() - room.shortBelowBytes());
+    return Math.max(0, context.store().room().spareBytes(DiskUse.OPTIONAL));
   }
 
   /** The highest among some hosts. For any thread. */
@@ -115,9 +118,21 @@ public final class DiskWatch {
     return highest;
   }
 
-  /** It replaces the sender's earlier claim. Only hosts that are short of room can fail it. */
-  public DiskClaim claim(Object sender, List<String> hosts, long bytes) {
-    claims.put(sender, new Claim(hosts, bytes));
+  /** Whether one of these hosts has no room for growth. For any thread. */
+  public boolean isInReserve(List<String> hosts) {
+    return among(hosts).compareTo(Pressure.IN_RESERVE) >= 0;
+  }
+
+  /**
+   * See {@link dev.flotilla.object.ShardPort#claimDisk}. Once a disk has no room for growth,
+   * commits that are none, such as deletes, may together take as much as they will leave free.
+   */
+  public boolean claim(Object sender, List<String> hosts, LargeCommit commit) {
+    long unsentBytes = commit.bytes() - commit.sentBytes();
+    claims.put(sender, new Claim(hosts, commit.bytes() + unsentBytes));
+    if (!isInReserve(hosts)) {
+      return true;
+    }
     boolean isCovered = true;
     boolean isAlone = true;
     for (String host : hosts) {
@@ -128,7 +143,12 @@ public final class DiskWatch {
         isAlone &= all.size() == 1;
       }
     }
-    return new DiskClaim(isCovered, isAlone);
+    boolean fits =
+        commit.sentBytes() <= UNCHECKED_BYTES ? isAlone || isCovered : isCovered && !commit.grows();
+    if (!fits) {
+      release(sender);
+    }
+    return fits;
   }
 
   public void release(Object sender) {
@@ -164,10 +184,9 @@ public final class DiskWatch {
     bytesSinceLook = 0;
     Store.Room room = context.store().room();
     capacityBytes = room.capacityBytes();
-    long reserve = room.reserveBytes();
     // It takes a little more room to ease than it took to press, so that it does not flap.
-    Pressure eased = Comparators.min(own, pressureAt(room.freeBytes() - reserve / 16, room));
-    Pressure now = Comparators.max(eased, pressureAt(room.freeBytes(), room));
+    Pressure eased = Comparators.min(own, pressureOf(room, room.reserveBytes() / 16));
+    Pressure now = Comparators.max(eased, pressureOf(room, 0));
     if (now != own) {
       LOG.warn("The disk has {} MiB free, and its pressure is {}", room.freeBytes() >> 20, now);
     }
@@ -177,11 +196,15 @@ public final class DiskWatch {
     }
   }
 
-  private static Pressure pressureAt(long freeBytes, Store.Room room) {
-    if (freeBytes < room.reserveBytes()) {
-      return freeBytes < room.reserveBytes() / 2 ? Pressure.CRITICAL : Pressure.IN_RESERVE;
+  /** The pressure that there would be with {@code takenBytes} less free. */
+  private static Pressure pressureOf(Store.Room room, long takenBytes) {
+    if (room.spareBytes(DiskUse.ORDINARY) < takenBytes) {
+      return Pressure.CRITICAL;
     }
-    return freeBytes < room.shortBelowBytes() ? Pressure.SHORT : Pressure.NONE;
+    if (room.spareBytes(DiskUse.GROWTH) < takenBytes) {
+      return Pressure.IN_RESERVE;
+    }
+    return room.spareBytes(DiskUse.OPTIONAL) < takenBytes ? Pressure.SHORT : Pressure.NONE;
   }
 
   private void announce(DiskReport report) {

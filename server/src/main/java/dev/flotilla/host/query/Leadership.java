@@ -422,8 +422,8 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public DiskClaim claimDisk(Object sender, long bytes) {
-    return restrictions.claimDisk(sender, bytes);
+  public boolean claimDisk(Object sender, LargeCommit commit) {
+    return restrictions.claimDisk(sender, commit);
   }
 
   @Override
@@ -502,14 +502,8 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public long diskReserveBytes() {
-    return services.context().store().room().reserveBytes();
-  }
-
-  @Override
-  public long spareDiskBytes() {
-    Store.Room room = services.context().store().room();
-    return room.freeBytes() - room.reserveBytes();
+  public Store.Room diskRoom() {
+    return services.context().store().room();
   }
 
   @Override

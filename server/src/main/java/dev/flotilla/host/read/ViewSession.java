@@ -206,14 +206,8 @@ final class ViewSession implements Backing {
   public void liftDeleteCeiling() {}
 
   @Override
-  public long diskReserveBytes() {
-    return context.store().room().reserveBytes();
-  }
-
-  @Override
-  public long spareDiskBytes() {
-    Store.Room room = context.store().room();
-    return room.freeBytes() - room.reserveBytes();
+  public Store.Room diskRoom() {
+    return context.store().room();
   }
 
   @Override

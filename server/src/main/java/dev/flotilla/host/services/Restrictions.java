@@ -1,7 +1,7 @@
 package dev.flotilla.host.services;
 
 import dev.flotilla.host.disk.DiskWatch;
-import dev.flotilla.object.ShardPort.DiskClaim;
+import dev.flotilla.object.ShardPort.LargeCommit;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.resource.Restriction;
@@ -104,11 +104,11 @@ public final class Restrictions {
   }
 
   public boolean isOutOfDisk() {
-    return disks.among(members).compareTo(Pressure.IN_RESERVE) >= 0;
+    return disks.isInReserve(members);
   }
 
-  public DiskClaim claimDisk(Object sender, long bytes) {
-    return disks.claim(sender, members, bytes);
+  public boolean claimDisk(Object sender, LargeCommit commit) {
+    return disks.claim(sender, members, commit);
   }
 
   public void setHoldingHistory(Set<Long> accounts) {

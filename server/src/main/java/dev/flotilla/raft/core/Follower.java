@@ -7,6 +7,7 @@ import dev.flotilla.raft.log.Log;
 import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.raft.log.Terms;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
@@ -343,7 +344,7 @@ public final class Follower implements RaftRole {
             .setFit(isReady && raft.wantsToLead())
             .setReluctant(isReady && !raft.wantsToLead());
     Store.Room room = log.room();
-    if (room.freeBytes() < room.shortBelowBytes()) {
+    if (!room.allows(DiskUse.OPTIONAL)) {
       reply.setRoom(
           DiskRoom.newBuilder()
               .setFreeBytes(room.freeBytes())

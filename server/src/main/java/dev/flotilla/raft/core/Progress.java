@@ -2,6 +2,7 @@ package dev.flotilla.raft.core;
 
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.Log;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
@@ -229,7 +230,7 @@ public final class Progress {
   /** Whether it would be sent the entries after {@code index}, and not be held back. */
   public boolean takesLogAfter(long index) {
     int segments = log.segmentsAfter(index);
-    return room == null || segments <= USUAL_LAG_SEGMENTS || leavesHalfOfReserve(segments, room);
+    return room == null || segments <= USUAL_LAG_SEGMENTS || fits(segments, room);
   }
 
   void setNeeded(boolean now) {
@@ -254,13 +255,16 @@ public final class Progress {
       return false;
     }
     return isNeeded
-        ? diskBytes(missed) > room.getFreeBytes()
-            && room.getFreeBytes() < room.getReserveBytes() / 4
-        : !leavesHalfOfReserve(missed, room);
+        ? diskBytes(missed) > room.getFreeBytes() && spareBytes(room, DiskUse.ESSENTIAL) < 0
+        : !fits(missed, room);
   }
 
-  private boolean leavesHalfOfReserve(int segments, DiskRoom room) {
-    return diskBytes(segments) <= room.getFreeBytes() - room.getReserveBytes() / 2;
+  private boolean fits(int segments, DiskRoom room) {
+    return diskBytes(segments) <= spareBytes(room, DiskUse.ORDINARY);
+  }
+
+  private static long spareBytes(DiskRoom room, DiskUse use) {
+    return use.spareBytes(room.getFreeBytes(), room.getReserveBytes());
   }
 
   /** An entry takes room twice, in the log and in the state. */

@@ -2,6 +2,7 @@ package dev.flotilla.raft.snapshot;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.log.RaftKeys;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.SnapshotChunk;
@@ -12,9 +13,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides whether this node's disk has room for a snapshot. One may take half of the reserve, since
- * the peers' copies reach up to theirs. One that replaces a state of at least its size may take
- * another quarter, or a full disk would never hear of the deletes that make room on it.
+ * Decides whether this node's disk has room for a snapshot. One may go into the reserve, since the
+ * peers' copies reach up to theirs. One that replaces a state of at least its size may go further,
+ * or a full disk would never hear of the deletes that make room on it.
  */
 final class SnapshotRoom {
   /** A compaction takes room for a while, which should not cost a transfer what it has. */
@@ -57,7 +58,7 @@ final class SnapshotRoom {
   boolean admits(int shard, SnapshotChunk.Header header, boolean hasState, long promisedBytes) {
     long growth = growth(shard, header);
     boolean shrinks = hasState ? growth <= 0 : shrinking.contains(shard);
-    // Transfers that grow leave the room under half of the reserve alone.
+    // Transfers that grow never reach the room that is kept for one that shrinks.
     boolean fits =
         growth <= spareBytes(shrinks) - (growth <= 0 ? 0 : promisedBytes)
             || (takesChunks(shard) && context.store().hasCorruptCopy());
@@ -83,7 +84,6 @@ final class SnapshotRoom {
   }
 
   private long spareBytes(boolean shrinks) {
-    Store.Room room = context.store().room();
-    return room.freeBytes() - room.reserveBytes() / (shrinks ? 4 : 2);
+    return context.store().room().spareBytes(shrinks ? DiskUse.ESSENTIAL : DiskUse.ORDINARY);
   }
 }

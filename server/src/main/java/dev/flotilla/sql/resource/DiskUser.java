@@ -1,6 +1,7 @@
 package dev.flotilla.sql.resource;
 
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.storage.Store;
 
 /** Whom a session's files are counted against, and how much room their disk has. */
 public interface DiskUser {
@@ -12,13 +13,8 @@ public interface DiskUser {
     return Tenant.of(account());
   }
 
-  /** What the disk that takes scratch files and temporary files tries to keep free. */
-  default long diskReserveBytes() {
-    return 0;
-  }
-
-  /** What that disk has free above its reserve. It may be negative. */
-  default long spareDiskBytes() {
-    return Long.MAX_VALUE;
+  /** The room on the disk that takes scratch files and temporary files. */
+  default Store.Room diskRoom() {
+    return new Store.Room(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 }

@@ -7,6 +7,8 @@ import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.storage.DiskUse;
+import dev.flotilla.storage.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -61,7 +63,7 @@ public final class Scratch {
 
   /** What to throw for a file that could not be made or written. */
   public static RuntimeException failureToWrite(IOException cause, DiskUser user) {
-    return user.spareDiskBytes() < -user.diskReserveBytes() / 2
+    return !user.diskRoom().allows(DiskUse.ORDINARY)
         ? BLOCKED.because(
             "the host's disk is full, so a transaction cannot outgrow memory; change fewer rows at"
                 + " a time, or wait until there is room again")
@@ -70,9 +72,10 @@ public final class Scratch {
 
   synchronized void draw(Tenant tenant, long bytes, DiskUser user, boolean onlyDeletes) {
     long held = heldBytes.countedFor(tenant) + bytes;
+    Store.Room room = user.diskRoom();
     if (held > MODEST_BYTES
-        && held / 2 > user.spareDiskBytes()
-        && !(onlyDeletes && leavesAsMuch(held, user))) {
+        && !isWithinShare(held, room)
+        && !(onlyDeletes && leavesAsMuch(held, room))) {
       throw SQLITE_FULL.because(
           "the account's large transactions have taken their part of the free room on the host's"
               + " disk; change fewer rows at a time");
@@ -87,15 +90,15 @@ public final class Scratch {
    */
   public void checkTemporary(DiskUser user, long bytes, boolean lasting) {
     long held = temporaryBytes.countedFor(user.tenant()) + bytes;
-    if (!lasting && leavesAsMuch(held, user)) {
+    Store.Room room = user.diskRoom();
+    if (!lasting && leavesAsMuch(held, room)) {
       return;
     }
-    long spareBytes = user.spareDiskBytes();
-    long reserveBytes = user.diskReserveBytes();
-    if (spareBytes < -reserveBytes / 4 * 3) {
+    if (!room.allows(DiskUse.ESSENTIAL)) {
       throw SQLITE_FULL.because("the host's disk is too full for temporary files");
     }
-    if (held > MODEST_TEMPORARY_BYTES && spareBytes < (lasting ? held / 2 : -reserveBytes / 2)) {
+    boolean fits = lasting ? isWithinShare(held, room) : room.allows(DiskUse.ORDINARY);
+    if (held > MODEST_TEMPORARY_BYTES && !fits) {
       throw SQLITE_FULL.because(
           "the host's disk is almost full, or the account's temporary files have taken their part"
               + " of it, which is at least "
@@ -103,9 +106,13 @@ public final class Scratch {
     }
   }
 
+  private static boolean isWithinShare(long heldBytes, Store.Room room) {
+    return heldBytes / 2 <= room.spareBytes(DiskUse.GROWTH);
+  }
+
   /** Reads and deletes may take as much as they leave free, however full the disk is. */
-  private static boolean leavesAsMuch(long heldBytes, DiskUser user) {
-    return heldBytes - user.diskReserveBytes() <= user.spareDiskBytes();
+  private static boolean leavesAsMuch(long heldBytes, Store.Room room) {
+    return heldBytes <= room.spareBytes(DiskUse.LAST);
   }
 
   /** Records use, or its end if negative. */
