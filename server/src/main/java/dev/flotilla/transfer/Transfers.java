@@ -3,6 +3,7 @@ package dev.flotilla.transfer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Places;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -41,7 +42,12 @@ public final class Transfers {
   private final Executor threads;
   private final Path tempDir;
   private final FairPool sqlMemory;
-  private final FairPool jobs = new FairPool(MAX_JOBS, FairShare.HALF);
+  private final Places jobs =
+      new Places(
+          MAX_JOBS,
+          FairShare.HALF,
+          "an edge runs at most %s uploads and dumps at once, and %s for one account, or fewer beside others"
+              .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
 
   /** The threads run untrusted SQL, and so need a stack of {@link SqlThread#STACK_BYTES}. */
   public Transfers(
@@ -155,17 +161,12 @@ public final class Transfers {
 
   private Job startJob(Route route, String name, Grant grant) {
     long account = grant.getAccount();
-    if (!jobs.hasRoomFor(account)) {
-      throw Code.OVERLOADED.because(
-          "an edge runs at most %s uploads and dumps at once, and %s for one account, or fewer beside others"
-              .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
-    }
-    jobs.overdraw(account, 1);
+    jobs.take(account);
     TransferSpace scratch =
         new TransferSpace(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
     Subject subject =
         new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
-    return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(account, 1));
+    return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(account));
   }
 
   /** The shard has just been called, so its placement is known before any SQL runs. */

@@ -1,9 +1,10 @@
 package dev.flotilla.control.sequencer;
 
 import dev.flotilla.control.store.CatalogStore;
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Places;
 import dev.flotilla.protocol.OrderReceiver.Validity;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import io.micrometer.core.instrument.Counter;
@@ -36,7 +37,7 @@ public final class Admission {
 
   private final Epoch epoch;
   private final Sequencer sequencer;
-  private final FairPool places;
+  private final Places places;
   private final ArrayDeque<Open> byDeadline = new ArrayDeque<>();
   private final Counter shed;
   private int unfinished;
@@ -46,7 +47,8 @@ public final class Admission {
     this.epoch = epoch;
     this.sequencer = sequencer;
     long count = Math.min(MAX_PLACES, (long) operationsPerSecond * PLACES_PER_OPERATION);
-    this.places = new FairPool(count, FairShare.HALF);
+    this.places =
+        new Places(count, FairShare.HALF, "the organization has too many changes under way");
     this.shed = epoch.context.metrics().counter("flotilla.catalog.shed");
 
     epoch.onEnd(_ -> abandonAll());
@@ -58,13 +60,14 @@ public final class Admission {
       throw Code.NOT_LEADER.because("this sequencer is ending its term");
     }
     sequencer.checkAvailable();
-    if (!places.hasRoomFor(account)) {
+    try {
+      places.take(account);
+    } catch (Failure refusal) {
       shed.increment();
-      throw Code.OVERLOADED.because("the organization has too many changes under way");
+      throw refusal;
     }
     AdmittedCall<A> request = new AdmittedCall<>(epoch, sequencer, validity);
-    places.overdraw(account, 1);
-    request.answer().whenComplete((_, _) -> places.giveBack(account, 1));
+    request.answer().whenComplete((_, _) -> places.giveBack(account));
     if (byDeadline.isEmpty()) {
       epoch.after(SWEEP_PERIOD, this::sweep);
     }

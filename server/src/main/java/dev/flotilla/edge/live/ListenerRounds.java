@@ -4,9 +4,8 @@ import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
-import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.limits.Places;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -27,8 +26,11 @@ final class ListenerRounds {
 
   private final Loop loop;
 
-  private final FairPool places =
-      new FairPool(ConnectionLimit.endlessCapacity(), FairShare.THREE_QUARTERS);
+  private final Places places =
+      new Places(
+          ConnectionLimit.endlessCapacity(),
+          FairShare.THREE_QUARTERS,
+          "this edge has too many listeners");
 
   /** Each listener, with the round in which it came. */
   private final List<Map<CommitListener, Long>> parts =
@@ -41,23 +43,21 @@ final class ListenerRounds {
   ListenerRounds(NodeContext context) {
     this.loop = context.loop();
 
-    context.metrics().gauge("flotilla.edge.listeners", places, FairPool::totalDrawn);
+    context.metrics().gauge("flotilla.edge.listeners", places, Places::taken);
   }
 
   void checkRoomFor(Access access) {
-    if (!places.hasRoomFor(access.grant().getAccount())) {
-      throw Code.OVERLOADED.because("this edge has too many listeners");
-    }
+    places.checkRoomFor(access.grant().getAccount());
   }
 
   void add(CommitListener listener) {
     long account = listener.access.grant().getAccount();
     Map<CommitListener, Long> part = parts.get((int) (added++ % PARTS));
-    places.overdraw(account, 1);
+    places.takeAnyway(account);
     part.put(listener, steps / PARTS);
     listener.whenClosed(() -> {
       part.remove(listener);
-      places.giveBack(account, 1);
+      places.giveBack(account);
     });
     if (!running) {
       running = true;
@@ -69,7 +69,7 @@ final class ListenerRounds {
     long round = steps / PARTS;
     ImmutableMap.copyOf(parts.get((int) (steps++ % PARTS)))
         .forEach((listener, firstRound) -> visit(listener, round - firstRound));
-    running = places.totalDrawn() > 0;
+    running = places.taken() > 0;
     if (running) {
       loop.schedule(STEP, this::step);
     }

@@ -3,10 +3,10 @@ package dev.flotilla.edge.locate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Places;
 import dev.flotilla.protocol.RoutingCalls;
-import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.routing.Candidates;
 import dev.flotilla.wire.routing.Lookup;
@@ -47,7 +47,9 @@ final class Lookups {
   private final Kind kind;
   private final Counter calls;
   private final LinkedHashMap<DatabaseName, Waiters> waiting = new LinkedHashMap<>();
-  private final FairPool places = new FairPool(WAITING_NAMES, FairShare.HALF);
+  private final Places places =
+      new Places(
+          WAITING_NAMES, FairShare.HALF, "too many of the account's names are being looked up");
   private int inFlight;
 
   Lookups(NodeContext context, Reads reads, Kind kind) {
@@ -61,9 +63,12 @@ final class Lookups {
   }
 
   CompletableFuture<Candidates> find(DatabaseName name, Set<Long> tried) {
-    if (!waiting.containsKey(name) && !places.draw(name.account(), 1)) {
-      return failedFuture(
-          Code.OVERLOADED.because("too many of the account's names are being looked up"));
+    if (!waiting.containsKey(name)) {
+      try {
+        places.take(name.account());
+      } catch (Failure refusal) {
+        return failedFuture(refusal);
+      }
     }
     if (waiting.isEmpty()) {
       loop.execute(this::flush);
@@ -87,7 +92,7 @@ final class Lookups {
     List<CompletableFuture<Candidates>> answers = new ArrayList<>();
     while (!waiting.isEmpty() && answers.size() < NAMES_PER_CALL) {
       Map.Entry<DatabaseName, Waiters> next = waiting.pollFirstEntry();
-      places.giveBack(next.getKey().account(), 1);
+      places.giveBack(next.getKey().account());
       lookup.addNamesBuilder().setAccount(next.getKey().account()).setName(next.getKey().name());
       lookup.addAllKnown(next.getValue().tried());
       answers.add(next.getValue().answer());

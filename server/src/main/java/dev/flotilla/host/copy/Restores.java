@@ -3,8 +3,8 @@ package dev.flotilla.host.copy;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Places;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
@@ -35,7 +35,8 @@ public final class Restores {
   /** By the sequence number of the database's create. */
   private final Map<Long, Restore> running = new HashMap<>();
 
-  private final FairPool places = new FairPool(PLACES, FairShare.HALF);
+  private final Places places =
+      new Places(PLACES, FairShare.HALF, "the account has its share of the restores in this shard");
 
   Restores(
       NodeContext context,
@@ -99,9 +100,7 @@ public final class Restores {
       throw Code.CONFLICT.because("the database is already being restored");
     }
     long account = request.getGrant().getAccount();
-    if (!places.draw(account, 1)) {
-      throw Code.OVERLOADED.because("the account has its share of the restores in this shard");
-    }
+    places.take(account);
     Restore restore =
         new Restore(context, shards, leader, snapshots, moveGate, gate, windows, request);
     running.put(sequence, restore);
@@ -109,7 +108,7 @@ public final class Restores {
         .run()
         .whenComplete((_, _) -> {
           running.remove(sequence);
-          places.giveBack(account, 1);
+          places.giveBack(account);
         });
   }
 }

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Places;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -49,7 +49,11 @@ public final class Templates {
   private final ShardLeader leader;
   private final Window.Budget windows;
   private final Map<Snapshot, Copy> copies = new HashMap<>();
-  private final FairPool places = new FairPool(PLACES, FairShare.HALF);
+  private final Places places =
+      new Places(
+          PLACES,
+          FairShare.HALF,
+          "the account has its share of this shard's copies of other shards' databases");
 
   /** By layer, on the monotonic clock. A copy that is still being made is absent. */
   private final Map<Long, Long> lastUsed = new LinkedHashMap<>();
@@ -71,10 +75,7 @@ public final class Templates {
         throw Code.OVERLOADED.because("the shard is short of disk");
       }
       leader.checkWrite(account, /* grows= */ true);
-      if (!places.draw(account, 1)) {
-        throw Code.OVERLOADED.because(
-            "the account has its share of this shard's copies of other shards' databases");
-      }
+      places.take(account);
       copy = start(account, snapshot);
     }
     long layer = copy.layer();
@@ -128,7 +129,7 @@ public final class Templates {
       Copy copy = all.next();
       if (copy.layer() == layer) {
         all.remove();
-        places.giveBack(copy.account(), 1);
+        places.giveBack(copy.account());
       }
     }
   }
