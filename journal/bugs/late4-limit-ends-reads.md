@@ -12,3 +12,5 @@ An independent test of [the second look at commits](record3-write-lands-after-bl
 **Fix.** The head goes back to the last stored version, and only what has seen a later one is ended. Version numbers are then used again, so nothing is logged until the workers that read a dropped one have stopped.
 
 Keeping the idle streams is not enough: one with a temporary table read at the head, and so came to rest on the commit. A request that cannot run afresh now reads the last stored version while the head may be dropped.
+
+[Staging](../staged-commits.md) has since replaced this fix: no other request sees a commit that may be dropped.

@@ -85,6 +85,17 @@ class SpilledCommitTest extends OneDatabase {
   }
 
   @Test
+  void theSweepForAbandonedPartsSparesOneThatIsStillStaged() {
+    world.network().setLatency((_, _) -> Duration.ofMillis(150).toNanos());
+    CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(22_000)));
+    world.runFor(Duration.ofSeconds(12)); // A sweep comes every 10 s.
+    assertThat(large).isNotDone();
+
+    assertThat(world.await(large).getResults(0).hasOk()).isTrue();
+    assertThat(rig.number(database, COUNT)).isEqualTo(22_000);
+  }
+
+  @Test
   void itIsDroppedOnceItHasFilledAFollowersDisk() {
     CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(12_000)));
     world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
