@@ -1,5 +1,7 @@
 package dev.flotilla.routing;
 
+import dev.flotilla.runtime.Futures;
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogLog;
@@ -29,6 +31,8 @@ final class CatchUpRounds {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private static final Duration FEED_LAG = Duration.ofMillis(50);
+
+  private static final Duration LOOK_PERIOD = Duration.ofMillis(10);
 
   private record Round(QuorumPoll poll, boolean complete) {}
 
@@ -63,7 +67,7 @@ final class CatchUpRounds {
   CompletableFuture<Boolean> joinToLearnPublished() {
     return runs.join()
         .thenCompose(round ->
-            readUnless(knowsPublished(round.poll()), round.poll())
+            readUntil(() -> knowsPublished(round.poll()), round.poll())
                 .thenApply(_ -> round.complete() && knowsPublished(round.poll())));
   }
 
@@ -105,7 +109,7 @@ final class CatchUpRounds {
             this::offerUnlessFedSoon)
         .thenCompose(poll -> {
           Position best = CatalogPositions.later(own, poll.best());
-          return readUnless(hasReached(best), poll)
+          return readUntil(() -> hasReached(best), poll)
               .thenCompose(_ -> {
                 // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
                 boolean reached = best.getEpoch() > 0 && hasReached(best);
@@ -134,16 +138,16 @@ final class CatchUpRounds {
     return log.map().fleet().quorums();
   }
 
-  private CompletableFuture<Void> readUnless(boolean needless, QuorumPoll poll) {
-    CompletableFuture<Void> reached = new CompletableFuture<>();
-    if (needless) {
-      reached.complete(null);
-    } else {
-      poll.statuses().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
-      Loop.Timer timer = context.loop().schedule(PATIENCE, () -> reached.complete(null));
-      reader.drained().thenRun(() -> reached.complete(null)).thenRun(timer::cancel);
+  /** The feed may bring the entries long before a distant peer does. */
+  private CompletableFuture<?> readUntil(BooleanSupplier hasEnough, QuorumPoll poll) {
+    if (hasEnough.getAsBoolean()) {
+      return completedFuture(null);
     }
-    return reached;
+    poll.statuses().forEach((peer, it) -> reader.offer(context.topology().node(peer), it));
+    CompletableFuture<Void> drained = reader.drained();
+    return CompletableFuture.anyOf(
+        drained,
+        Futures.poll(context.loop(), LOOK_PERIOD, PATIENCE, () -> drained.isDone() || hasEnough.getAsBoolean()));
   }
 
   boolean knowsPublished(QuorumPoll poll) {

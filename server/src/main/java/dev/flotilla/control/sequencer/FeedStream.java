@@ -110,6 +110,10 @@ final class FeedStream {
     return feeding;
   }
 
+  boolean passesOn() {
+    return !passOnTo.isEmpty();
+  }
+
   /** How long an answer takes, or the one that it owes has taken if that is longer. */
   long delayNanos() {
     return Math.max(roundTripNanos, inFlight.isEmpty() ? 0 : epoch.nanoTime() - inFlight.element());

@@ -47,6 +47,9 @@ final class FeedTree {
       }
     }
     for (List<FeedStream> region : othersByRegion.values()) {
+      // The replica that has the batches keeps them. It is slow when its connection is not yet up
+      // to speed, and then another's, which has been idle, would only seem quicker.
+      region.sort(comparing(it -> !it.passesOn()));
       List<FeedStream> peers = region.subList(1, region.size());
       region.getFirst().feed(Feeding.IN_BATCHES, peers.stream().map(FeedStream::replica).toList());
       peers.forEach(peer -> peer.feed(Feeding.BY_PEER, List.of()));
