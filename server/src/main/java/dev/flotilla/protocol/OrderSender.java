@@ -63,7 +63,7 @@ public final class OrderSender {
       order.setExpiry(reading.reachedBy(deadlineNanos));
     }
     return caller
-        .call(node, method.carrier(), order.build(), left)
+        .call(node, method.carrier().patient(order.hasExpiry()), order.build(), left)
         .exceptionallyCompose(thrown -> onFailure(Failure.of(thrown), order, deadlineNanos))
         .thenCompose(receipt -> {
           readings.put(node, new ClockReading(node, receipt.getNow(), loop.nanoTime()));

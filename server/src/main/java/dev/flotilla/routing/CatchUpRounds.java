@@ -1,7 +1,5 @@
 package dev.flotilla.routing;
 
-import dev.flotilla.runtime.Futures;
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.catalog.CatalogLog;
@@ -13,7 +11,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Position;
@@ -21,6 +19,7 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Catch-up rounds: a replica asks its peers where they stand, and takes the best of their logs. */
 final class CatchUpRounds {
@@ -147,7 +146,11 @@ final class CatchUpRounds {
     CompletableFuture<Void> drained = reader.drained();
     return CompletableFuture.anyOf(
         drained,
-        Futures.poll(context.loop(), LOOK_PERIOD, PATIENCE, () -> drained.isDone() || hasEnough.getAsBoolean()));
+        Futures.poll(
+            context.loop(),
+            LOOK_PERIOD,
+            PATIENCE,
+            () -> drained.isDone() || hasEnough.getAsBoolean()));
   }
 
   boolean knowsPublished(QuorumPoll poll) {

@@ -54,7 +54,7 @@ public final class Gateway {
             throw Code.UNAVAILABLE.because(
                 "the gateway does not pass method " + passage.getMethod());
           }
-          return pass(network, method, passage);
+          return pass(network, method.patient(passage.getPatient()), passage);
         });
   }
 

@@ -13,6 +13,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.gateway.Passage;
+import dev.flotilla.wire.gateway.Passed;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -126,13 +127,10 @@ public final class Gateways implements Caller {
         failedGateways++;
         return tryEach(others);
       }
+      Method<Passage, Passed> carrier = fromCentre ? Gateway.FROM_CENTRE : Gateway.FROM_SITE;
       return context
           .network()
-          .call(
-              way.gateway(),
-              fromCentre ? Gateway.FROM_CENTRE : Gateway.FROM_SITE,
-              passage(left),
-              left)
+          .call(way.gateway(), carrier.patient(method.isPatient()), passage(left), left)
           .handle((passed, thrown) -> {
             if (thrown != null) {
               boolean unsent = Failure.of(thrown).code() == Code.UNREACHABLE;
@@ -151,6 +149,7 @@ public final class Gateways implements Caller {
     private Passage passage(Duration timeout) {
       return Passage.newBuilder()
           .setNode(node)
+          .setPatient(method.isPatient())
           .setMethod(method.number())
           .setRequest(request.toByteString())
           .setTimeoutMillis(Math.toIntExact(timeout.toMillis()))

@@ -229,7 +229,8 @@ final class Link {
       suspendedTicks++;
       connection.signal(FrameSocket.PING);
     }
-    failWaiting(reason);
+    refuseHeld(reason);
+    calls.failImpatient(reason);
   }
 
   /** Gives up a dial that has no socket yet. */
@@ -300,10 +301,6 @@ final class Link {
   /** Drops the connection, and fails all that waited on it. */
   void close(String reason) {
     hangUp();
-    failWaiting(reason);
-  }
-
-  private void failWaiting(String reason) {
     refuseHeld(reason);
     calls.failAll(reason);
   }

@@ -8,9 +8,13 @@ import com.google.protobuf.Parser;
  *
  * @param number names the method on the wire; unique, and never reused
  * @param name names it in metrics and logs
+ * @param isPatient see {@link #patient}
  */
 public record Method<Q extends MessageLite, A extends MessageLite>(
-    int number, String name, Lane lane, Parser<Q> request, Parser<A> answer) {
+    int number, String name, Lane lane, Parser<Q> request, Parser<A> answer, boolean isPatient) {
+  public Method(int number, String name, Lane lane, Parser<Q> request, Parser<A> answer) {
+    this(number, name, lane, request, answer, /* isPatient= */ false);
+  }
 
   /** Lanes have connections of their own, so that large messages never delay urgent ones. */
   public enum Lane {
@@ -38,6 +42,14 @@ public record Method<Q extends MessageLite, A extends MessageLite>(
 
   /** The same method, for a caller that sends it on another lane. */
   public Method<Q, A> on(Lane other) {
-    return new Method<>(number, name, other, request, answer);
+    return new Method<>(number, name, other, request, answer, isPatient);
+  }
+
+  /**
+   * The same method, for a caller that could do nothing with an early failure. A patient call that
+   * has been sent outlasts its peer's silence, for as long as the connection is kept.
+   */
+  public Method<Q, A> patient(boolean wanted) {
+    return new Method<>(number, name, lane, request, answer, wanted);
   }
 }

@@ -66,6 +66,10 @@ final class OpenCalls {
     firstDeadlineNanos += Math.min(0, call.deadlineNanos() - firstDeadlineNanos);
   }
 
+  void failImpatient(String reason) {
+    fail(call -> !call.method().isPatient(), reason);
+  }
+
   void failAll(String reason) {
     fail(_ -> true, reason);
   }

@@ -35,8 +35,11 @@ class DistantFeedTest {
     List<CompletableFuture<Candidates>> lookups = new ArrayList<>();
     LongSummaryStatistics millis = new LongSummaryStatistics();
     for (int tick = 0; tick < 3_000; tick++) {
-        String name = "preview-of-a-branch-" + tick;
-        rig.call(sequencer, ControlCalls.CREATE_DATABASE, rig.creating(name).setIdempotencyKey(name).build());
+      String name = "preview-of-a-branch-" + tick;
+      rig.call(
+          sequencer,
+          ControlCalls.CREATE_DATABASE,
+          rig.creating(name).setIdempotencyKey(name).build());
       if (tick % 10 == 0) {
         long start = world.nanos();
         String replica = rig.replicas.get(tick / 10 % rig.replicas.size());

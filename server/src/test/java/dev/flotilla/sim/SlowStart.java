@@ -34,7 +34,8 @@ public final class SlowStart {
   }
 
   /** From now on, every connection behaves as if it had been idle so far. */
-  public static void begin(World world, int firstWindowBytes, ToLongBiFunction<Node, Node> oneWayNanos) {
+  public static void begin(
+      World world, int firstWindowBytes, ToLongBiFunction<Node, Node> oneWayNanos) {
     SlowStart tcp = new SlowStart(world, firstWindowBytes, oneWayNanos);
     world.network().observe(tcp::send);
     world.network().setLatency((from, to) -> oneWayNanos.applyAsLong(from, to) + tcp.waitNanos);
@@ -43,13 +44,15 @@ public final class SlowStart {
   private void send(Message message) {
     Sender sender =
         senders.computeIfAbsent(
-            new Direction(message.from(), message.to(), message.method().lane(), message.isAnswer()),
+            new Direction(
+                message.from(), message.to(), message.method().lane(), message.isAnswer()),
             _ -> new Sender());
     Node from = world.topology().node(message.from());
     long roundTripNanos = 2 * oneWayNanos.applyAsLong(from, world.topology().node(message.to()));
     long bytes = message.body().getSerializedSize();
     sender.busyUntilNanos =
-        Math.max(sender.busyUntilNanos, world.nanos()) + bytes * roundTripNanos / sender.windowBytes;
+        Math.max(sender.busyUntilNanos, world.nanos())
+            + bytes * roundTripNanos / sender.windowBytes;
     long backlogNanos = sender.busyUntilNanos - world.nanos();
     // One window leaves without waiting.
     waitNanos = Math.max(0, backlogNanos - roundTripNanos);

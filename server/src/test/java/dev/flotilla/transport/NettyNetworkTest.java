@@ -260,6 +260,18 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aPatientCallIsAnsweredAfterASilenceThatFailsOthers() {
+    a.call("b", ECHO, HELLO).join();
+    b.pause();
+
+    var patient = a.call("b", ECHO.patient(true), HELLO);
+    assertThat(failure(a.call("b", ECHO, HELLO))).hasMessageContaining("silent");
+    b.resume();
+
+    assertThat(patient.join()).isEqualTo(HELLO);
+  }
+
+  @Test
   void callToPeerThatWasPausedAllAlongIsNeverSent() throws InterruptedException {
     b.pause();
 
