@@ -11,7 +11,6 @@ import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Attempt;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -258,11 +257,6 @@ public final class DatabaseObject {
         request.connection.onPublished();
         stage.submit(request, request.connection.commits);
       }
-    }
-
-    @Override
-    public void onCommitted(Request request, List<Commit> commits) {
-      stage.submit(request, commits);
     }
 
     @Override
