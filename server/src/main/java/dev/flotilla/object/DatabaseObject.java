@@ -11,6 +11,7 @@ import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Attempt;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -257,6 +258,11 @@ public final class DatabaseObject {
         request.connection.onPublished();
         stage.submit(request, request.connection.commits);
       }
+    }
+
+    @Override
+    public void onCommitted(Request request, List<Commit> commits) {
+      stage.submit(request, commits);
     }
 
     @Override

@@ -40,6 +40,9 @@ final class Engine {
     /** The turn stands, so its commits are to be published. */
     void onTurnKept(Request request);
 
+    /** These commits of a turn that is still running are to be published. */
+    void onCommitted(Request request, List<Commit> commits);
+
     /** The request has its answer, or has been dropped. */
     void onOutcome(Request request);
 
@@ -229,12 +232,13 @@ final class Engine {
     node.workers.of(database.tenant).execute(() -> work(request));
   }
 
-  /** This is the one method here that runs on a worker. */
+  /** This and {@link #offerLock} are the methods here that run on a worker. */
   private void work(Request request) {
     request.worker = Thread.currentThread();
     Runnable report;
     try (TurnRunners.Pace pace =
-        new WorkerTurn(node.workers.pace(), node.loop, request, database.activity)) {
+        new WorkerTurn(
+            node.workers.pace(), node.loop, request, database.activity, () -> offerLock(request))) {
       request.connection.runUnder(pace, /* mayWait= */ true);
       Progress progress = advance(request, SqlThread.current(), /* brief= */ false);
       report = () -> onWorkerDone(request, progress, null);
@@ -244,6 +248,31 @@ final class Engine {
     request.connection.runUnder(TurnRunners.Pace.FREE, /* mayWait= */ true);
     request.worker = null;
     node.loop.execute(report);
+  }
+
+  /** Has the loop publish a running turn's commits and pass the lock on, if anyone waits. */
+  private void offerLock(Request request) {
+    if (parked.size() == 0 || request.keepsCommitsToItself()) {
+      return;
+    }
+    List<Commit> commits = request.connection.takeCommits();
+    // So that the turn cannot write again before the head has moved.
+    Object keeper = new Object();
+    lock.passTo(keeper);
+    node.loop.execute(() -> {
+      Failure refusal = refusal(request, commits);
+      if (refusal != null) {
+        drop(request, refusal);
+      }
+      if (request.dropped == null) {
+        request.onPublishedPart();
+        listener.onCommitted(request, commits);
+        failStaleWriters();
+      } else {
+        request.connection.discard(commits);
+      }
+      unlock(keeper);
+    });
   }
 
   /** If the lock passes on, the next writer does not wait behind the loop's other tasks again. */
@@ -285,7 +314,9 @@ final class Engine {
         && (request.grant.getReadOnly() || node.peek.looksLikeRead(request.requests))) {
       version = pages.stored();
     }
-    request.connection.beginTurn(version, /* mayWrite= */ true);
+    // One that ends a transaction and may leave the next one open queues again between the two.
+    boolean yields = request.connection.isWriting() && parked.size() > 0 && !request.closesStream();
+    request.connection.beginTurn(version, /* mayWrite= */ !yields);
     request.connection.setQueueing(
         request.granted, request.wasKeptWaiting, request.transactionsAhead);
     return version;

@@ -116,6 +116,21 @@ final class SessionView implements Backing {
     published = true;
   }
 
+  /** Whether the turn has the write lock only for writes that have ended. */
+  boolean hasDoneWithLock() {
+    return hasWritten && !writing && damage == null;
+  }
+
+  /** Hands over what the turn has committed so far. It goes on from there, without the lock. */
+  List<Commit> takeCommits() {
+    List<Commit> taken = List.copyOf(commits);
+    commits.clear();
+    base = latest;
+    committedBytes = 0;
+    hasWritten = false;
+    return taken;
+  }
+
   /** Frees the files of commits that will never be published. For any thread. */
   void discard(List<Commit> unpublished) {
     for (int i = 0; i < unpublished.size(); i++) {

@@ -8,6 +8,9 @@ import java.time.Duration;
  * other writer waiting. It belongs to that worker.
  */
 final class WorkerTurn implements TurnRunners.Pace {
+  /** A turn that ends sooner is left whole, so that its answer is stored with its last commit. */
+  private static final long MAX_UNUSED_LOCK_NANOS = Duration.ofMillis(20).toNanos();
+
   /** The work between two reports of progress counts as this much, whatever the clock says. */
   private static final long LEAST_STEP_NANOS = 4_000;
 
@@ -18,16 +21,21 @@ final class WorkerTurn implements TurnRunners.Pace {
   private final Activity activity;
   private final Loop clock;
   private final Request request;
+  private final Runnable offerLock;
 
   private long lastNanos;
   private long billedNanos;
+  private long unusedLockNanos;
+  private boolean lockWasUnused;
 
-  WorkerTurn(TurnRunners.Pace pace, Loop clock, Request request, Activity activity) {
+  /** {@code offerLock} is run at each step, once the turn has had the lock in vain for long. */
+  WorkerTurn(
+      TurnRunners.Pace pace, Loop clock, Request request, Activity activity, Runnable offerLock) {
     this.activity = activity;
     this.pace = pace;
     this.clock = clock;
     this.request = request;
-
+    this.offerLock = offerLock;
     this.lastNanos = clock.nanoTime();
     this.billedNanos = lastNanos;
   }
@@ -64,6 +72,15 @@ final class WorkerTurn implements TurnRunners.Pace {
     if (nowNanos - billedNanos >= BILLING_NANOS) {
       billedNanos = nowNanos;
       activity.onWork(pace.takeCpuNanos());
+    }
+    boolean lockIsUnused = request.connection.hasDoneWithLock();
+    unusedLockNanos += lockWasUnused && lockIsUnused ? nanos : 0;
+    lockWasUnused = lockIsUnused;
+    if (lockIsUnused && unusedLockNanos >= MAX_UNUSED_LOCK_NANOS) {
+      offerLock.run();
+      if (!request.connection.hasDoneWithLock()) {
+        unusedLockNanos = 0;
+      }
     }
   }
 }
