@@ -5,7 +5,7 @@ and one that cannot finish in time gets `SQLITE_INTERRUPT` for its remaining sta
 A hand-over could then resend every unfinished request, and about 450 lines would go.
 
 **What was tried.** Commits are chains of pages, so no other writer can commit between two commits that are still unpublished. The design therefore needs a request to keep the write lock
-from its first write to its end. Commit TRIAL built only that half: it removed the two places where a request gives the lock up early. The next commit reverts it.
+from its first write to its end. Commit 668422fb built only that half: it removed the two places where a request gives the lock up early. The next commit reverts it.
 The final entry and the simpler hand-over were not built, because this half already broke two promises.
 
 | Promise | What happened | Test in `WriteLockTest` |
