@@ -1,6 +1,6 @@
 # Reserving each resource in one way
 
-**Problem.** Seven classes worked out thresholds from the disk's reserve, in three notations. `Scratch` compared the room above the reserve with minus three quarters of it,
+**Problem.** Eight classes worked out thresholds from the disk's reserve. `Scratch` compared the room above the reserve with minus three quarters of it,
 where `Progress` compared the free room with a quarter. Nobody could see that these are one threshold, or in which order the uses of a disk are refused.
 Six classes each refused an account's share of some places by hand, under two rules that differed by one place.
 

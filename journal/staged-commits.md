@@ -8,7 +8,7 @@ transaction that rested on the commit, and end those. [One bug](bugs/late4-limit
 | Option | Verdict |
 |---|---|
 | Publish at once, and never refuse afterwards | On paper. A commit could land long after `block_writes` or the storage limit had to hold, and could fill a follower's disk. |
-| Stage only commits of several entries, and publish small ones into a queue | On paper. Up to 16 MiB could then wait unlogged and beyond recall. At 2 MiB for each round trip of 240 ms, that is 2 s more than the storage limit's 5 s allow for. |
+| Stage only commits of several entries, and publish small ones into a queue | On paper. Up to 16 MiB could then wait unlogged and beyond recall. At 2 MiB for each round trip of 240 ms, that adds 2 s, for which the 5 s of the storage limit have no room. |
 | Publish a commit just as the log gets its last entry, and give nobody the lock until then | Chosen. |
 
 An ordinary commit is judged once on the loop, as its turn ends. A staged one is judged again after each wait. The design review proposed to judge it only before
@@ -16,7 +16,7 @@ its last entry, but a refused commit of 700 MB would then keep the lock and take
 
 **What went.** `dropCommits`, `restsOn`, `mayLoseHead`, `readsPastStored`, `endThoseReading`, `dropUnstored`, `releaseRest`, the count of unsent commits and the last sent version,
 which is now simply the head. The gate is three classes: `CommitStage`, `CommitLog` and `OutputGate`. The review expected to save 250 lines. That guess was wrong,
-since the new classes take about as many lines as were deleted. `Permit` also stays, because the rules can still change during a long turn.
+since the split made the source 68 lines longer. `Permit` also stays, because the rules can still change during a long turn.
 
 **What it gains.** No reader waits for a large commit that is being sent, and none is sent back when that commit is refused.
 
