@@ -2,10 +2,10 @@
 
 - **Promise:** B2
 - **State:** fixed
-- **Test:** `sim.fleet.DeletedMoverTest`
+- **Test:** `OverrideTest.itStaysSoWhileAnotherShardIsBehindOnTheFeed`
 - **Cost:** None.
 
-The simulator's seed 25067 showed it at 4b860bc0. A database had moved and was then deleted, and its last shard no longer listed it. Half a second after the delete's answer,
+The simulator's seed 25067 showed it at 4b860bc0. Among overrides, a database had left its shard and was then deleted, and no later shard listed it. Half a second after the delete's answer,
 the sum over the account's databases still had its size. The account's own usage was right.
 
 **Cause.** For a database that has left the last shard that knows of it, the edge asks a routing replica whether it exists. A replica goes on naming a deleted database until

@@ -11,6 +11,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.RaftMessage;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -69,7 +70,9 @@ final class Histories {
                 long term = opening.getPosition().getTerm();
                 onOpening(entry.shard(), term, entry.index(), opening.getTermId());
                 Long earlier = history.appliedTerms.put(entry.index(), term);
-                if (entry.index() <= history.applied && !Long.valueOf(term).equals(earlier)) {
+                if (entry.index() <= history.applied
+                    ? !Long.valueOf(term).equals(earlier)
+                    : term < Collections.max(history.appliedTerms.values())) {
                   forked.add(entry.shard());
                 }
               });

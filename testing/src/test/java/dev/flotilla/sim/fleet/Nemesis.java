@@ -113,6 +113,10 @@ final class Nemesis {
     return victimLostData && anotherRebooted;
   }
 
+  boolean hasDestroyedData() {
+    return victimLostData;
+  }
+
   /** Takes the whole central region away, until {@link #heal}. */
   void loseCentre() {
     LOG.debug("Fault: the centre is lost");

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,9 @@ final class Operator {
   /** By then an order has been decided, or has expired. */
   private static final Duration ORDER_LIFE = Duration.ofSeconds(3);
 
+  private static final Pattern ASKS_FOR_REPEAT =
+      Pattern.compile("shard (\\d+) is not finished: .*; repeat the override");
+
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
   private final Fleet fleet;
@@ -56,7 +61,8 @@ final class Operator {
   /** Until then an order or a survey may still lead to an override. */
   private long undecidedUntilNanos;
 
-  private boolean isOverrideOpen;
+  /** The shards whose latest placement has an override that is not finished. */
+  private final Set<Integer> open = new TreeSet<>();
 
   Operator(Fleet fleet, Consumer<Boolean> holdCreates) {
     this.fleet = fleet;
@@ -100,10 +106,27 @@ final class Operator {
     stuck.forEach(shard -> override(shard, /* needsAll= */ true));
   }
 
+  /** The one lost disk may have had the copy that an open override had chosen. */
+  void repeatOverridesThatAskForIt() {
+    // The sequencer says so only after its next attempt, which may be most of a minute away.
+    for (int looks = 0;
+        looks < 6 && stuck().anyMatch(line -> line.contains("override or restore"));
+        looks++) {
+      fleet.world().runFor(DELAY);
+      stuck()
+          .flatMap(line -> ASKS_FOR_REPEAT.matcher(line).results())
+          .forEach(line -> override(Integer.parseInt(line.group(1)), /* needsAll= */ true));
+    }
+  }
+
+  private Stream<String> stuck() {
+    return fleet.reports().values().stream().flatMap(report -> report.getStuckList().stream());
+  }
+
   /** An override needs the centre until it is finished, so a storm lasts until then. */
   void awaitOverrides() {
-    fleet.world().runUntil(() -> isOverrideOpen || fleet.world().nanos() >= undecidedUntilNanos);
-    if (isOverrideOpen) {
+    fleet.world().runUntil(() -> !open.isEmpty() || fleet.world().nanos() >= undecidedUntilNanos);
+    if (!open.isEmpty()) {
       fleet.awaitHealth();
     }
     holdCreates.accept(false);
@@ -112,14 +135,22 @@ final class Operator {
   private void onMessage(Message message) {
     if (message.body() instanceof Placements placements && placements.getVersion() >= version) {
       version = placements.getVersion();
-      placements.getShardsList().forEach(it -> holders.put(it.getShard(), Shards.holders(it)));
-      isOverrideOpen = placements.getShardsList().stream().anyMatch(Placement::hasPending);
+      placements.getShardsList().forEach(this::note);
     } else if (message.body() instanceof CopyQuery) {
       expectDecision(); // The sequencer may be healing a shard.
     } else if (message.body() instanceof Append append) {
       Records.parse(Stretch.parser(), append.getStretch()).getEntriesList().stream()
           .filter(Entry::hasDatabaseCreated)
           .forEach(entry -> lastCreates.merge(entry.getShard(), entry.getSequence(), Math::max));
+    }
+  }
+
+  private void note(Placement placement) {
+    holders.put(placement.getShard(), Shards.holders(placement));
+    if (placement.hasPending()) {
+      open.add(placement.getShard());
+    } else {
+      open.remove(placement.getShard());
     }
   }
 

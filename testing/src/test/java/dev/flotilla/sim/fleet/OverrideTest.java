@@ -13,6 +13,7 @@ import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.status.ReplicaStatus;
 import dev.flotilla.wire.usage.BreakdownQuery;
@@ -137,6 +138,26 @@ class OverrideTest {
 
     assertThat(usage(account).getDatabases()).isOne();
     assertThat(byDatabase(account).getDatabases()).as("databases in the sum").isOne();
+  }
+
+  /** Routing replicas go on naming a deleted database until every shard has had the feed so far. */
+  @Test
+  void itStaysSoWhileAnotherShardIsBehindOnTheFeed() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Claims.Api other = accountWithLedgerOn(HOME, OptionalLong.empty());
+    create("site-4-a", other, "late");
+    Database there = create("site-7-a", account, "there");
+    write(create(HOME, account, "app"), 2);
+    move(account, "app", there.getRoute().getShard());
+    List<String> second = List.of("site-4-a", "site-5-a", "site-6-a");
+    world.network().dropIf(it -> it.body() instanceof Envelope && second.contains(it.to()));
+    world.awaitFailure(home().databases().delete(other, "late", "", now()));
+    home().databases().delete(account, "app", "", now());
+    world.runFor(ofSeconds(5));
+
+    loseDisksAndOverride(List.of("site-7-a", "site-8-a", BEHIND));
+
+    assertThat(byDatabase(account).getDatabases()).isOne();
   }
 
   @Test

@@ -144,6 +144,9 @@ final class Simulation implements AutoCloseable {
       world.runFor(Operator.DELAY);
       operator.overrideStuckShards();
     }
+    if (nemesis.hasDestroyedData()) {
+      operator.repeatOverridesThatAskForIt();
+    }
   }
 
   private void recover() {
