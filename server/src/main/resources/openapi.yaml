@@ -84,6 +84,26 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Raise the fleet to its newest level, after which no node can go back
+      tags: [Operator]
+      security: [{ admin: [] }]
+      responses:
+        "200":
+          description: Done, or there was nothing to finalize.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [level]
+                properties:
+                  level: { type: integer }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/routes:
     get:
       operationId: routes
@@ -2526,6 +2546,7 @@ components:
         - quarantined
         - warnings
         - backed_up_as_of
+        - upgrade
         - load
         - sites
         - nodes
@@ -2553,6 +2574,20 @@ components:
           type: [string, "null"]
           format: date-time
           description: The backup has all that was acknowledged before then. Null if that is not known.
+        upgrade:
+          type: object
+          required: [level, newest_level, obstacles, restart_together]
+          properties:
+            level: { type: integer, description: The fleet's level. }
+            newest_level: { type: integer, description: The level that a finalize would lead to. }
+            obstacles:
+              type: array
+              items: { type: string }
+              description: A sentence for each node that stands in the way of a finalize.
+            restart_together:
+              type: array
+              items: { type: string }
+              description: Nodes that may all restart at once. While levels differ, only those of the older release.
         load: { $ref: "#/components/schemas/Load" }
         sites:
           type: array
@@ -2615,6 +2650,9 @@ components:
         - roles
         - state
         - reachable
+        - release
+        - newest_level
+        - restart_obstacle
         - url
         - feed_sequence
         - feed_lag
@@ -2628,6 +2666,13 @@ components:
           items: { type: string, enum: [edge, routing, host, control] }
         state: { type: string, enum: [active, draining, drained] }
         reachable: { type: boolean }
+        release: { type: [string, "null"] }
+        newest_level:
+          type: [integer, "null"]
+          description: The highest level that its release can run.
+        restart_obstacle:
+          type: [string, "null"]
+          description: Why it may not restart now. Null if it may, provided that no other does.
         url: { type: [string, "null"], description: Where clients reach an edge that is up. }
         feed_sequence: { type: [integer, "null"] }
         feed_lag: { type: [integer, "null"] }
@@ -2640,6 +2685,7 @@ components:
         - home_site
         - members
         - leader
+        - level
         - databases
         - bytes
         - history_bytes
@@ -2651,6 +2697,7 @@ components:
         home_site: { type: string }
         members: { type: array, items: { type: string } }
         leader: { type: [string, "null"] }
+        level: { type: [integer, "null"], description: The level that its leader has logged. }
         databases: { type: integer }
         bytes: { type: integer }
         history_bytes: { type: integer }

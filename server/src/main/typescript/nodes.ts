@@ -31,6 +31,7 @@ const COLUMNS: Column<Row>[] = [
   },
   { title: "Site", cell: (it) => it.site, order: (it) => it.site },
   { title: "Roles", cell: (it) => html("span", { class: "faint" }, roles(it).join(", ")) },
+  { title: "Release", cell: (it) => it.release ?? "", order: (it) => it.release ?? "" },
   shares("CPU", (load) => load.busy_cores / load.cores),
   shares("Heap", (load) => load.heap_bytes / load.heap_limit_bytes),
   numbers("Disk free", (it) => it.load?.disk_free_bytes, bytes),
@@ -44,7 +45,9 @@ const COLUMNS: Column<Row>[] = [
 export function nodes(_: URLSearchParams, signal: AbortSignal) {
   const filter = searchField("filter", "Filter by name, site or role");
   const list = sortedTable(COLUMNS, (it) => URGENCY[it.health.tone]);
+  const level = note("");
   const show = () => {
+    level.textContent = live.status ? `The fleet is at level ${live.status.upgrade.level}.` : "";
     const wanted = filter.value.trim().toLowerCase();
     const all = live.status ? rows(live.status) : [];
     const inSite = all.filter((it) => it.site === wanted);
@@ -58,7 +61,7 @@ export function nodes(_: URLSearchParams, signal: AbortSignal) {
   };
   filter.addEventListener("input", show);
   watch(show, signal);
-  return [heading("Nodes", filter), list.element];
+  return [heading("Nodes", filter), list.element, level];
 }
 
 function rows(status: Status) {

@@ -36,7 +36,7 @@ export function overview(_: URLSearchParams, signal: AbortSignal) {
       box("verdict", verdict(status)),
       listed("bad", "In quarantine", status.quarantined),
       listed("warn", "Warnings", status.warnings),
-      listed("idle", "Under way", status.changes),
+      listed("idle", "Under way", [...upgradeUnderWay(status), ...status.changes]),
       charts(status.load),
       tiles(status),
       sites(status),
@@ -64,6 +64,14 @@ function verdict(status: Status) {
   }
   const { tone, text } = impact(status) ?? { tone: "warn", text: "Queries and creates work" };
   return notice(tone, `${text}.`, `${counted(stuck.length, "thing")} stuck:`, list(stuck));
+}
+
+function upgradeUnderWay({ upgrade }: Status) {
+  const { level, newest_level: next, obstacles } = upgrade;
+  const state = obstacles.length
+    ? `it waits for ${counted(obstacles.length, "node")}`
+    : "it is ready to be finalized";
+  return level === next ? [] : [`an upgrade from level ${level} to ${next}: ${state}`];
 }
 
 function listed(tone: Tone, title: string, sentences: string[]) {

@@ -20,11 +20,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "fleet",
-    description = "Prepare or change a fleet that runs on separate machines.",
+    description = "Prepare, change or upgrade a fleet that runs on separate machines.",
+    subcommands = UpgradeCommand.class,
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla fleet init topology.json --dir production",
-      "  flotilla fleet apply topology.json --dir production"
+      "  flotilla fleet apply topology.json --dir production",
+      "  flotilla fleet upgrade --dir production"
     })
 final class FleetCommand {
   @Command(

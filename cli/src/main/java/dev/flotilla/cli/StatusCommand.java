@@ -30,13 +30,14 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static Table nodes(JsonNode status) {
-    Table table = new Table().row("NODE", "SITE", "ROLES", "FEED LAG", "STATE");
+    Table table = new Table().row("NODE", "SITE", "ROLES", "RELEASE", "FEED LAG", "STATE");
     for (JsonNode node : status.path("nodes")) {
 
       table.row(
           node.path("name").asText(),
           node.path("site").asText(),
           Table.list(node.path("roles")),
+          node.path("release").asText("?"),
           node.path("feed_lag").asText("-"),
           state(node, node.path("name").equals(status.path("sequencer"))));
     }
@@ -55,10 +56,18 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String notices(JsonNode status) {
     JsonNode backedUp = status.path("backed_up_as_of");
-    return (backedUp.isTextual() ? "Backed up as of " + backedUp.asText() + ".\n\n" : "")
+    return level(status.path("upgrade"))
+        + (backedUp.isTextual() ? "Backed up as of " + backedUp.asText() + ".\n\n" : "")
         + notice("Under way:", status.path("changes"))
         + notice("Warnings:", status.path("warnings"))
         + notice("In quarantine, until `flotilla release ID`:", status.path("quarantined"));
+  }
+
+  private static String level(JsonNode upgrade) {
+    boolean isFinal = upgrade.path("level").equals(upgrade.path("newest_level"));
+    return "The fleet is at level "
+        + upgrade.path("level")
+        + (isFinal ? ".\n\n" : ", and an upgrade is under way: see `flotilla fleet upgrade`.\n\n");
   }
 
   private static String notice(String heading, JsonNode sentences) {
@@ -125,7 +134,7 @@ final class StatusCommand implements Callable<Integer> {
     return text.toString();
   }
 
-  private static String list(String heading, JsonNode sentences) {
+  static String list(String heading, JsonNode sentences) {
     StringBuilder text = new StringBuilder(heading);
     sentences.forEach(sentence -> text.append("\n  - ").append(sentence.asText()));
     return text.toString();

@@ -36,6 +36,7 @@ final class CatalogKeys {
   static final byte[] SHARD_NUMBERS = tag('r');
   static final byte[] NODES = tag('f');
   static final byte[] VOTERS = tag('v');
+  static final byte[] LEVEL = tag('w');
   static final byte[] OPENINGS = tag('i');
   static final byte[] EXPIRING = tag('x');
 
@@ -116,6 +117,7 @@ final class CatalogKeys {
       case PLACEMENT -> List.of(placement(entry.getPlacement().getShard()));
       case NODE -> List.of(node(entry.getNode().getName()));
       case VOTERS -> List.of(VOTERS);
+      case LEVEL -> List.of(LEVEL);
       case CHECKPOINT -> List.of(CHECKPOINT);
       case LAST_ENTRIES -> List.of(lastEntries(entry.getLastEntries().getBlock()));
       case SHARD_NUMBERS -> List.of(SHARD_NUMBERS);

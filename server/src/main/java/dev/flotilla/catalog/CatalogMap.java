@@ -54,6 +54,7 @@ public final class CatalogMap {
     this.fleet = new FleetMap(context, tail);
     subjects.range(CatalogKeys.NODES, Entry::hasNode, Integer.MAX_VALUE).forEach(fleet::remember);
     subjects.range(CatalogKeys.VOTERS, Entry::hasVoters, 1).forEach(fleet::remember);
+    subjects.range(CatalogKeys.LEVEL, Entry::hasLevel, 1).forEach(fleet::remember);
     subjects
         .range(CatalogKeys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE)
         .forEach(this::remember);

@@ -11,13 +11,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's entries about nodes and voters. It passes the published nodes to the roster. */
+/**
+ * The catalog's entries about nodes, voters and the level. It passes on what is published to the
+ * node's roster and level.
+ */
 public final class FleetMap {
   private final NodeContext context;
   private final Tail tail;
   private final Map<String, Entry> nodes = new HashMap<>();
   private final TreeMap<Long, NodeRecord> bySequence = new TreeMap<>();
   private @Nullable Entry publishedVoters;
+  private @Nullable Entry publishedLevel;
 
   FleetMap(NodeContext context, Tail tail) {
     this.context = context;
@@ -39,6 +43,11 @@ public final class FleetMap {
     return tail.subjects().getOrDefault(CatalogKeys.VOTERS, publishedVoters);
   }
 
+  /** The last entry about the fleet's level, published or not. */
+  public @Nullable Entry level() {
+    return tail.subjects().getOrDefault(CatalogKeys.LEVEL, publishedLevel);
+  }
+
   /** Until the first sequencer has recorded them, the voters are those of the fleet file. */
   public Quorums quorums() {
     Entry latest = voters();
@@ -58,6 +67,9 @@ public final class FleetMap {
   void remember(Entry published) {
     if (published.hasVoters()) {
       publishedVoters = published;
+    } else if (published.hasLevel()) {
+      publishedLevel = published;
+      context.level().raise(published.getLevel());
     } else if (published.hasNode()) {
       Entry earlier = nodes.put(published.getNode().getName(), published);
       if (earlier != null) {
@@ -72,5 +84,6 @@ public final class FleetMap {
     nodes.clear();
     bySequence.clear();
     publishedVoters = null;
+    publishedLevel = null;
   }
 }

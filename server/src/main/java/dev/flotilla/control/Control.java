@@ -149,6 +149,10 @@ public final class Control {
         FleetCalls.REHOME,
         (order, validity) -> active().placer.lostRegions.rehome(order, validity));
     context.network().serve(BackupCalls.FEED, (_, query) -> active().placer.overrides.feed(query));
+    serve(
+        FleetCalls.FINALIZE,
+        _ -> OPERATOR,
+        active -> (request, _) -> active.placer.finalizer.order(request));
     serve(FleetCalls.PUT_NODE, _ -> OPERATOR, active -> active.placer.nodes::put);
     serve(FleetCalls.REMOVE_NODE, _ -> OPERATOR, active -> active.placer.nodes::remove);
     serve(

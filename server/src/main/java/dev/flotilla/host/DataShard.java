@@ -175,6 +175,16 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
+  public int level() {
+    return state.summary().getFormat();
+  }
+
+  @Override
+  protected DataCommand levelCommand(int level) {
+    return DataCommand.newBuilder().setFormat(level).build();
+  }
+
+  @Override
   protected CompletableFuture<Void> makeWayFor(Entry entry) {
     return leadership().farReads.withdrawFor(entry);
   }
@@ -235,6 +245,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     resumeFeed();
     leadership = new Leadership(services, this, state, recentWrites, agedNanos, markedNanos);
     leadership.farReads.start();
+    followLevel();
     if (cursor() > 0) {
       leadership.billing.start();
     }

@@ -147,6 +147,7 @@ public final class Host {
   }
 
   public void start() {
+    context.level().onRaised(() -> List.copyOf(shards.values()).forEach(Shard::followLevel));
     services.quarantine().start();
     replicas.askForErasWith(new AnnouncedEras(context.loop(), services.routing())::of);
     replicas.start();
@@ -196,6 +197,8 @@ public final class Host {
       Shard shard = shards.get(replica.getShard());
       if (shard != null) {
         replica.setFeedCursor(shard.cursor());
+        // An unused shard logs the level ahead of its first entry.
+        replica.setLevel(shard.cursor() == 0 ? context.level().get() : shard.level());
       }
       if (shard instanceof LedgerShard ledger && ledger.isRecounting()) {
         status.addStuck("shard " + replica.getShard() + " is gathering its totals again");
@@ -505,6 +508,8 @@ public final class Host {
           Shards.isLedger(number)
               ? new LedgerShard(context, replica, services.commitClock()::now)
               : new DataShard(services, replica);
+      // A shard that comes from a backup may be ahead of the fleet that restores it.
+      context.level().raise(shard.level());
       shards.put(number, shard);
       return shard;
     }

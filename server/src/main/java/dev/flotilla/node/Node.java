@@ -31,7 +31,6 @@ import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sql.resource.Scratch;
-import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
 import dev.flotilla.storage.StoreFailure;
@@ -95,6 +94,7 @@ public final class Node {
   private final RocksStore store;
   private final NettyNetwork network;
   private final NodeContext context;
+  private final SqliteChoice sqlite;
 
   /** What a clean stop starts on the loop, and waits for. */
   private final List<Supplier<CompletableFuture<Void>>> shutdownSteps = new ArrayList<>();
@@ -138,6 +138,7 @@ public final class Node {
     Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
     Identity identity = new Identity(name, fleet.secrets().node(), tls);
     FleetLevel level = new FleetLevel(Release.THIS, store.levelAtStart(), store::markLevel);
+    this.sqlite = new SqliteChoice(fleet.sqliteLibrary(), level);
     this.network = new NettyNetwork(loop, identity, level, maxMessageBytes, metrics);
     this.context =
         new NodeContext(
@@ -177,7 +178,6 @@ public final class Node {
     NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
     loop.execute(() -> roles.describeWith(monitor::describe));
-    loop.execute(() -> roles.describeWith(this::describeRefusedPeers));
     if (self.has(Role.EDGE)) {
       String url = fleet.edgeUrl(self).toString();
       loop.execute(() -> roles.describeWith(status -> status.setUrl(url)));
@@ -193,13 +193,15 @@ public final class Node {
 
   private Roles startRoles(@Nullable Backup backup) {
     Roles roles = Roles.start(context, services());
+    roles.describeWith(this::describeRefusedPeers);
+    roles.describeWith(sqlite::describe);
     ThreadFactory threads = Thread.ofPlatform().name("backup-", 1).daemon().factory();
     roles
         .replicas()
         .ifPresent(it ->
             new ShardLoads(context, it, backup, fleet.restoredFrom(), threads, tempDir).start());
     if (backup != null) {
-      Uploaders uploaders = new Uploaders(context, backup, threads);
+      Uploaders uploaders = new Uploaders(context, backup.writtenAt(context.level()::get), threads);
       roles.host().ifPresent(it -> uploaders.addShards(it.replicas(), it.commitClock()));
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();
@@ -250,7 +252,7 @@ public final class Node {
             .factory();
     Executor threads =
         Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
-    return new Transfers(context, edge.shards(), loadSqlite(), threads, tempDir, sqlMemory);
+    return new Transfers(context, edge.shards(), sqlite.checked(), threads, tempDir, sqlMemory);
   }
 
   private Roles.Services services() {
@@ -262,7 +264,7 @@ public final class Node {
     return new Roles.Services(
         () ->
             new Sessions(
-                    loadSqlite(),
+                    sqlite.checked(),
                     context.limits(),
                     loop::nanoTime,
                     tempDir,
@@ -294,10 +296,6 @@ public final class Node {
 
   private Certificates certificates() {
     return new Certificates(fleetPath.toAbsolutePath().resolveSibling(""));
-  }
-
-  private Sqlite loadSqlite() {
-    return fleet.sqliteLibrary() == null ? Sqlite.load() : Sqlite.load(fleet.sqliteLibrary());
   }
 
   private <T> T onLoop(Supplier<T> work) {

@@ -41,6 +41,8 @@ final class NodeMonitor {
 
   void start() {
     gauge("flotilla.stuck", NodeStatus::getStuckCount);
+    gauge("flotilla.level", NodeStatus::getLevel);
+    gauge("flotilla.level.newest", NodeStatus::getNewestLevel);
     gauge("flotilla.sequencer.active", it -> it.hasSequencerEpoch() ? 1 : 0);
     gauge("flotilla.feed.sequence", it -> it.hasFeedSequence() ? it.getFeedSequence() : Double.NaN);
     gauge(

@@ -55,6 +55,7 @@ public final class Roles {
   private @Nullable Edge edge;
   private @Nullable Control control;
   private @Nullable Host host;
+  private boolean stopping;
 
   private Roles(NodeContext context, Services services) {
     this.context = context;
@@ -104,13 +105,19 @@ public final class Roles {
   }
 
   public NodeStatus status() {
-    NodeStatus.Builder status = NodeStatus.newBuilder();
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder()
+            .setRelease(context.level().release().name())
+            .setNewestLevel(context.level().release().newestLevel())
+            .setLevel(context.level().get())
+            .setStopping(stopping);
     describers.forEach(describer -> describer.accept(status));
     return status.build();
   }
 
   /** Passes whatever this node leads to others, so that a planned stop goes unseen. */
   public CompletableFuture<Void> handOver() {
+    stopping = true;
     return Futures.all(handOvers.stream().map(Supplier::get).toList());
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +38,11 @@ public final class AwakeDatabases {
   private final Map<String, OpenDatabase> byId = new ConcurrentHashMap<>();
 
   /** That of the SQLite that they run on. */
-  public final WriterMark writerMark;
+  public final Supplier<WriterMark> writerMark;
 
   public AwakeDatabases(
       NodeContext context, Session.Factory sessions, TurnRunners workers, long memoryBytes) {
-    this.writerMark = sessions.writerMark();
+    this.writerMark = sessions::writerMark;
     RequestShares requests = new RequestShares(context.loop());
     StreamShares streams =
         new StreamShares(context.loop(), ObjectMemory.IDLE_STREAMS.of(memoryBytes));

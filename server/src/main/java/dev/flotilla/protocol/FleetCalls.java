@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.control.Finalized;
 import dev.flotilla.wire.control.Overridden;
 import dev.flotilla.wire.control.OverrideShard;
 import dev.flotilla.wire.control.RehomeRegion;
@@ -43,6 +44,10 @@ public final class FleetCalls {
   /** The sequencer gives the shards of a lost region new members. It can be repeated. */
   public static final OrderMethod<RehomeRegion, Rehomed> REHOME =
       new OrderMethod<>(753, "control.rehome", RehomeRegion.parser(), Rehomed.parser());
+
+  /** The sequencer raises the fleet to the newest level that any node runs. It can be repeated. */
+  public static final OrderMethod<Empty, Finalized> FINALIZE =
+      new OrderMethod<>(148, "control.finalize", Empty.parser(), Finalized.parser());
 
   /** The sequencer names the fleet's nodes, with no call to the central store. */
   public static final Method<Empty, FleetNodes> NODES =

@@ -84,6 +84,8 @@ public final class RoutingReplica {
   public void describe(NodeStatus.Builder status) {
     long published = log.published().getSequence();
     status.setFeedSequence(Math.max(status.getFeedSequence(), published));
+    status.addAllQuorums(log.map().fleet().quorums().all());
+    status.setCountsInQuorums(log.isWhole() && !reader.isFarBehind() && voter.counts());
     if (!log.isWhole()) {
       status.addStuck(
           "the routing replica is copying the catalog, and is at entry %s of at least %s"

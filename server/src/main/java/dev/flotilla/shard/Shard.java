@@ -52,6 +52,9 @@ public abstract class Shard implements StateMachine {
 
   private CompletableFuture<Void> lastProposal = CompletableFuture.completedFuture(null);
 
+  /** On the leader, the last level proposed. */
+  private int proposedLevel;
+
   protected Shard(NodeContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -96,6 +99,32 @@ public abstract class Shard implements StateMachine {
   /** Applies a command that was given to {@link #propose}. */
   protected abstract void applyOwn(long index, ByteString command, Batch batch);
 
+  /**
+   * The level by whose rules entries are applied. Replicas hear of a finalize at different points
+   * of the log, so what they store must depend on this, and never on their node's level.
+   */
+  public abstract int level();
+
+  /** The command that raises {@link #level}. */
+  protected abstract MessageLite levelCommand(int level);
+
+  /**
+   * Has a leader log its node's level. A shard that has had no feed entry must log nothing, or its
+   * founding could not be abandoned.
+   */
+  public final void followLevel() {
+    if (replica.isLeading() && !isStarting() && proposedCursor > 0) {
+      proposeLevel();
+    }
+  }
+
+  private void proposeLevel() {
+    if (proposedLevel < context.level().get()) {
+      proposedLevel = context.level().get();
+      propose(levelCommand(proposedLevel));
+    }
+  }
+
   public final Replica replica() {
     return replica;
   }
@@ -126,6 +155,7 @@ public abstract class Shard implements StateMachine {
       if (entry.getPreviousInShard() == proposedCursor && !way.isDone()) {
         obstacle = way;
       } else if (entry.getPreviousInShard() == proposedCursor) {
+        proposeLevel();
         beforeFeedEntry(entry);
         proposedCursor = entry.getSequence();
         ByteString command = Command.newBuilder().setEntry(entry).build().toByteString();
@@ -218,6 +248,7 @@ public abstract class Shard implements StateMachine {
   /** On a leader that has no feed entry in flight. */
   protected final void resumeFeed() {
     proposedCursor = cursor;
+    proposedLevel = level();
     lastProposal = CompletableFuture.completedFuture(null);
   }
 }

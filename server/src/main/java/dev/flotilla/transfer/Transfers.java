@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** An edge's imports and exports. Use it on the loop only. */
 public final class Transfers {
@@ -38,7 +39,7 @@ public final class Transfers {
   private final PatientCalls leaders;
   private final Window.Budget uploadWindows;
   private final Window.Budget exportWindows;
-  private final Sqlite library;
+  private final Supplier<Sqlite> library;
   private final Executor threads;
   private final Path tempDir;
   private final FairPool sqlMemory;
@@ -53,7 +54,7 @@ public final class Transfers {
   public Transfers(
       NodeContext context,
       ShardClient shards,
-      Sqlite library,
+      Supplier<Sqlite> library,
       Executor threads,
       Path tempDir,
       FairPool sqlMemory) {
@@ -163,7 +164,8 @@ public final class Transfers {
     long account = grant.getAccount();
     jobs.take(account);
     TransferSpace scratch =
-        new TransferSpace(library, context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
+        new TransferSpace(
+            library.get(), context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
     Subject subject =
         new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
     return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(account));

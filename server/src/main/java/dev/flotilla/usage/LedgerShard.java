@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
@@ -12,6 +13,7 @@ import dev.flotilla.job.StoredJobs;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.shard.ShardClient;
@@ -66,6 +68,9 @@ public final class LedgerShard extends Shard {
   /** Then a sequence number. The value is the last feed entry about an account or a live group. */
   private static final char ENTRY = 'e';
 
+  /** The value is the shard's level. At the first level there is none. */
+  private static final char LEVEL = 'V';
+
   private static final int PAGE_ENTRIES = 200;
 
   /** A relay sends a few reports a second, so this is reached only when commits stall. */
@@ -97,6 +102,7 @@ public final class LedgerShard extends Shard {
   private final AgreedClock clock;
   private final Supplier<CommitTime> hostTime;
   private CompletableFuture<Void> clockCheck = completedFuture(null);
+  private int level;
   private long leaderships;
   private int reportsInFlight;
   private int auditBytesInFlight;
@@ -107,6 +113,8 @@ public final class LedgerShard extends Shard {
   public LedgerShard(NodeContext context, Replica replica, Supplier<CommitTime> hostTime) {
     super(context, replica);
     this.hostTime = hostTime;
+    byte[] storedLevel = context.store().get(Space.STATE, key(replica.shard(), LEVEL).bytes());
+    this.level = storedLevel == null ? Release.FIRST_LEVEL : Ints.fromByteArray(storedLevel);
     this.clock = new AgreedClock(context, 0);
     this.balances =
         new CachedRecords<>(context.store(), this::balanceKey, Balance.parser(), CACHED_BALANCES);
@@ -129,6 +137,16 @@ public final class LedgerShard extends Shard {
             replica.shard(),
             this::sourcesOf,
             corrections -> log(Report.newBuilder().addAllCorrections(corrections)));
+  }
+
+  @Override
+  public int level() {
+    return level;
+  }
+
+  @Override
+  protected Report levelCommand(int next) {
+    return Report.newBuilder().setLevel(next).build();
   }
 
   public StoredJobs jobs() {
@@ -369,6 +387,11 @@ public final class LedgerShard extends Shard {
   @Override
   protected void applyOwn(long index, ByteString command, Batch batch) {
     Report report = Records.parse(Report.parser(), command);
+    if (report.getLevel() != 0) {
+      level = Math.max(level, report.getLevel());
+      batch.put(Space.STATE, key(replica.shard(), LEVEL).bytes(), Ints.toByteArray(level));
+      return;
+    }
     if (report.hasJob()) {
       if (!balance(report.getJob().getRef().getAccount()).getDeleted()) {
         jobChanges.apply(report.getJob(), batch);
@@ -433,6 +456,7 @@ public final class LedgerShard extends Shard {
   @Override
   public void onLeading() {
     super.onLeading();
+    followLevel();
     leaderships++;
     if (!overLimit.hasReached(replica.era())) {
       CompletableFuture<Void> ofThisTerm = new CompletableFuture<>();

@@ -53,7 +53,7 @@ class DistantCopiesTest extends OneDatabase {
         new Transfers(
             world.context("test"),
             rig.client,
-            Sqlite.load(),
+            Sqlite::load,
             Runnable::run,
             temporary,
             new FairPool(1 << 30));

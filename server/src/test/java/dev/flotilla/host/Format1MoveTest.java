@@ -6,6 +6,7 @@ import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.pages.Volumes;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.usage.UsageRanking;
@@ -56,7 +57,7 @@ class Format1MoveTest {
   @Test
   void theDatabaseCountsOnceIfRelease020HasMovedItAgainAndItIsDeleted() {
     theDatabaseCountsOnceIfRelease020HasMovedItAgain();
-    apply(2, DataCommand.newBuilder().setFormat(ShardState.FORMAT));
+    apply(2, DataCommand.newBuilder().setFormat(Release.FIRST_LEVEL));
     write(batch -> shards.get(2).delete(index, at(2), batch));
 
     assertThat(sum().getRowsRead()).as("rows read by database").isEqualTo(ONCE.getRowsRead());
@@ -95,7 +96,7 @@ class Format1MoveTest {
     HostRig rig = new HostRig(temporary, 1 << 20);
     rig.create();
 
-    assertThat(rig.summary("a").getFormat()).isEqualTo(ShardState.FORMAT);
+    assertThat(rig.summary("a").getFormat()).isEqualTo(Release.FIRST_LEVEL);
   }
 
   @Test

@@ -44,7 +44,7 @@ class HeldHistoryTest extends OneDatabase {
         new Transfers(
             world.context("test"),
             rig.client,
-            Sqlite.load(),
+            Sqlite::load,
             Runnable::run,
             temporary,
             new FairPool(1));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
@@ -435,7 +436,7 @@ public final class HostRig {
   private void startHost(NodeContext context, Path temporary, long memoryBytes) {
     Sessions sessions =
         new Sessions(
-            Sqlite.load(),
+            Suppliers.ofInstance(Sqlite.load()),
             Limits.DEFAULT,
             () -> {
               onSqlClock.run();

@@ -72,7 +72,7 @@ class LostUploadTest extends OneDatabase {
         new Transfers(
                 world.context("test"),
                 rig.client,
-                Sqlite.load(),
+                Sqlite::load,
                 Runnable::run,
                 temporary,
                 new FairPool(1 << 30))

@@ -38,7 +38,7 @@ class SharedPlacesTest extends OneDatabase {
         new Transfers(
             world.context("test"),
             rig.client,
-            Sqlite.load(),
+            Sqlite::load,
             _ -> {},
             temporary,
             new FairPool(1 << 30));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import com.google.common.io.Resources;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
@@ -47,7 +48,7 @@ public abstract class SessionFixture {
       scratch = scratch == null ? Scratch.in(tempDir) : scratch;
       sessions =
           new Sessions(
-              Sqlite.load(),
+              Suppliers.ofInstance(Sqlite.load()),
               limits,
               () -> {
                 onClockReading.run();

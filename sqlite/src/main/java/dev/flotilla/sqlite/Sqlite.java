@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
 import java.net.URI;
 import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -84,6 +85,16 @@ public final class Sqlite {
   /** The library that {@link #LIBRARY_VARIABLE} names, or else Flotilla's own. */
   public static Sqlite load() {
     return load(System.getenv().getOrDefault(LIBRARY_VARIABLE, ownLibrary().toString()));
+  }
+
+  /**
+   * Names the library for a fleet at this level. A release that changes SQLite also brings that of
+   * the release before, as {@code libsqlite3-levelN.so}.
+   */
+  public static String libraryAt(int level) {
+    Path earlier = ownLibrary().resolveSibling("libsqlite3-level" + level + ".so");
+    Path own = Files.notExists(earlier) ? ownLibrary() : earlier;
+    return System.getenv().getOrDefault(LIBRARY_VARIABLE, own.toString());
   }
 
   /** The library at a path, or of a name that the dynamic linker knows. */

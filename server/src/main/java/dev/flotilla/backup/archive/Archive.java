@@ -3,12 +3,14 @@ package dev.flotilla.backup.archive;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.UnsignedBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.backup.Entries;
 import dev.flotilla.wire.backup.Manifest;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,16 +40,16 @@ import java.util.zip.CRC32C;
  * marks/POINT          nothing: the log was idle until the point's time
  * forks/POINT          nothing: a fleet has been at this point, and lacked what the archive has
  *
- * an object: | format: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
+ * an object: | level: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
  * </pre>
  *
  * @param title names the log for people
+ * @param level the writer's, which no record in an object is ahead of
  */
-public record Archive(BlobStore store, String root, String title) {
+public record Archive(BlobStore store, String root, String title, IntSupplier level) {
   /** An entry of the log. */
   public record Logged(long index, ByteString bytes) {}
 
-  private static final byte FORMAT = 1;
   private static final String LOG = "/log";
   private static final String PARTS = "/parts";
   private static final String SNAPSHOTS = "/snapshots";
@@ -304,7 +307,7 @@ public record Archive(BlobStore store, String root, String title) {
   private void write(String folder, String name, MessageLite message) {
     byte[] object = new byte[1 + message.getSerializedSize() + Integer.BYTES];
     int end = object.length - Integer.BYTES;
-    object[0] = FORMAT;
+    object[0] = UnsignedBytes.checkedCast(level.getAsInt());
     try {
       message.writeTo(CodedOutputStream.newInstance(object, 1, end - 1));
     } catch (IOException e) {
@@ -321,8 +324,11 @@ public record Archive(BlobStore store, String root, String title) {
     if (end < 1 || ByteBuffer.wrap(object).getInt(end) != checksum(path, object, end)) {
       throw Code.CONFLICT.because("the backup's object " + path + " fails its checksum");
     }
-    if (object[0] != FORMAT) {
-      throw Code.CONFLICT.because("the backup's object " + path + " is from a later release");
+    int writtenAt = Byte.toUnsignedInt(object[0]);
+    if (writtenAt > Release.THIS.newestLevel()) {
+      throw Code.CONFLICT.because(
+          "the backup's object %s is from a later release, at level %s, and this is %s"
+              .formatted(path, writtenAt, Release.THIS));
     }
     return Records.parse(parser, unsafeWrap(object, 1, end - 1));
   }

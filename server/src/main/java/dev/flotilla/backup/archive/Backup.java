@@ -2,23 +2,38 @@ package dev.flotilla.backup.archive;
 
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Release;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * One fleet's backup: an {@link Archive} of its catalog, and one of each shard.
  *
  * @param store the main place, which has the catalog
  * @param regions the places of the regions that have their own
+ * @param level the level at which objects are written
  */
 public record Backup(
-    BlobStore store, Map<String, BlobStore> regions, String fleet, Duration retention) {
+    BlobStore store,
+    Map<String, BlobStore> regions,
+    String fleet,
+    Duration retention,
+    IntSupplier level) {
+  public Backup(BlobStore store, Map<String, BlobStore> regions, String fleet, Duration retention) {
+    this(store, regions, fleet, retention, () -> Release.FIRST_LEVEL);
+  }
+
   public Backup(BlobStore store, String fleet, Duration retention) {
     this(store, Map.of(), fleet, retention);
   }
 
+  public Backup writtenAt(IntSupplier fleetsLevel) {
+    return new Backup(store, regions, fleet, retention, fleetsLevel);
+  }
+
   public Archive catalog() {
-    return new Archive(store, fleet + "/catalog", "the catalog");
+    return new Archive(store, fleet + "/catalog", "the catalog", level);
   }
 
   /** Whether the store answers, and has something of this fleet. */

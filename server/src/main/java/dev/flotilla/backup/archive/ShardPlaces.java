@@ -100,6 +100,7 @@ public record ShardPlaces(Backup backup, int shard) {
     return new Archive(
         backup.regions().getOrDefault(place, backup.store()),
         backup.fleet() + "/shard-" + shard,
-        "shard " + shard);
+        "shard " + shard,
+        backup.level());
   }
 }

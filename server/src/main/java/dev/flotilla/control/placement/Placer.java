@@ -16,6 +16,7 @@ public final class Placer {
   private static final Duration FOUNDING_PERIOD = Duration.ofMillis(500);
 
   public final Nodes nodes;
+  public final Finalizer finalizer;
   public final Overrides overrides;
   public final LostRegions lostRegions;
 
@@ -42,6 +43,7 @@ public final class Placer {
     this.epoch = epoch;
     this.hostReports = hostReports;
     this.nodes = new Nodes(epoch, sequencer, pins);
+    this.finalizer = new Finalizer(epoch, sequencer);
     this.voterChanges = new VoterChanges(epoch, sequencer);
     this.shardFounder = new ShardFounder(epoch, sequencer, hostReports, policy);
     this.replicaRebalancer = new ReplicaRebalancer(epoch, sequencer, hostReports, policy, pins);
@@ -63,6 +65,7 @@ public final class Placer {
 
   public void start() {
     nodes.start();
+    finalizer.start();
     voterChanges.start();
     replicaRebalancer.start();
     placeLater();
@@ -105,6 +108,7 @@ public final class Placer {
   private void review() {
     overrides.review();
     drains.review();
+    finalizer.review();
     databaseRebalancer.review();
     proximity.review();
     epoch.after(replicaRebalancer.review(), _ -> reviewLater());

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.control.store.CatalogStore.Head;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Horizon;
@@ -20,9 +21,6 @@ import java.util.List;
 
 /** The SQL behind {@link CatalogStore}, on one connection. Its calls block. */
 final class CatalogTables {
-  /** Format 1 had no {@code flotilla_fleet}. The first claim raises it. */
-  private static final int FORMAT = 2;
-
   /** A table of its own, so that looking at another fleet's store changes none of its tables. */
   private static final String CREATE_FLEET =
       "CREATE TABLE IF NOT EXISTS flotilla_fleet (id INTEGER PRIMARY KEY, fleet TEXT NOT NULL)";
@@ -51,10 +49,12 @@ final class CatalogTables {
       LEFT JOIN flotilla_feed ON sequence = (SELECT max(sequence) FROM flotilla_feed)
       """;
 
+  /** The format is the level of the catalog. Format 1 had no {@code flotilla_fleet}. */
   private static final String CLAIM =
       """
       INSERT INTO flotilla_head SELECT 1, ?, ?, 0, 0 FROM flotilla_fleet WHERE fleet = ?
-      ON CONFLICT (id) DO UPDATE SET format = excluded.format, epoch = excluded.epoch
+      ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch, format = CASE
+        WHEN flotilla_head.format < excluded.format THEN excluded.format ELSE flotilla_head.format END
       WHERE flotilla_head.epoch < excluded.epoch
       """;
 
@@ -101,7 +101,7 @@ final class CatalogTables {
             "the central store holds another fleet's catalog: it belongs to fleet %s, and this is fleet %s, which needs a catalog_url of its own"
                 .formatted(owner, fleet));
       }
-      if (row.getInt("format") > FORMAT) {
+      if (row.getInt("format") > Release.THIS.newestLevel()) {
         throw new SQLException("its tables were made by a later release");
       }
       Position last =
@@ -116,14 +116,27 @@ final class CatalogTables {
 
   void claim(long epoch) throws SQLException {
     update(BIND, List.of(fleet));
-    updateOrRefuse(CLAIM, List.of(FORMAT, epoch, fleet));
+    updateOrRefuse(CLAIM, List.of(Release.FIRST_LEVEL, epoch, fleet));
+  }
+
+  /** A failure may leave a transaction open, so the caller must then close the connection. */
+  void append(long epoch, long after, List<Entry> entries) throws SQLException {
+    int level = entries.stream().mapToInt(Entry::getLevel).max().orElse(0);
+    if (level == 0) {
+      insert(epoch, after, entries);
+    } else {
+      connection.setAutoCommit(false);
+      insert(epoch, after, entries);
+      update("UPDATE flotilla_head SET format = ? WHERE format < ?", List.of(level, level));
+      commit();
+    }
   }
 
   /**
    * One statement, so that it takes one round trip and a paused sequencer holds no lock. If a claim
    * races with it, the primary key lets in either these rows or the claimant's first.
    */
-  void append(long epoch, long after, List<Entry> entries) throws SQLException {
+  private void insert(long epoch, long after, List<Entry> entries) throws SQLException {
     List<Object> values = new ArrayList<>();
     for (Entry entry : entries) {
       byte[] bytes = entry.toByteArray();

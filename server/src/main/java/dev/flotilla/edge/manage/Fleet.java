@@ -13,6 +13,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
+import dev.flotilla.protocol.NodePoll;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -26,6 +27,7 @@ import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.backup.LogEnds;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.control.Finalized;
 import dev.flotilla.wire.control.OverrideShard;
 import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.CopyQuery;
@@ -92,6 +94,10 @@ public final class Fleet {
   public CompletableFuture<Empty> removeNode(String name, Deadline deadline) {
     return sequencer.call(
         FleetCalls.REMOVE_NODE, NodeRecord.newBuilder().setName(name).build(), deadline);
+  }
+
+  public CompletableFuture<Finalized> finalizeUpgrade(Deadline deadline) {
+    return sequencer.call(FleetCalls.FINALIZE, Empty.getDefaultInstance(), deadline);
   }
 
   /** Fails unless a routing replica of some site has the catalog, and answers this edge. */

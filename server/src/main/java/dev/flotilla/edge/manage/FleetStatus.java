@@ -25,10 +25,22 @@ public record FleetStatus(
     List<String> quarantined,
     List<String> warnings,
     @Nullable String backedUpAsOf,
+    Upgrade upgrade,
     LoadSummary load,
     List<SiteState> sites,
     List<NodeState> nodes,
     List<ShardState> shards) {
+
+  /**
+   * How far an upgrade has come.
+   *
+   * @param newestLevel the level that a finalize would lead to
+   * @param obstacles one sentence for each node that stands in its way
+   * @param restartTogether nodes that may all restart at once. While releases differ, it has only
+   *     nodes of the older.
+   */
+  public record Upgrade(
+      int level, int newestLevel, List<String> obstacles, List<String> restartTogether) {}
 
   /** One site, with the load of those of its nodes that answered. */
   public record SiteState(String name, String region, LoadSummary load) {}
@@ -38,6 +50,7 @@ public record FleetStatus(
    *
    * @param state "active", "draining", or "drained", when it is no longer asked and may be stopped
    * @param url where clients reach it, if it is an edge that answered
+   * @param restartObstacle why it may not restart now, or null if it may
    */
   public record NodeState(
       String name,
@@ -46,6 +59,9 @@ public record FleetStatus(
       List<String> roles,
       String state,
       boolean reachable,
+      @Nullable String release,
+      @Nullable Integer newestLevel,
+      @Nullable String restartObstacle,
       @Nullable String url,
       @Nullable Long feedSequence,
       @Nullable Long feedLag,
@@ -58,6 +74,7 @@ public record FleetStatus(
       String homeSite,
       List<String> members,
       @Nullable String leader,
+      @Nullable Integer level,
       long databases,
       long bytes,
       long historyBytes,

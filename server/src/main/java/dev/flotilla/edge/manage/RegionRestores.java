@@ -11,6 +11,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.NodeCalls;
+import dev.flotilla.protocol.NodePoll;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import dev.flotilla.edge.manage.FleetStatus.NodeState;
 import dev.flotilla.edge.manage.FleetStatus.ReplicaState;
 import dev.flotilla.edge.manage.FleetStatus.ShardState;
 import dev.flotilla.edge.manage.FleetStatus.SiteState;
+import dev.flotilla.fleet.Releases;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
@@ -77,7 +79,9 @@ final class Reports {
   /** {@code stored} has what the store says of the {@link #unledLogs}, as far as that is known. */
   FleetStatus status(List<Placement> placements, LogEnds stored) {
     Optional<String> sequencer = sequencer();
-    List<NodeState> nodes = nodes();
+    Restarts restarts =
+        new Restarts(topology, reports, placements.stream().map(this::group).toList());
+    List<NodeState> nodes = nodes(restarts);
     List<ShardState> shards = shards(placements);
     List<String> obstacles = obstacles(sequencer.map(reports::get), shards);
     long lag =
@@ -95,6 +99,7 @@ final class Reports {
         quarantined(),
         warnings(),
         shards.isEmpty() || splitBackup().isPresent() ? null : backedUpAsOf(placements, stored),
+        upgrade(restarts),
         LoadSummary.of(reports.values()),
         sites(),
         nodes,
@@ -153,12 +158,44 @@ final class Reports {
         && List.of("leader", "follower").contains(replica.getRole());
   }
 
-  private List<NodeState> nodes() {
+  private FleetStatus.Upgrade upgrade(Restarts restarts) {
+    Releases releases = new Releases(topology, reports);
+    int newest = releases.newestLevel();
+    List<String> older =
+        inOrder()
+            .filter(it -> it.getValue().getNewestLevel() < newest)
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> candidates = older.isEmpty() ? inOrder().map(Map.Entry::getKey).toList() : older;
+    return new FleetStatus.Upgrade(
+        releases.level(), newest, releases.obstacles(), restarts.together(candidates));
+  }
+
+  /** A member that is further behind than the leader's log reaches must first get a snapshot. */
+  private Restarts.Group group(Placement placement) {
+    int shard = placement.getShard();
+    Map<String, ReplicaStatus> byNode = replicas.getOrDefault(shard, Map.of());
+    ReplicaStatus leader = leader(byNode).map(Map.Entry::getValue).orElse(null);
+    if (leader == null) {
+      return new Restarts.Group(shard, placement.getMembersList(), List.of());
+    }
+    long logStart = leader.getAppliedIndex() - leader.getLogEntries();
+    Map<String, ReplicaStatus> caughtUp =
+        Maps.filterValues(
+            byNode, it -> takesPart(it, leader.getTerm()) && it.getAppliedIndex() >= logStart);
+    List<String> voters = leader.getMembersList();
+    return new Restarts.Group(
+        shard, voters, voters.stream().filter(caughtUp::containsKey).toList());
+  }
+
+  private List<NodeState> nodes(Restarts restarts) {
     Stream<Topology.Node> drained =
         topology.records().stream()
             .filter(record -> record.getState() == NodeRecord.State.DRAINED)
             .map(Topology.Node::of);
-    return Stream.concat(topology.nodes().stream(), drained).map(this::nodeState).toList();
+    return Stream.concat(topology.nodes().stream(), drained)
+        .map(node -> nodeState(node, restarts))
+        .toList();
   }
 
   private List<ShardState> shards(List<Placement> placements) {
@@ -265,7 +302,7 @@ final class Reports {
         : "shard " + shard.shard() + " has no leader within reach";
   }
 
-  private NodeState nodeState(Topology.Node node) {
+  private NodeState nodeState(Topology.Node node, Restarts restarts) {
     NodeStatus report = reports.get(node.name());
     Long sequence = report != null && report.hasFeedSequence() ? report.getFeedSequence() : null;
     return new NodeState(
@@ -275,6 +312,9 @@ final class Reports {
         node.roles().stream().sorted().map(Role::label).toList(),
         Ascii.toLowerCase(topology.state(node.name()).name()),
         report != null,
+        report == null ? null : report.getRelease(),
+        report == null ? null : report.getNewestLevel(),
+        restarts.obstacle(node.name()).orElse(null),
         report == null ? null : Strings.emptyToNull(report.getUrl()),
         sequence,
         sequence == null ? null : head - sequence,
@@ -298,6 +338,7 @@ final class Reports {
         placement.getHomeSite(),
         placement.getMembersList(),
         leader.map(Map.Entry::getKey).orElse(null),
+        leader.isEmpty() ? null : lead.getLevel(),
         lead.getDatabases(),
         lead.getBytes(),
         lead.getHistoryBytes(),

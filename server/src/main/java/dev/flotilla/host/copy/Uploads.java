@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The files that are being uploaded to a leader's empty databases. An upload is one commit in many
@@ -59,7 +60,7 @@ public final class Uploads {
 
   private final NodeContext context;
   private final ShardLeader leader;
-  private final WriterMark writerMark;
+  private final Supplier<WriterMark> writerMark;
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Upload> uploads = new HashMap<>();
@@ -70,7 +71,7 @@ public final class Uploads {
       ShardLeader leader,
       Snapshots snapshots,
       CutOverGate gate,
-      WriterMark writerMark) {
+      Supplier<WriterMark> writerMark) {
     this.writerMark = writerMark;
     this.context = context;
     this.leader = leader;
@@ -171,7 +172,7 @@ public final class Uploads {
     Grants.checkSize(part.getPageCount(), record.getDatabase(), context.limits());
     checkArgument(part.getPages().size() >= Page.BYTES, "no first page");
     OlderSqliteException.refuseIfNewer(
-        part.getPages().substring(0, Header.END).toByteArray(), writerMark);
+        part.getPages().substring(0, Header.END).toByteArray(), writerMark.get());
     Upload earlier = uploads.get(sequence);
     if ((earlier != null && earlier.isBusy())
         || restores.holds(sequence)

@@ -75,13 +75,6 @@ public final class ShardState {
     default void onDateMark() {}
   }
 
-  /**
-   * The latest rules for applying entries. Replicas are upgraded at different points of the log, so
-   * a rule that stores other bytes for an old kind of entry holds only once a leader has logged its
-   * format.
-   */
-  public static final int FORMAT = 4;
-
   /** About a fifth of a millisecond. */
   private static final int STORED_AT_A_TIME = 64;
 

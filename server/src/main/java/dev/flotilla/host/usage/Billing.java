@@ -11,7 +11,6 @@ import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.HoldingsScan;
 import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
@@ -101,9 +100,6 @@ public final class Billing {
   public void start() {
     if (!started) {
       started = true;
-      if (leader.state().summary().getFormat() < ShardState.FORMAT) {
-        leader.propose(DataCommand.newBuilder().setFormat(ShardState.FORMAT));
-      }
       if (hour() == 0) {
         leader.propose(DataCommand.newBuilder().setHour(Stays.UNKNOWN_HOUR));
       }

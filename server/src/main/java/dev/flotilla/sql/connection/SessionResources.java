@@ -6,10 +6,11 @@ import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.Sqlite;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** What the sessions of one node have in common. */
 public record SessionResources(
-    Sqlite library,
+    Supplier<Sqlite> sqlite,
     Limits limits,
     LongSupplier nanoClock,
     Path tempDir,
@@ -18,4 +19,8 @@ public record SessionResources(
     Allowance.Pool stagedPages,
     Allowance.Pool temporaryFiles,
     Allowance.Pool answers,
-    ConnectionPool connections) {}
+    ConnectionPool connections) {
+  public Sqlite library() {
+    return sqlite.get();
+  }
+}

@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Opens a node's sessions, and holds what they share. Threads that run untrusted SQL need a stack
@@ -41,7 +42,7 @@ public final class Sessions implements Session.Factory {
   public Sessions(
       Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir, long idleBytes) {
     this(
-        library,
+        () -> library,
         limits,
         nanoClock,
         tempDir,
@@ -58,7 +59,7 @@ public final class Sessions implements Session.Factory {
    * @param sqlMemory what large statements draw on
    */
   public Sessions(
-      Sqlite library,
+      Supplier<Sqlite> library,
       Limits limits,
       LongSupplier nanoClock,
       Path tempDir,

@@ -224,7 +224,7 @@ final class Fleet implements AutoCloseable {
     Scratch scratch = new Scratch(MemoryFile::new, 4096L << (2 * context.random().nextInt(6)));
     Sessions factory =
         new Sessions(
-            SQLITE,
+            () -> SQLITE,
             context.limits(),
             context.loop()::nanoTime,
             TEMPORARY,

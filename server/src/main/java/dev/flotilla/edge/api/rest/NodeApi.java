@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The operator's calls that change the fleet's nodes. {@code flotilla fleet apply} makes them. */
+/** The operator's calls that change the fleet's nodes and its level, for {@code flotilla fleet}. */
 public final class NodeApi {
   record Entry(
       String site,
@@ -45,6 +45,14 @@ public final class NodeApi {
   public void addTo(Routes routes) {
     routes.forOperator(Endpoint.put(PATH), Entry.class, this::put);
     routes.forOperator(Endpoint.delete(PATH), this::remove);
+    routes.forOperator(Endpoint.post(ADMIN + "/upgrade/finalize"), this::finalizeUpgrade);
+  }
+
+  private CompletableFuture<?> finalizeUpgrade(ApiCall call) {
+    return management
+        .fleet()
+        .finalizeUpgrade(call.deadline())
+        .thenApply(done -> ApiJson.object().put("level", done.getLevel()));
   }
 
   private CompletableFuture<?> put(ApiCall call, Entry body) {

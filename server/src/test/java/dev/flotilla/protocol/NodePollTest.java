@@ -1,4 +1,4 @@
-package dev.flotilla.edge.manage;
+package dev.flotilla.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,6 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.storage.Records;

@@ -1,8 +1,7 @@
-package dev.flotilla.edge.manage;
+package dev.flotilla.protocol;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
-import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Method;
@@ -20,11 +19,11 @@ import java.util.stream.Stream;
 /**
  * Asks many nodes one question. Use it on the loop only.
  *
- * <p>A node that has yet to answer this edge must first be dialled, and hundreds of handshakes at
+ * <p>A node that has yet to answer this one must first be dialled, and hundreds of handshakes at
  * once would each take so long that healthy nodes counted as down. So those nodes take turns. Only
  * then are all asked, at once, because their answers are compared.
  */
-final class NodePoll {
+public final class NodePoll {
   private static final int DIALS_AT_ONCE = 64;
 
   /** TCP, TLS and the nodes' handshake. The transport gives up much sooner on a silent node. */
@@ -33,12 +32,12 @@ final class NodePoll {
   private final Caller network;
   private final Set<String> answeredLast = new HashSet<>();
 
-  NodePoll(Caller network) {
+  public NodePoll(Caller network) {
     this.network = network;
   }
 
   /** The answers of the nodes that gave one in time. It does not fail. */
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> ask(
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<Map<String, A>> ask(
       List<String> nodes, Method<Q, A> method, Q request, Duration timeout) {
     return dial(nodes)
         .thenCompose(_ -> Futures.gather(nodes, node -> call(node, method, request, timeout)));
