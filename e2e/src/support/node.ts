@@ -54,8 +54,17 @@ export class Node {
     }
   }
 
-  async kill(): Promise<void> {
-    process.kill(this.pid, "SIGKILL");
+  kill(): Promise<void> {
+    return this.end("SIGKILL");
+  }
+
+  async stop(): Promise<void> {
+    assert.ok(this.isRunning, `${this.name} has died`);
+    await this.end("SIGTERM");
+  }
+
+  private async end(signal: NodeJS.Signals): Promise<void> {
+    process.kill(this.pid, signal);
     await eventually(() => {
       assert.ok(!this.isRunning);
       return Promise.resolve();

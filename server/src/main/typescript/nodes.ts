@@ -4,7 +4,7 @@ import { html } from "./dom.js";
 import { bytes, millis, NONE } from "./format.js";
 import { nodeHealth, URGENCY, type Health } from "./health.js";
 import { live, watch } from "./live.js";
-import { badge, heading, link, searchField, share } from "./parts.js";
+import { badge, heading, link, note, searchField, share } from "./parts.js";
 import { numbers, sortedTable, type Column } from "./table.js";
 
 type Row = NodeState & { health: Health; leads: number; sequencer: boolean };

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.storage.Records;
@@ -58,7 +59,7 @@ final class Endpoint implements Network {
       link.breakConnection(method.lane());
     } else {
       Endpoint peer = link.peer().endpoint();
-      Runnable arrival = () -> peer.answer(this, method, request, call);
+      Runnable arrival = afterLevel(peer, () -> peer.answer(this, method, request, call));
       if (network.holdsBack(message, () -> peer.loop().receive(arrival))) {
         link.breakConnection(method.lane());
       } else {
@@ -155,7 +156,10 @@ final class Endpoint implements Network {
       link.breakConnection(method.lane());
     } else {
       Endpoint peer = link.peer().endpoint();
-      link.carry(method.lane(), peer, () -> peer.receive(machine.name(), method, message));
+      link.carry(
+          method.lane(),
+          peer,
+          afterLevel(peer, () -> peer.receive(machine.name(), method, message)));
     }
   }
 
@@ -182,6 +186,20 @@ final class Endpoint implements Network {
 
   void tellGone(String node) {
     goneListeners.forEach(listener -> loop.execute(() -> listener.accept(node)));
+  }
+
+  /**
+   * As on a real connection, the sender's level arrives first. A peer that lacks it gets nothing.
+   */
+  private Runnable afterLevel(Endpoint peer, Runnable arrival) {
+    int level = machine.context().level().get();
+    return () -> {
+      FleetLevel theirs = peer.machine.context().level();
+      if (level <= theirs.release().newestLevel()) {
+        theirs.raise(level);
+        arrival.run();
+      }
+    };
   }
 
   /** As in the real handshake, each of two nodes must know the other as one of the fleet. */
@@ -214,7 +232,8 @@ final class Endpoint implements Network {
           } else {
             network
                 .link(machine, from)
-                .carry(method.lane(), caller, () -> call.finish(answer, failure));
+                .carry(
+                    method.lane(), caller, afterLevel(caller, () -> call.finish(answer, failure)));
           }
         });
   }

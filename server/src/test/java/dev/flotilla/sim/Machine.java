@@ -19,6 +19,8 @@ public final class Machine {
   private final Disk disk;
   private Consumer<NodeContext> program = _ -> {};
   private Topology fleetFile;
+  private Release release = Release.THIS;
+  private int markedLevel = release.oldestLevel();
   private SimLoop loop;
   private Endpoint endpoint;
   private NodeContext context;
@@ -78,6 +80,19 @@ public final class Machine {
   /** The nodes that its fleet file lists, from the next restart on. At first it lists all. */
   public void setFleetFile(Topology file) {
     fleetFile = file;
+  }
+
+  /** Restarts it as another release. It stays down if that cannot run its folder's level. */
+  public void restartAs(Release other) {
+    crash();
+    if (other.runs(markedLevel)) {
+      release = other;
+      restart();
+    }
+  }
+
+  public int markedLevel() {
+    return markedLevel;
   }
 
   /** Kills the process, if there is one. Peers soon see its connections close. */
@@ -197,7 +212,7 @@ public final class Machine {
         new NodeContext(
             node,
             new Roster(fleetFile, store),
-            FleetLevel.inMemory(Release.THIS),
+            new FleetLevel(release, markedLevel, level -> markedLevel = level),
             world.limits(),
             loop,
             world.splitRandom(),

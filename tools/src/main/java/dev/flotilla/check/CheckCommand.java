@@ -7,6 +7,7 @@ import dev.flotilla.check.judge.Verdicts;
 import dev.flotilla.check.workload.CheckRun;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,11 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "How long the load runs.")
   private int seconds = 30;
 
+  @Option(
+      names = "--until",
+      description = "A file. The load runs until that exists, and not for --seconds.")
+  private @Nullable Path until;
+
   @Option(names = "--rate", description = "Transactions a second.")
   private int rate = 200;
 
@@ -62,8 +68,7 @@ public final class CheckCommand implements Callable<Integer> {
     if (!judgeOnly) {
       CheckRun.Load load = new CheckRun.Load(rate, databases, names, megabytes);
       try (CheckRun workload = new CheckRun(ClusterFile.read(dir), load, history)) {
-        System.out.printf("Running for %s s, and recording to %s%n", seconds, history);
-        workload.run(Duration.ofSeconds(seconds));
+        run(workload);
         workload.audit();
       }
     }
@@ -71,5 +76,16 @@ public final class CheckCommand implements Callable<Integer> {
     Verdicts report = Verdicts.of(JsonLines.read(history, Operation.class), windows);
     System.out.println(report);
     return report.passed() ? 0 : 1;
+  }
+
+  private void run(CheckRun workload) {
+    Path signal = until;
+    if (signal == null) {
+      System.out.printf("Running for %s s, and recording to %s%n", seconds, history);
+      workload.run(Duration.ofSeconds(seconds));
+    } else {
+      System.out.printf("Running until %s exists, and recording to %s%n", signal, history);
+      workload.run(() -> Files.exists(signal));
+    }
   }
 }

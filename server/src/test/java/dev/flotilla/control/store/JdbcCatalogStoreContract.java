@@ -2,6 +2,8 @@ package dev.flotilla.control.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.runtime.Release;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Horizon;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -92,6 +94,19 @@ abstract class JdbcCatalogStoreContract extends CatalogStoreContract {
     CatalogStore store = claimed(1);
     execute("UPDATE flotilla_head SET format = format + 1");
 
+    assertThat(failureOf(store.head())).hasMessageContaining("later release");
+  }
+
+  @Test
+  void theEntryOfALaterLevelShutsThisReleaseOutForGood() {
+    CatalogStore store = claimed(1);
+    Entry finalized =
+        entries(1, 1, 1).getFirst().toBuilder().setLevel(Release.THIS.newestLevel() + 1).build();
+
+    await(store.append(1, 0, List.of(finalized)));
+
+    assertThat(failureOf(store.head())).hasMessageContaining("later release");
+    await(store.claim(2));
     assertThat(failureOf(store.head())).hasMessageContaining("later release");
   }
 
