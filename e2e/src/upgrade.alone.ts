@@ -194,7 +194,10 @@ describe("a fleet with two releases", { skip }, () => {
       (await status()).warnings
         .filter((it) => it.includes(`SQLite ${OLD_SQLITE}`))
         .map((it) => it.split(":")[0]);
-    assert.deepEqual(await waiting(), others.map(({ name }) => name));
+    assert.deepEqual(
+      await waiting(),
+      others.map(({ name }) => name),
+    );
 
     await roll(others, next);
     await cluster.healthy();
@@ -208,7 +211,10 @@ describe("a fleet with two releases", { skip }, () => {
     await Promise.all(cluster.nodes.map((node) => node.kill()));
     const successor = await Cluster.plan("upgrade-restored", ["--restore", cluster.dir]);
 
-    assert.match((await up(successor, old)).stderr, new RegExp(`later release, at level ${next.level}`));
+    assert.match(
+      (await up(successor, old)).stderr,
+      new RegExp(`later release, at level ${next.level}`),
+    );
     await start(successor, next);
 
     assert.equal((await status(successor)).upgrade.level, next.level);

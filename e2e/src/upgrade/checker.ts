@@ -56,7 +56,10 @@ export class Checker {
   }
 
   async judge(): Promise<Outcome> {
-    await writeFile(this.file("faults"), this.restarts.map((it) => `${JSON.stringify(it)}\n`));
+    await writeFile(
+      this.file("faults"),
+      this.restarts.map((it) => `${JSON.stringify(it)}\n`),
+    );
     await writeFile(this.file("until"), "");
     return this.outcome;
   }

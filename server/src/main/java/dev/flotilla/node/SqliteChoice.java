@@ -2,7 +2,10 @@ package dev.flotilla.node;
 
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.storage.FileChecks;
 import dev.flotilla.wire.status.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +18,18 @@ final class SqliteChoice implements Supplier<Sqlite> {
 
   private final @Nullable String configured;
   private final FleetLevel level;
+  private final Path earlier;
+  private final boolean hasEarlier;
   private volatile @Nullable Chosen chosen;
 
   /** An operator's own library, if one is {@code configured}, serves at every level. */
-  SqliteChoice(@Nullable String configured, FleetLevel level) {
-    this.configured = configured;
+  SqliteChoice(@Nullable String configured, FleetLevel level) throws IOException {
+    this.configured = configured == null ? System.getenv(Sqlite.LIBRARY_VARIABLE) : configured;
     this.level = level;
+    this.earlier =
+        Sqlite.ownLibrary()
+            .resolveSibling("libsqlite3-level" + level.release().oldestLevel() + ".so");
+    this.hasEarlier = FileChecks.exists(earlier);
   }
 
   /** Throws now what the first query would otherwise meet. */
@@ -38,7 +47,7 @@ final class SqliteChoice implements Supplier<Sqlite> {
   void describe(NodeStatus.Builder status) {
     Chosen known = chosen;
     int now = level.get();
-    if (known != null && known.level() != now && !nameAt(known.level()).equals(nameAt(now))) {
+    if (known != null && !nameAt(known.level()).equals(nameAt(now))) {
       status.addWarnings(
           "it runs SQLite %s, and takes that of level %s when it is restarted"
               .formatted(known.library().version(), now));
@@ -55,7 +64,12 @@ final class SqliteChoice implements Supplier<Sqlite> {
     return known;
   }
 
+  /** A release that changes SQLite also brings that of the release before, named by its level. */
   private String nameAt(int anyLevel) {
-    return configured == null ? Sqlite.libraryAt(anyLevel) : configured;
+    if (configured != null) {
+      return configured;
+    }
+    return (hasEarlier && anyLevel == level.release().oldestLevel() ? earlier : Sqlite.ownLibrary())
+        .toString();
   }
 }

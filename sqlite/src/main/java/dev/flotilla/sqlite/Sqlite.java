@@ -7,7 +7,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
 import java.net.URI;
 import java.net.URL;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -87,16 +86,6 @@ public final class Sqlite {
     return load(System.getenv().getOrDefault(LIBRARY_VARIABLE, ownLibrary().toString()));
   }
 
-  /**
-   * Names the library for a fleet at this level. A release that changes SQLite also brings that of
-   * the release before, as {@code libsqlite3-levelN.so}.
-   */
-  public static String libraryAt(int level) {
-    Path earlier = ownLibrary().resolveSibling("libsqlite3-level" + level + ".so");
-    Path own = Files.notExists(earlier) ? ownLibrary() : earlier;
-    return System.getenv().getOrDefault(LIBRARY_VARIABLE, own.toString());
-  }
-
   /** The library at a path, or of a name that the dynamic linker knows. */
   public static synchronized Sqlite load(String library) {
     try {
@@ -120,7 +109,7 @@ public final class Sqlite {
   }
 
   /** The build puts it beside the jar or folder that holds this class. */
-  private static Path ownLibrary() {
+  public static Path ownLibrary() {
     URL code = Sqlite.class.getProtectionDomain().getCodeSource().getLocation();
     return Path.of(URI.create(code.toString())).resolveSibling("libsqlite3.so");
   }

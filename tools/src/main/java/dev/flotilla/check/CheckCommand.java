@@ -7,7 +7,9 @@ import dev.flotilla.check.judge.Verdicts;
 import dev.flotilla.check.workload.CheckRun;
 import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +87,18 @@ public final class CheckCommand implements Callable<Integer> {
       workload.run(Duration.ofSeconds(seconds));
     } else {
       System.out.printf("Running until %s exists, and recording to %s%n", signal, history);
-      workload.run(() -> Files.exists(signal));
+      workload.run(() -> hasAppeared(signal));
+    }
+  }
+
+  private static boolean hasAppeared(Path file) {
+    try {
+      var _ = Files.size(file);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
