@@ -349,7 +349,7 @@ Rows take 1 KB, and those that change are spread over the table.
 | Undo a `DROP` of its only table | 27 | 1,033 | not run |
 | `ALTER COLUMN` with `NOT NULL` and a new default | 12 | 35 | 749 |
 
-A [restore](../docs/reference/api.md#restoring-in-place) writes each page that differs. So the aim of 100 ms is met at each size for a small change, and missed from about 1,000 pages.
+A [restore](../docs/use/branches.md#restoring-in-place) writes each page that differs. So the aim of 100 ms is met at each size for a small change, and missed from about 1,000 pages.
 
 | Databases in the account | 10 | 80,000 |
 |---|---|---|
