@@ -88,6 +88,7 @@ paths:
     post:
       operationId: finalizeUpgrade
       summary: Raise the fleet to its newest level, after which no node can go back
+      description: While any node may still run the older release, it fails with 409 and names that node.
       tags: [Operator]
       security: [{ admin: [] }]
       responses:
@@ -101,7 +102,6 @@ paths:
                 properties:
                   level: { type: integer }
         "401": { $ref: "#/components/responses/Unauthorized" }
-        "409": { $ref: "#/components/responses/Conflict" }
         default: { $ref: "#/components/responses/Failure" }
 
   /admin/v1/routes:
