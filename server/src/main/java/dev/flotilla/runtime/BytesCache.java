@@ -56,6 +56,17 @@ public final class BytesCache<V> {
     hashes[at] = hash;
   }
 
+  /** Removes a value that was put under a key with this {@link #hash}, if it is still here. */
+  public void remove(int hash, V value) {
+    int first = firstPlace(hash);
+    for (int at = first; at < first + WAYS; at++) {
+      Entry<V> entry = hashes[at] == hash ? entries.get(at) : null;
+      if (entry != null && entry.value.equals(value)) {
+        entries.set(at, null);
+      }
+    }
+  }
+
   public void clear() {
     for (int at = 0; at < entries.length(); at++) {
       entries.set(at, null);
@@ -66,7 +77,7 @@ public final class BytesCache<V> {
     return hash & (hashes.length - WAYS);
   }
 
-  private static int hash(Buffer key) {
+  public static int hash(Buffer key) {
     CRC32C hash = new CRC32C();
     hash.update(key.array(), 0, key.size());
     return (int) hash.getValue();

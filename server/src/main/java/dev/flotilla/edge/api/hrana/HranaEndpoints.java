@@ -81,7 +81,7 @@ public final class HranaEndpoints {
     this.known = known;
     this.sockets = new SocketEndpoint(clientLoop);
     this.bodies = new QueryBodies(clientLoop);
-    this.shortcut = new QueryShortcut(clientLoop, bodies);
+    this.shortcut = new QueryShortcut(clientLoop, bodies, known);
     this.maxBodyBytes = clientLoop.context().limits().requestBytes();
   }
 
@@ -102,7 +102,7 @@ public final class HranaEndpoints {
       return null;
     }
     try {
-      QueryEndpoint endpoint = authorize(request, target);
+      QueryEndpoint endpoint = authorize(request, target, BytesCache.hash(key));
       known.put(key, endpoint);
       return shortcut.to(endpoint);
     } catch (Failure refusal) {
@@ -161,16 +161,16 @@ public final class HranaEndpoints {
     return Optional.empty();
   }
 
-  private QueryEndpoint authorize(RequestHead request, Target target) {
+  private QueryEndpoint authorize(RequestHead request, Target target, int keyHash) {
     return new QueryEndpoint(
-        clientLoop.authorize(request.bearerToken(), target.address), target.format);
+        clientLoop.authorize(request.bearerToken(), target.address), target.format, keyHash);
   }
 
   private Service.Handler query(RequestHead request, Target target) {
     if (!request.method().equals("POST")) {
       return Routes.wrongMethod(request, "POST");
     }
-    QueryEndpoint endpoint = authorize(request, target);
+    QueryEndpoint endpoint = authorize(request, target, /* keyHash= */ 0);
     Queries.Caller caller =
         new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
     return Service.Handler.decoded(

@@ -4,8 +4,12 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.limits.Tenant;
 
-/** What the URL and the token of a query come to. */
-public record QueryEndpoint(Access access, BodyFormat format) {
+/**
+ * What the URL and the token of a query come to.
+ *
+ * @param keyHash where the edge's cache has it, if at all
+ */
+public record QueryEndpoint(Access access, BodyFormat format, int keyHash) {
   Tenant tenant() {
     return access.tenant();
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.api.hrana;
 
+import dev.flotilla.runtime.BytesCache;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -33,15 +34,17 @@ final class QueryShortcut implements Shortcut {
 
   private final ClientLoop clientLoop;
   private final QueryBodies bodies;
+  private final BytesCache<QueryEndpoint> known;
   private final Pool<Query> pool = new Pool<>(Query::new);
   private final Buffer fields = new Buffer();
   private final Buffer spelled = new Buffer();
   private final Output output = new Output(spelled);
   private @Nullable QueryEndpoint next;
 
-  QueryShortcut(ClientLoop clientLoop, QueryBodies bodies) {
+  QueryShortcut(ClientLoop clientLoop, QueryBodies bodies, BytesCache<QueryEndpoint> known) {
     this.clientLoop = clientLoop;
     this.bodies = bodies;
+    this.known = known;
   }
 
   /** The older formats make HTTP errors of SQL's, which it has no code for. */
@@ -137,6 +140,11 @@ final class QueryShortcut implements Shortcut {
 
     @Override
     public void onFailure(Failure failure) {
+      if (failure.code() == Failure.Code.NOT_FOUND) {
+        // Deleted and missing databases would otherwise fill the cache, and push live ones out.
+        QueryEndpoint gone = requireNonNull(endpoint);
+        known.remove(gone.keyHash(), gone);
+      }
       requireNonNull(responder).send(failure);
       end();
     }
