@@ -1,5 +1,6 @@
 package dev.flotilla.routing;
 
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -31,6 +32,9 @@ final class VacatedShards {
 
   /** An entry that is never published only adds a shard that has a live database anyway. */
   void onEntry(Entry entry) {
+    if (entry.getAccount().getState() == AccountState.DELETED) {
+      forget(entry.getAccount().getId());
+    }
     Route left = Changes.leaving(entry);
     if (left == null) {
       return;
@@ -52,6 +56,12 @@ final class VacatedShards {
       }
     }
     return shards;
+  }
+
+  private void forget(long account) {
+    Batch batch = new Batch();
+    of(account).forEach(shard -> batch.delete(Space.ROUTING, keyOf(account).int32(shard).bytes()));
+    store.write(batch);
   }
 
   private static Key keyOf(long account) {
