@@ -120,11 +120,18 @@ public final class Volumes {
     long layer = commit.layer();
     boolean format1 = commit.isOfFormat1();
     boolean indexed = format1 || layer != commit.family();
+    // A template's layer is negative, and may have been here before. A later part may repeat a page.
+    boolean hasNewKeys = layer > 0 && commit.part() == 0;
     long historyBytes = 0;
     for (int at = CommitEntry.HEADER_BYTES; at < commit.size(); at = commit.after(at)) {
       int page = commit.pageAt(at);
       byte[] record = commit.recordAt(at);
-      batch.put(STATE, keys.record(commit.family(), page, layer, commit.version()), record);
+      byte[] key = keys.record(commit.family(), page, layer, commit.version());
+      if (hasNewKeys) {
+        batch.putNew(STATE, key, record);
+      } else {
+        batch.put(STATE, key, record);
+      }
       if (indexed && commit.isFirstAt(at)) {
         batch.put(STATE, keys.written(layer, page), NOTHING);
       }

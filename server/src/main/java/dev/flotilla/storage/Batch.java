@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,10 +16,20 @@ public final class Batch {
   public record DeleteRange(Space space, byte[] from, byte[] until) implements Change {}
 
   private final List<Change> changes = new ArrayList<>();
+  private final BitSet newKeys = new BitSet(0);
 
   public Batch put(Space space, byte[] key, byte[] value) {
     changes.add(new Put(space, key, value));
     return this;
+  }
+
+  /**
+   * Puts a key that the store does not have now. If it is deleted again before the next checkpoint,
+   * the tables never hear of it.
+   */
+  public Batch putNew(Space space, byte[] key, byte[] value) {
+    newKeys.set(changes.size());
+    return put(space, key, value);
   }
 
   public Batch delete(Space space, byte[] key) {
@@ -38,5 +49,9 @@ public final class Batch {
 
   public boolean isEmpty() {
     return changes.isEmpty();
+  }
+
+  boolean putsNewKey(int change) {
+    return newKeys.get(change);
   }
 }

@@ -55,6 +55,10 @@ final class ChangeList {
     return count;
   }
 
+  int last() {
+    return count;
+  }
+
   /** The change of the same key before this one. */
   int older(int change) {
     return fields[change * FIELDS + OLDER];

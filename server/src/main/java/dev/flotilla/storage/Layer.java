@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import java.util.BitSet;
 import static dev.flotilla.storage.SortedKeys.NONE;
 import static java.util.Arrays.compareUnsigned;
 
@@ -48,6 +49,9 @@ final class Layer {
   private final SortedKeys[] spaces =
       Stream.of(Space.values()).map(_ -> new SortedKeys()).toArray(SortedKeys[]::new);
 
+  /** The changes that put a key which did not exist. It is read only once the layer is frozen. */
+  private final BitSet births = new BitSet();
+
   /** The first is the overlay. */
   private final AtomicInteger holders = new AtomicInteger(1);
 
@@ -91,6 +95,12 @@ final class Layer {
                 .build();
       }
     }
+  }
+
+  /** See {@link Batch#putNew}. */
+  void addNew(Batch.Put put) {
+    add(put);
+    births.set(changes.last());
   }
 
   boolean isVisible(int change, long sequence) {
@@ -142,14 +152,24 @@ final class Layer {
             .iterator();
   }
 
-  /** Empty if a range that was deleted later covers the key. */
+  /** Empty if a range that was deleted later covers the key, or if it has come and gone here. */
   private Optional<Batch.Change> netChange(Space space, byte[] key, int change) {
     if (resolve(space, key, change, Long.MAX_VALUE) != change) {
       return Optional.empty();
     }
     byte[] value = value(change);
-    return Optional.of(
-        value == null ? new Batch.Delete(space, key) : new Batch.Put(space, key, value));
+    if (value != null) {
+      return Optional.of(new Batch.Put(space, key, value));
+    }
+    return births.get(firstOfKey(change)) ? Optional.empty() : Optional.of(new Batch.Delete(space, key));
+  }
+
+  private int firstOfKey(int change) {
+    int first = change;
+    while (changes.older(first) != NONE) {
+      first = changes.older(first);
+    }
+    return first;
   }
 
   /** False if it has been emptied. Otherwise it stays whole until the matching {@link #release}. */

@@ -30,7 +30,13 @@ final class Overlay implements View {
     Layer layer = layers.getFirst();
     List<Batch.Change> changes = batch.changes();
     for (int i = 0; i < changes.size(); i++) {
-      layer.add(changes.get(i));
+      Batch.Change change = changes.get(i);
+      if (batch.putsNewKey(i) && change instanceof Batch.Put put) {
+        assert get(layers, visible + i, tables, put.space(), put.key()) == null : "the key is not new";
+        layer.addNew(put);
+      } else {
+        layer.add(change);
+      }
     }
     visible += changes.size();
   }

@@ -62,7 +62,7 @@ final class Ring {
 
   void add(AuditEntry entry, Batch batch) {
     last++;
-    batch.put(Space.AUDIT, key(last), entry.toByteArray());
+    batch.putNew(Space.AUDIT, key(last), entry.toByteArray());
     if (last - capacity > sent) {
       batch.delete(Space.AUDIT, key(last - capacity));
     }
