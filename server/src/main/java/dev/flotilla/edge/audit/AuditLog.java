@@ -99,6 +99,7 @@ public final class AuditLog {
     context.store().write(unwritten);
     context.store().syncUnhurried();
     unwritten = new Batch();
+    rings.values().forEach(Ring::onStored);
     senders.forEach(RingSender::wake);
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.audit;
 
+import java.util.Optional;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
@@ -29,6 +30,7 @@ final class Ring {
 
   private static final int RUN_ENTRIES = 1_000;
   private static final int RUN_BYTES = 256 << 10;
+  private static final int RECENT_ENTRIES = 100;
 
   /** Then a ring's prefix. The value is {@link #sent} and then {@link #inherited}. */
   private static final int SENT = 103;
@@ -44,7 +46,11 @@ final class Ring {
   /** The number of the last entry from before this node first sent any, as at an upgrade. */
   private final long inherited;
 
+  /** The newest of those that wait. Usually that is all of them, and none is read back. */
+  private final Deque<AuditEntry> recent = new ArrayDeque<>();
+
   private long sent;
+  private long stored;
   private long last;
 
   Ring(Store store, Key start, Caller caller) {
@@ -57,6 +63,7 @@ final class Ring {
     try (View.Scan scan = store.scan(Space.AUDIT, key(Long.MAX_VALUE), key(sent))) {
       this.last = scan.next() ? ~ByteBuffer.wrap(scan.key()).getLong(prefix.length) : sent;
     }
+    this.stored = last;
     this.inherited = saved == null ? last : ByteBuffer.wrap(saved).getLong(Long.BYTES);
   }
 
@@ -66,10 +73,25 @@ final class Ring {
     if (last - capacity > sent) {
       batch.delete(Space.AUDIT, key(last - capacity));
     }
+    recent.addLast(entry);
+    keepRecent(RECENT_ENTRIES);
   }
 
+  /** The batches that were given to {@link #add} have been written. */
+  void onStored() {
+    stored = last;
+  }
+
+  /** Whether the store has none that wait. */
   boolean isEmpty() {
-    return sent == last;
+    return sent == stored;
+  }
+
+  /** All that wait in the store, if memory has them too. */
+  Optional<Run> remembered() {
+    return last - sent > recent.size() || sent < inherited
+        ? Optional.empty()
+        : Optional.of(new Run(List.copyOf(recent).subList(0, (int) (stored - sent)), stored, /* isInherited= */ false));
   }
 
   /**
@@ -83,16 +105,16 @@ final class Ring {
   }
 
   private Run read(Store.Snapshot snapshot, long from) {
-    Deque<byte[]> stored = new ArrayDeque<>();
+    Deque<byte[]> found = new ArrayDeque<>();
     try (snapshot;
         View.Scan scan = snapshot.scan(Space.AUDIT, key(from + RUN_ENTRIES), key(from))) {
       while (scan.next()) {
-        stored.push(scan.value());
+        found.push(scan.value());
       }
     }
     List<AuditEntry> entries = new ArrayList<>();
-    for (int bytes = 0; bytes < RUN_BYTES && !stored.isEmpty(); bytes += stored.pop().length) {
-      entries.add(Records.parse(AuditEntry.parser(), stored.element()));
+    for (int bytes = 0; bytes < RUN_BYTES && !found.isEmpty(); bytes += found.pop().length) {
+      entries.add(Records.parse(AuditEntry.parser(), found.element()));
     }
     return new Run(entries, from + entries.size(), from < inherited);
   }
@@ -100,12 +122,19 @@ final class Ring {
   /** It goes to the disk with the next sync. After a crash, the run is only sent again. */
   void remove(Run run) {
     sent = run.through();
+    keepRecent(last - sent);
     byte[] numbers = Bytes.concat(Longs.toByteArray(sent), Longs.toByteArray(inherited));
     Batch batch = new Batch().put(Space.AUDIT, sentKey, numbers);
     for (int back = 0; back < run.entries().size(); back++) {
       batch.delete(Space.AUDIT, key(sent - back));
     }
     store.write(batch);
+  }
+
+  private void keepRecent(long count) {
+    while (recent.size() > count) {
+      recent.removeFirst();
+    }
   }
 
   private byte[] key(long number) {

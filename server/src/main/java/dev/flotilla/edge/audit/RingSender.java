@@ -48,7 +48,7 @@ final class RingSender {
   private void send() {
     isBusy = !ring.isEmpty();
     if (isBusy) {
-      Futures.on(context.loop(), context.offload(ring.oldest()), this::send);
+      ring.remembered().ifPresentOrElse(this::send, () -> Futures.on(context.loop(), context.offload(ring.oldest()), this::send));
     }
   }
 
