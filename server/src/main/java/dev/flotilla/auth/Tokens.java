@@ -1,5 +1,8 @@
 package dev.flotilla.auth;
 
+import static java.util.Objects.requireNonNullElseGet;
+import dev.flotilla.runtime.BytesCache;
+import dev.flotilla.runtime.Buffer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -23,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,14 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final int CACHED_TOKENS = 100_000;
 
-  /** 32 bytes in base64, with no padding and no stray bits in the last character. */
-  private static final Pattern SIGNATURE = Pattern.compile("[\\w-]{42}[AEIMQUYcgkosw048]");
+  private static final int JUST_MINTED = 256;
+
+  // A signature is 32 bytes in base64, with no padding and no stray bits in the last character.
+  private static final int SIGNATURE_CHARS = 43;
+  private static final String SIGNATURE_ENDINGS = "AEIMQUYcgkosw048";
+
+  /** The library's static method sets up a parser for each token. */
+  private static final JWT DECODER = new JWT();
 
   /** A token that this fleet minted. */
   public final class Verified {
@@ -84,6 +92,9 @@ public final class Tokens {
   private final LongSupplier wallMillis;
   private final Cache<String, Verified> verified = Caches.bounded(CACHED_TOKENS).build();
 
+  /** A new database's token usually comes back at once, and then need not be parsed. */
+  private final BytesCache<Verified> justMinted = new BytesCache<>(JUST_MINTED);
+
   /** The first secret signs. Tokens that the others signed are still accepted. */
   public Tokens(List<String> secrets, LongSupplier wallMillis) {
     checkArgument(!secrets.isEmpty(), "a secret is needed to sign tokens");
@@ -119,9 +130,17 @@ public final class Tokens {
               .withClaim("ro", group.readOnly());
     }
     // Rounded up, so that a token lasts at least as long as was asked.
-    lifetime.ifPresent(time ->
-        jwt.withClaim("exp", Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds()));
-    return jwt.sign(requireNonNull(keys.get(signingKeyId)).algorithm);
+    Optional<Long> expiry =
+        lifetime.map(time -> Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds());
+    expiry.ifPresent(seconds -> jwt.withClaim("exp", seconds));
+    Key key = requireNonNull(keys.get(signingKeyId));
+    String token = jwt.sign(key.algorithm);
+    justMinted.put(bytesOf(token), new Verified(claims, expiry.orElse(Long.MAX_VALUE), key));
+    return token;
+  }
+
+  private static Buffer bytesOf(String token) {
+    return Buffer.wrap(token.getBytes(UTF_8));
   }
 
   /** A release that knows no rules for tables must refuse their token, and not ignore them. */
@@ -155,7 +174,7 @@ public final class Tokens {
   public Verified open(String token) {
     Verified known = verified.getIfPresent(token);
     if (known == null) {
-      known = checkSignature(token);
+      known = requireNonNullElseGet(justMinted.get(bytesOf(token)), () -> checkSignature(token));
       if (!(known.claims instanceof Claims.ForDatabase)) {
         verified.put(token, known);
       }
@@ -165,6 +184,7 @@ public final class Tokens {
 
   public void forgetVerified() {
     verified.invalidateAll();
+    justMinted.clear();
   }
 
   /** Shows an operator whether a key is still in use, before it is retired. */
@@ -184,12 +204,13 @@ public final class Tokens {
     DecodedJWT jwt;
     Key key;
     try {
-      jwt = JWT.decode(token);
+      jwt = DECODER.decodeJwt(token);
       // The key fixes the algorithm. What the token's header claims is never consulted.
       key = requireNonNull(keys.get(jwt.getKeyId()));
       key.algorithm.verify(jwt);
       // The library also takes other spellings of a signature, each of which would be a new token.
-      checkArgument(SIGNATURE.matcher(jwt.getSignature()).matches());
+      String signature = jwt.getSignature();
+      checkArgument(signature.length() == SIGNATURE_CHARS && SIGNATURE_ENDINGS.indexOf(signature.charAt(SIGNATURE_CHARS - 1)) >= 0);
     } catch (RuntimeException e) {
       // On some rubbish the library throws plain exceptions, and not its own.
       throw Code.UNAUTHORIZED.because(
