@@ -1,5 +1,6 @@
 package dev.flotilla.runtime;
 
+import java.util.concurrent.CompletionException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.runtime.Failure.Code;
@@ -17,6 +18,14 @@ import java.util.function.Supplier;
 /** Ways to wait for futures on a {@link Loop}, by its clock. */
 public final class Futures {
   private Futures() {}
+
+  /**
+   * A failed future, for a failure that is part of ordinary work. The next stage would otherwise
+   * wrap it in an exception with a stack trace.
+   */
+  public static <T> CompletableFuture<T> refused(Throwable failure) {
+    return failedFuture(failure instanceof CompletionException ? failure : new Refusal(failure));
+  }
 
   /** Completes once all have, and fails if any did. */
   public static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
@@ -134,5 +143,16 @@ public final class Futures {
           done.completeExceptionally(thrown);
           return null;
         });
+  }
+
+  private static final class Refusal extends CompletionException {
+    Refusal(Throwable cause) {
+      super(cause);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
   }
 }

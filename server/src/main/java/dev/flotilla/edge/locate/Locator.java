@@ -1,7 +1,7 @@
 package dev.flotilla.edge.locate;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.flotilla.runtime.Futures;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Caches;
@@ -73,7 +73,7 @@ public final class Locator {
           Failure failure = Failure.of(thrown);
           return Forwarding.mayBeElsewhere(failure)
               ? new Search<>(this, name, known.getId(), attempt).afterCachedRoute(route, failure)
-              : failedFuture(failure);
+              : Futures.refused(failure);
         });
   }
 

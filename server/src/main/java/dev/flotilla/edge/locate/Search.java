@@ -1,7 +1,7 @@
 package dev.flotilla.edge.locate;
 
+import dev.flotilla.runtime.Futures;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
@@ -67,14 +67,14 @@ final class Search<T> {
         candidates -> {
           List<Route> untried = untried(candidates);
           if (candidates.getComplete() && untried.isEmpty()) {
-            return tryDestination(candidates, () -> failedFuture(verdict(candidates)));
+            return tryDestination(candidates, () -> Futures.refused(verdict(candidates)));
           }
           boolean again = !untried.isEmpty() && round < MAX_ROUNDS;
           return tryEach(
               untried,
               () -> {
                 if (round > 1 && candidates.getComplete() && areGone(candidates)) {
-                  return failedFuture(notFound());
+                  return Futures.refused(notFound());
                 }
                 return again ? fromRound(round + 1) : tryDestination(candidates, this::fromShards);
               });
@@ -95,7 +95,7 @@ final class Search<T> {
     return locator
         .shardSearch
         .find(name)
-        .thenCompose(found -> tryEach(found.stream().toList(), () -> failedFuture(unsettled())));
+        .thenCompose(found -> tryEach(found.stream().toList(), () -> Futures.refused(unsettled())));
   }
 
   private CompletableFuture<T> lookUp(
@@ -108,7 +108,7 @@ final class Search<T> {
           }
           Failure failure = Failure.of(thrown);
           return failure.code() == Code.OVERLOADED
-              ? CompletableFuture.<T>failedFuture(failure)
+              ? Futures.<T>refused(failure)
               : fromShards();
         })
         .thenCompose(outcome -> outcome);
@@ -158,7 +158,7 @@ final class Search<T> {
           Failure failure = Failure.of(thrown);
           return failure.code() == Code.NOT_FOUND || Forwarding.mayBeElsewhere(failure)
               ? otherwise.get()
-              : failedFuture(failure);
+              : Futures.refused(failure);
         });
   }
 
@@ -187,7 +187,7 @@ final class Search<T> {
                   .reads
                   .fromShardOnce(route.getShard(), ShardCalls.DESCRIBE, route, SETTLE_TIMEOUT)
                   .thenCompose(_ -> attempt.apply(route))
-              : failedFuture(failure);
+              : Futures.refused(failure);
         });
   }
 
@@ -202,7 +202,7 @@ final class Search<T> {
     if (failure.code() == Code.NOT_FOUND) {
       locator.forget(name, route);
     } else if (!Forwarding.isOutOfReach(failure)) {
-      return failedFuture(failure);
+      return Futures.refused(failure);
     }
     refusals.put(route.getSequence(), failure);
     return next.get();

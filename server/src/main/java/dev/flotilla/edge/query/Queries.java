@@ -1,5 +1,6 @@
 package dev.flotilla.edge.query;
 
+import dev.flotilla.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -240,7 +241,7 @@ public final class Queries {
     return locator
         .call(access.name(), route, attempt)
         .exceptionallyCompose(
-            thrown -> failedFuture(explain(Failure.of(thrown), access.name(), route)));
+            thrown -> Futures.refused(explain(Failure.of(thrown), access.name(), route)));
   }
 
   /** An object knows when its own tokens are rotated, but neither of its group's nor of expiry. */

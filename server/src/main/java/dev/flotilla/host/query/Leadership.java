@@ -1,5 +1,6 @@
 package dev.flotilla.host.query;
 
+import dev.flotilla.runtime.Futures;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -235,7 +236,7 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public <T> CompletableFuture<T> refuse(Throwable refusal) {
-    return confirmLeadership().thenCompose(_ -> failedFuture(refusal));
+    return confirmLeadership().thenCompose(_ -> Futures.refused(refusal));
   }
 
   @Override
