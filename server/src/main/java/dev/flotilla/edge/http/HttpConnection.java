@@ -1,5 +1,6 @@
 package dev.flotilla.edge.http;
 
+import io.netty.channel.ChannelOutboundBuffer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.runtime.Buffer;
@@ -238,6 +239,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** Gives the number of a response's bytes that could go straight to the kernel. */
   int sendAtOnce(ByteBuffer bytes, int from, int until) {
     return plain == null || probe != null ? 0 : plain.send(bytes, from, until);
+  }
+
+  /** The same, for a response that may follow bytes which still wait, such as a 100 Continue. */
+  int sendAtOnce(byte[] head, byte[] body) {
+    ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
+    if (plain == null || backlog == null || !backlog.isEmpty()) {
+      return 0;
+    }
+    ByteBuffer bytes = server.outbox().spare(head.length + body.length);
+    return bytes == null ? 0 : sendAtOnce(bytes.put(head).put(body), 0, bytes.position());
   }
 
   /** Writes the first bytes of a response, which the caller flushes. */

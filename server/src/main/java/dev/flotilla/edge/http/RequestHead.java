@@ -1,5 +1,6 @@
 package dev.flotilla.edge.http;
 
+import java.util.StringJoiner;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The head of a request. Whatever is absent reads as empty. */
 public final class RequestHead {
@@ -103,10 +103,11 @@ public final class RequestHead {
   }
 
   public String safePath(Predicate<String> isShown) {
-    return path().stream()
-        .limit(MAX_SHOWN_SEGMENTS)
-        .map(segment -> isShown.test(segment) ? segment : "*")
-        .collect(Collectors.joining("/", "/", ""));
+    StringJoiner shown = new StringJoiner("/", "/", "");
+    for (int i = 0; i < Math.min(path.size(), MAX_SHOWN_SEGMENTS); i++) {
+      shown.add(isShown.test(path.get(i)) ? path.get(i) : "*");
+    }
+    return shown.toString();
   }
 
   /** The IP address at the other end of the connection. */

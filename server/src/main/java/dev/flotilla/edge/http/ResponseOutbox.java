@@ -1,5 +1,6 @@
 package dev.flotilla.edge.http;
 
+import org.jspecify.annotations.Nullable;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
 import java.nio.ByteBuffer;
@@ -50,6 +51,11 @@ final class ResponseOutbox {
       loop.atEndOfTurn(onTurnEnded);
     }
     return true;
+  }
+
+  /** Direct memory that the caller may use until the next {@link #add}. Null if it has too little. */
+  @Nullable ByteBuffer spare(int length) {
+    return offsets[count] + length > CAPACITY_BYTES ? null : bytes.slice(offsets[count], length);
   }
 
   private void onTurnEnded() {

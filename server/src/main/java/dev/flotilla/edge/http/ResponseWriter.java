@@ -1,5 +1,6 @@
 package dev.flotilla.edge.http;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one response to a connection, no faster than the client takes it. */
 final class ResponseWriter {
   private static final byte[] NOTHING = {};
+  private static final int SMALL_BYTES = 4 << 10;
 
   private final Budget budget;
   private final HttpConnection connection;
@@ -38,8 +40,13 @@ final class ResponseWriter {
     Pieces rest = response.rest();
     boolean chunked = withBody && HttpUtil.isTransferEncodingChunked(response.head());
     ResponseWriter reply = new ResponseWriter(budget, connection, withBody ? rest : null, chunked);
-    connection.beginResponse(Unpooled.wrappedBuffer(encode(response.head())));
+    byte[] head = encode(response.head());
     Blocks blocks = response.blocks();
+    if (withBody && rest == null && blocks == null && response.body().length <= SMALL_BYTES) {
+      reply.writeSmall(head, response.body());
+      return reply.sent;
+    }
+    connection.beginResponse(Unpooled.wrappedBuffer(head));
     if (!withBody) {
       response.discardBody();
       reply.write(NOTHING);
@@ -64,6 +71,19 @@ final class ResponseWriter {
     head.headers()
         .forEach(it -> text.append(it.getKey()).append(": ").append(it.getValue()).append("\r\n"));
     return text.toString();
+  }
+
+  /** Netty's pipeline costs more than the system call, so it gets only what the kernel leaves. */
+  private void writeSmall(byte[] head, byte[] body) {
+    int taken = connection.sendAtOnce(head, body);
+    if (taken == head.length + body.length) {
+      connection.patience().awaitTaking();
+      sent.complete(null);
+      return;
+    }
+    int ofHead = Math.min(taken, head.length);
+    connection.beginResponse(Unpooled.wrappedBuffer(head).skipBytes(ofHead));
+    write(Arrays.copyOfRange(body, taken - ofHead, body.length));
   }
 
   private void write(Blocks blocks, Tenant tenant) {

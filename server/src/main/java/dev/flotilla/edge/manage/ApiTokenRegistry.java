@@ -54,14 +54,15 @@ public final class ApiTokenRegistry {
     return cache
         .apiTokens(token.account(), token.serial())
         .thenApply(known -> {
+          for (ApiToken live : known.getLiveList()) {
+            if (live.getSerial() == token.serial()) {
+              return live.getName();
+            }
+          }
           if (TokenLists.isRevoked(known, token.serial())) {
             throw Code.UNAUTHORIZED.because("the API token has been revoked");
           }
-          return known.getLiveList().stream()
-              .filter(live -> live.getSerial() == token.serial())
-              .map(ApiToken::getName)
-              .findFirst()
-              .orElse("");
+          return "";
         });
   }
 

@@ -48,6 +48,9 @@ final class LimitFields {
       Fields.@Nullable Setting requestsPerSecond,
       Fields.@Nullable Setting requestMillis,
       @Nullable Quota quota) {
+    if (requestsPerSecond == null && requestMillis == null && quota == null) {
+      return LimitsChange.getDefaultInstance();
+    }
     LimitsChange.Builder change = LimitsChange.newBuilder();
     put(change, UsageLimits.REQUESTS_PER_SECOND_FIELD_NUMBER, requestsPerSecond);
     put(change, UsageLimits.REQUEST_MILLIS_FIELD_NUMBER, requestMillis);

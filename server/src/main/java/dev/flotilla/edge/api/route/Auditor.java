@@ -1,5 +1,7 @@
 package dev.flotilla.edge.api.route;
 
+import java.util.Map;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,8 +28,8 @@ public final class Auditor {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
 
   /** The only fields of a body that are kept, and only if they look like names or numbers. */
-  private static final List<String> DETAILS =
-      List.of(
+  private static final Set<String> DETAILS =
+      Set.of(
           "name",
           "slug",
           "group",
@@ -111,17 +113,25 @@ public final class Auditor {
       for (String parameter : PARAMETERS) {
         request.parameter(parameter).ifPresent(value -> addDetail(entry, parameter, value));
       }
-      JsonNode fields = ApiJson.parse(body);
-      for (String field : DETAILS) {
-        JsonNode value = fields.path(field);
-        addDetail(entry, field, value.asText());
-        for (int i = 0; value.isArray() && i < Math.min(value.size(), MAX_ELEMENTS); i++) {
-          addDetail(entry, field + "." + i, value.get(i).asText());
-        }
+      if (!body.isEmpty()) {
+        addFields(entry, ApiJson.parse(body));
       }
-      addDetail(entry, "seed", fields.at("/seed/name").asText(fields.at("/seed/value").asText()));
     } catch (Failure malformed) {
       entry.putDetails("malformed", "true");
+    }
+  }
+
+  private void addFields(AuditEntry.Builder entry, JsonNode fields) {
+    for (Map.Entry<String, JsonNode> field : fields.properties()) {
+      JsonNode value = field.getValue();
+      if (field.getKey().equals("seed")) {
+        addDetail(entry, "seed", value.path("name").asText(value.path("value").asText()));
+      } else if (DETAILS.contains(field.getKey())) {
+        addDetail(entry, field.getKey(), value.asText());
+        for (int i = 0; value.isArray() && i < Math.min(value.size(), MAX_ELEMENTS); i++) {
+          addDetail(entry, field.getKey() + "." + i, value.get(i).asText());
+        }
+      }
     }
   }
 

@@ -83,6 +83,9 @@ final class Bodies {
 
   /** An empty body has no fields. Throws a {@code BAD_REQUEST} that names what is wrong. */
   static <B extends Record> B read(ByteString bytes, Class<B> type) {
+    if (type == None.class && bytes.isEmpty()) {
+      return type.cast(new None());
+    }
     JsonNode fields = parse(bytes);
     try {
       B body = MAPPER.treeToValue(fields, type);

@@ -99,16 +99,24 @@ public record Endpoint(
     if (path.size() != pattern.size()) {
       return Optional.empty();
     }
-    Map<String, String> placeholders = new HashMap<>();
-    for (int i = 0; i < path.size(); i++) {
-      String part = pattern.get(i);
-      if (part.startsWith("{")) {
-        placeholders.put(part.substring(1, part.length() - 1), path.get(i));
-      } else if (!part.equals(path.get(i))) {
+    // Calls differ mostly at their ends.
+    for (int i = path.size() - 1; i >= 0; i--) {
+      if (!isPlaceholder(pattern.get(i)) && !pattern.get(i).equals(path.get(i))) {
         return Optional.empty();
       }
     }
+    Map<String, String> placeholders = new HashMap<>();
+    for (int i = 0; i < path.size(); i++) {
+      String part = pattern.get(i);
+      if (isPlaceholder(part)) {
+        placeholders.put(part.substring(1, part.length() - 1), path.get(i));
+      }
+    }
     return Optional.of(placeholders);
+  }
+
+  private static boolean isPlaceholder(String part) {
+    return part.charAt(0) == '{';
   }
 
   /** Throws {@code BAD_REQUEST} for a parameter or a header that the call would not honour. */
