@@ -233,7 +233,7 @@ public final class CatalogMap {
   /** Drops the subjects of a trimmed delete, and the request key of an expired entry. */
   void forget(Sweep sweep, Entry entry, Batch batch) {
     if (sweep == Sweep.TRIM && Changes.leavesNothing(entry)) {
-      CatalogKeys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
+      dropSubjects(entry, batch);
     } else if (sweep == Sweep.EXPIRE && !entry.getRequestKey().isEmpty()) {
       drop(CatalogKeys.request(entry.getRequestKey()), entry, batch);
     }
@@ -241,16 +241,31 @@ public final class CatalogMap {
 
   /** Drops whatever still shows an entry that has left the log. */
   void remove(Entry entry, Batch batch) {
-    CatalogKeys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
+    dropSubjects(entry, batch);
     forget(Sweep.EXPIRE, entry, batch);
   }
 
+  /** A later entry about any of its subjects is about the first too, so that one speaks for all. */
+  private void dropSubjects(Entry entry, Batch batch) {
+    List<byte[]> keys = CatalogKeys.subjects(entry);
+    if (!keys.isEmpty() && shows(keys.getFirst(), entry)) {
+      keys.forEach(subject -> batch.delete(space, subject));
+      publishedAccounts.forget(entry);
+    } else {
+      keys.stream().skip(1).forEach(subject -> drop(subject, entry, batch));
+    }
+  }
+
   private void drop(byte[] subject, Entry entry, Batch batch) {
-    Entry stored = subjects.stored(subject);
-    if (stored != null && stored.getSequence() == entry.getSequence()) {
+    if (shows(subject, entry)) {
       batch.delete(space, subject);
       publishedAccounts.forget(entry);
     }
+  }
+
+  private boolean shows(byte[] subject, Entry entry) {
+    Entry stored = subjects.stored(subject);
+    return stored != null && stored.getSequence() == entry.getSequence();
   }
 
   @Nullable Entry stored(byte[] subject) {

@@ -1,5 +1,6 @@
 package dev.flotilla.host.usage;
 
+import com.google.common.collect.EvictingQueue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -51,6 +52,8 @@ public final class Billing {
   /** Old hours are given up by this clock, so no jump may take more than a tenth of them. */
   private static final Duration LONGEST_JUMP = Duration.ofHours(Hours.KEPT_HOURS / 10);
 
+  private record Deleted(Database database, long nanos) {}
+
   private final NodeContext context;
   private final HourClock clock;
   private final UsageGate gate;
@@ -63,7 +66,7 @@ public final class Billing {
   private final ScanTurns turns;
 
   /** A count of their reads may still be on its way through the log. */
-  private final Cache<Long, Database> justDeleted;
+  private final Queue<Deleted> justDeleted = EvictingQueue.create(REMEMBERED_DELETES);
 
   private boolean started;
   private boolean askingTime;
@@ -86,11 +89,6 @@ public final class Billing {
             "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
     this.reads = new ReadTally(leader::proposeUnhurried);
     this.quotas = new DatabaseQuotas(leader, reads);
-    this.justDeleted =
-        Caches.bounded(REMEMBERED_DELETES)
-            .expireAfterWrite(REMEMBERED_FOR)
-            .ticker(context.loop()::nanoTime)
-            .build();
   }
 
   /**
@@ -136,22 +134,25 @@ public final class Billing {
     gatherActivity();
     long sequence = ObjectRecords.sequenceOf(last);
     if (!ObjectRecords.isFrozen(last)) {
-      justDeleted.put(sequence, last.getDatabase());
+      justDeleted.add(new Deleted(last.getDatabase(), context.loop().nanoTime()));
     }
     onLateReads(sequence, reads.take(sequence));
   }
 
   public void onLateReads(long sequence, Served served) {
-    Database database = justDeleted.getIfPresent(sequence);
-    if (!served.isNone() && database != null) {
-      var command = LastReads.newBuilder().setDatabase(database).setServed(served.toUsage());
-      context
-          .loop()
-          .execute(() -> {
-            reads.flushAccounts();
-            leader.propose(DataCommand.newBuilder().setLastReads(command));
-          });
+    if (!served.isNone()) {
+      justDeleted.stream()
+          .map(Deleted::database)
+          .filter(database -> database.getRoute().getSequence() == sequence)
+          .findFirst()
+          .ifPresent(database -> context.loop().execute(() -> logLastReads(database, served)));
     }
+  }
+
+  private void logLastReads(Database database, Served served) {
+    reads.flushAccounts();
+    var command = LastReads.newBuilder().setDatabase(database).setServed(served.toUsage());
+    leader.propose(DataCommand.newBuilder().setLastReads(command));
   }
 
   /** Call it before a planned change of leader too. */
@@ -164,6 +165,14 @@ public final class Billing {
     logReads();
     keepTime();
     sweepSome();
+    forgetOldDeletes();
+  }
+
+  private void forgetOldDeletes() {
+    long oldestNanos = context.loop().nanoTime() - REMEMBERED_FOR.toNanos();
+    while (!justDeleted.isEmpty() && justDeleted.element().nanos() - oldestNanos < 0) {
+      justDeleted.remove();
+    }
   }
 
   /** The hour never goes back, so it must not follow one wrong clock ahead. */
