@@ -41,6 +41,7 @@ final class TimeSlicer implements TurnRunners.Pace {
   private final Runnable onLong;
   private final CpuMeter meter = new CpuMeter(System::nanoTime, THREADS::getCurrentThreadCpuTime);
   private Tenant tenant = Tenant.of(0);
+  private long sliceStartNanos;
   private long sliceStartCpuNanos;
   private long yieldsUntilNanos;
   private CpuQueue.@Nullable Turn turn;
@@ -76,12 +77,11 @@ final class TimeSlicer implements TurnRunners.Pace {
     if (nowNanos - nextLookNanos < 0) {
       return;
     }
-    long cpuNanos = THREADS.getCurrentThreadCpuTime();
     if (sliceStartCpuNanos == NOT_READ) {
-      sliceStartCpuNanos = cpuNanos;
+      startSlice(nowNanos);
       yieldsUntilNanos = nowNanos;
-    } else if (cpuNanos - sliceStartCpuNanos >= SLICE.toNanos()) {
-      sliceStartCpuNanos = cpuNanos;
+    } else if (hasUsedSlice(nowNanos)) {
+      startSlice(nowNanos);
       awaitTurn();
     } else if (nowNanos - yieldsUntilNanos < 0) {
       Thread.yield();
@@ -115,6 +115,17 @@ final class TimeSlicer implements TurnRunners.Pace {
   @Override
   public boolean tryOnSpareCore(Runnable task) {
     return cpuQueue.tryOnSpareCore(task);
+  }
+
+  private void startSlice(long nowNanos) {
+    sliceStartNanos = nowNanos;
+    sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
+  }
+
+  /** The thread's clock takes a system call, and cannot be ahead of the ordinary one. */
+  private boolean hasUsedSlice(long nowNanos) {
+    return nowNanos - sliceStartNanos >= SLICE.toNanos()
+        && THREADS.getCurrentThreadCpuTime() - sliceStartCpuNanos >= SLICE.toNanos();
   }
 
   private void standAside() {

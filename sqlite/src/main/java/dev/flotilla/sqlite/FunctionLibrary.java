@@ -1,5 +1,6 @@
 package dev.flotilla.sqlite;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -22,11 +23,15 @@ public final class FunctionLibrary {
   /** These list a connection's functions, so they mention all of them. */
   private static final List<String> LISTINGS = List.of("function_list", "module_list");
 
+  private static final int FILTER_BITS = 1 << 12;
+
   public static final FunctionLibrary EMPTY = new FunctionLibrary(List.of());
 
   private final ImmutableSet<SqlFunction> all;
   private final ImmutableListMultimap<Integer, SqlFunction> byHash;
-  private final int[] sortedHashes;
+
+  /** By the low bits of a hash. It turns nearly every other word away in one step. */
+  private final BitSet mayBeKnown = new BitSet(FILTER_BITS);
 
   public FunctionLibrary(List<? extends SqlFunction> functions) {
     all = ImmutableSet.copyOf(functions);
@@ -34,7 +39,7 @@ public final class FunctionLibrary {
     all.forEach(function -> found.put(Memory.getString(function.name).hashCode(), function));
     LISTINGS.forEach(listing -> found.putAll(listing.hashCode(), all));
     byHash = found.build();
-    sortedHashes = byHash.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+    byHash.keySet().forEach(hash -> mayBeKnown.set(hash & (FILTER_BITS - 1)));
   }
 
   public ImmutableSet<SqlFunction> all() {
@@ -53,7 +58,7 @@ public final class FunctionLibrary {
       if (isInName(next)) {
         hash = 31 * hash + Ascii.toLowerCase(next); // As String.hashCode is specified.
       } else if (hash != 0) {
-        if (Arrays.binarySearch(sortedHashes, hash) >= 0) {
+        if (mayBeKnown.get(hash & (FILTER_BITS - 1))) {
           mentioned = union(mentioned, byHash.get(hash));
         }
         hash = 0;

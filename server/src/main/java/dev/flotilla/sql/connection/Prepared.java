@@ -1,5 +1,6 @@
 package dev.flotilla.sql.connection;
 
+import com.google.common.base.Ascii;
 import dev.flotilla.sql.sandbox.Needs;
 import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
@@ -66,6 +67,9 @@ public final class Prepared {
 
   /** libSQL's syntax, which SQLite takes for a transaction with a name. */
   private static boolean saysReadOnly(String begin) {
+    if (!Ascii.toUpperCase(begin).contains("READONLY")) {
+      return false;
+    }
     SqlTokens tokens = new SqlTokens(begin);
     while (!tokens.isAt("") && !tokens.isAt("READONLY")) {
       tokens.next();
