@@ -61,6 +61,9 @@ public final class Member implements Replica {
 
   boolean isInRound;
 
+  /** Until its backlog is gone, {@link FollowerBatches} does not make it wait again. */
+  boolean isCatchingUp;
+
   /** The note of {@link TestimonyCalls} that it has this member waiting. */
   boolean awaitsTestimony;
 
