@@ -241,11 +241,11 @@ public final class CatalogMap {
 
   /** Drops whatever still shows an entry that has left the log. */
   void remove(Entry entry, Batch batch) {
-    dropSubjects(entry, batch);
+    CatalogKeys.subjects(entry).forEach(subject -> drop(subject, entry, batch));
     forget(Sweep.EXPIRE, entry, batch);
   }
 
-  /** A later entry about any of its subjects is about the first too, so that one speaks for all. */
+  /** A later entry about any of a delete's subjects is about the first too, which so speaks for all. */
   private void dropSubjects(Entry entry, Batch batch) {
     List<byte[]> keys = CatalogKeys.subjects(entry);
     if (!keys.isEmpty() && shows(keys.getFirst(), entry)) {
