@@ -154,11 +154,15 @@ public final class ConnectionPool {
       runner = takeStale(bucket.family);
     }
     if (runner == null) {
-      opens.incrementAndGet();
-      runner = open.get();
+      runner = takeNew(open);
     }
     runner.poolEntry().hasVisitor = isVisitor;
     return runner;
+  }
+
+  Runner takeNew(Supplier<Runner> open) {
+    opens.incrementAndGet();
+    return open.get();
   }
 
   /** Whether the schema is to be a visitor. */

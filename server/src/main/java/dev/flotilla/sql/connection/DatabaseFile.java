@@ -76,6 +76,9 @@ final class DatabaseFile implements VfsFile {
   /** Whether SQLite has read or written some other schema than it was made ready for. */
   private boolean strayed;
 
+  /** Whether it has ever met a change of the schema that another connection made. */
+  private boolean hasMetOthersChange;
+
   /** Whether the sealed commit changes what a connection remembers. */
   private boolean changesSchema;
 
@@ -114,7 +117,7 @@ final class DatabaseFile implements VfsFile {
     if (!reading) {
       backing.beginRead();
       reading = true;
-      strayed |= !backing.schema().equals(seenSchema);
+      strayed |= meetsOthersChange();
       cacheIsSuspect |= backing.contentId() != cachedContent;
       cachedContent = backing.contentId();
       pageCount = backing.pageCount();
@@ -404,6 +407,7 @@ final class DatabaseFile implements VfsFile {
     }
     try {
       Bucket bucket = bucketOf(backing, shared);
+      var _ = meetsOthersChange();
       seenSchema = backing.schema();
       return bucket;
     } finally {
@@ -445,6 +449,16 @@ final class DatabaseFile implements VfsFile {
 
   SchemaMemo seenSchema() {
     return seenSchema;
+  }
+
+  boolean hasMetOthersChange() {
+    return hasMetOthersChange;
+  }
+
+  private boolean meetsOthersChange() {
+    boolean differs = !backing.schema().equals(seenSchema);
+    hasMetOthersChange |= differs;
+    return differs;
   }
 
   boolean takeStrayed() {

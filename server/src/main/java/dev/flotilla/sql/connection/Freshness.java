@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Outside a transaction, the connection holds no snapshot.
  *   <li>Its schema and statements were loaded from the snapshot's {@link Schema}, or changed since
- *       by this stream alone. In that case the connection ends with the stream.
+ *       by this stream alone. In that case they end with the stream.
  *   <li>It has loaded its schema since a change of it was last undone. SQLite keeps a column whose
  *       {@code ADD COLUMN} failed, and may even keep what a {@code ROLLBACK} undid.
  *   <li>Unless the schema is plain, it remembers nothing from a statement that was undone.
@@ -234,6 +234,21 @@ final class Freshness {
     wrote = false;
     doubtful = false;
     return bucket;
+  }
+
+  /**
+   * Ends a stream that began on an empty database, and drops what it has created. False if anything
+   * of it was undone or cut short.
+   */
+  boolean tryReturnTo(Bucket empty) {
+    if (misled || doubtful || file.holdsSnapshot()) {
+      return false;
+    }
+    endTransaction();
+    var _ = file.takeStrayed();
+    strayed = false;
+    unload(empty);
+    return true;
   }
 
   private void dropStatements() {

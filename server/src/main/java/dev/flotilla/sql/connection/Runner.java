@@ -1,5 +1,6 @@
 package dev.flotilla.sql.connection;
 
+import java.util.function.BooleanSupplier;
 import static dev.flotilla.sql.resource.SqlFailure.Code.TRANSACTION_LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -69,7 +70,11 @@ public final class Runner {
   /** Whether this stream began with the very content that the last one left. */
   private boolean foundSameContent;
 
+  private long firstContentId;
   private long lastStreamNanos;
+
+  /** Set if the connection is one of those that serve empty databases, which serve no other. */
+  private @Nullable Bucket emptyBucket;
 
   private Runner(SessionResources shared, Sandbox sandbox, Bucket bucket) {
     this.pool = shared.connections();
@@ -92,8 +97,12 @@ public final class Runner {
             connection, file, tally, new StoredColumnCheck(sandbox, freshness, definitions));
   }
 
-  /** A connection for a new stream, which has loaded the database's schema. */
-  public static Runner borrow(SessionResources shared, Backing backing, PipelineTerms terms) {
+  /**
+   * A connection for a new stream, which has loaded the database's schema.
+   *
+   * @param maySetAutoVacuum SQLite ignores that on a connection that has ever made a first page
+   */
+  public static Runner borrow(SessionResources shared, Backing backing, PipelineTerms terms, BooleanSupplier maySetAutoVacuum) {
     SchemaMemo memo;
     Bucket bucket;
     int pageCount;
@@ -107,20 +116,18 @@ public final class Runner {
     } finally {
       backing.endRead();
     }
-    Runner runner = shared.connections().take(bucket);
+    ConnectionPool pool = shared.connections();
+    boolean needsNew = pageCount == 0 && maySetAutoVacuum.getAsBoolean();
+    Runner runner = needsNew ? null : pool.take(bucket);
     if (runner == null) {
-      runner =
-          shared
-              .connections()
-              .takeOther(
-                  bucket,
-                  () -> new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket));
+      Supplier<Runner> open = () -> new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket);
+      runner = needsNew ? pool.takeNew(open) : pool.takeOther(bucket, open);
     }
     runner.sandbox.attach(backing, terms, memo);
     runner.foundSameContent = runner.file.lastRead(contentId);
+    runner.firstContentId = contentId;
     if (pageCount == 0) {
-      // With no header to read, SQLite goes by the page size and auto_vacuum that it last had.
-      runner.sandbox.guard().spend();
+      runner.emptyBucket = bucket;
     }
     if (!runner.freshness.hasLoaded(bucket)) {
       runner.load(bucket);
@@ -185,21 +192,42 @@ public final class Runner {
   }
 
   private @Nullable Bucket detach(boolean runsAgain) {
-    if (sandbox.guard().isSpent() || connection.hasTemporaryDatabase()) {
+    if (!isFitForAnother() || connection.hasTemporaryDatabase()) {
       return null;
     }
     dropStatement();
     rollBack();
     connection.forgetHistory();
     sandbox.guard().setForeignKeysOn(true);
-    Bucket bucket = freshness.detach();
-    if (bucket != null && poolEntry.hasVisitor && !runsAgain) {
-      bucket = bucket.spares();
-      freshness.unload(bucket);
-    }
+    Bucket bucket = leaveSchema(runsAgain);
     shed(pagesWorthKeeping());
     sandbox.trim();
     return bucket;
+  }
+
+  /**
+   * With no header to read, SQLite goes by the format that it last had, and an upload may have
+   * shown it any.
+   */
+  private boolean isFitForAnother() {
+    return emptyBucket == null
+        ? !sandbox.guard().isSpent()
+        : !file.hasMetOthersChange() && sandbox.guard().tryRenew();
+  }
+
+  private @Nullable Bucket leaveSchema(boolean runsAgain) {
+    if (emptyBucket != null) {
+      return freshness.tryReturnTo(emptyBucket) ? emptyBucket : null;
+    }
+    Bucket bucket = freshness.detach();
+    if (bucket == null || !poolEntry.hasVisitor || runsAgain) {
+      return bucket;
+    }
+    // A read often follows a write, so after one the spare keeps the schema until the next miss.
+    if (file.lastRead(firstContentId)) {
+      freshness.unload(bucket.spares());
+    }
+    return bucket.spares();
   }
 
   /** Pages serve the next stream only if that is of the same database, and nobody else writes. */

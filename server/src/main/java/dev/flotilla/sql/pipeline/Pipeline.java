@@ -1,5 +1,7 @@
 package dev.flotilla.sql.pipeline;
 
+import java.util.Locale;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
 
 import dev.flotilla.runtime.Buffer;
@@ -39,6 +41,7 @@ final class Pipeline {
   private static final int MAP_KEY = 1;
   private static final int MAP_VALUE = 2;
   private static final int MAX_BRIEF_BYTES = 32 << 10;
+  private static final int MAX_SEARCHED_BYTES = 32 << 10;
   private static final int NOWHERE = -1;
 
   private final SqlSession session;
@@ -49,6 +52,7 @@ final class Pipeline {
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
   private final BatchSteps batch = new BatchSteps();
+  private @Nullable Buffer allRequests;
   private int requestBytes;
   private boolean closedStream;
   private boolean hasSeenToBacklog;
@@ -75,6 +79,7 @@ final class Pipeline {
 
   void start(Buffer encoded) {
     requests.open(encoded);
+    allRequests = encoded;
     requestBytes = encoded.size();
     closedStream = false;
     hasSeenToBacklog = false;
@@ -303,12 +308,34 @@ final class Pipeline {
   void drop() {
     leaveRequest();
     if (requestBytes > 0) {
+      allRequests = null;
       requestBytes = 0;
       requests.close();
       request.close();
       statement.close();
       batch.close();
     }
+  }
+
+  /** False only if the stream ends with this pipeline, and none of its SQL has the word. */
+  boolean streamMayMention(String lowerCaseWord) {
+    Buffer all = allRequests;
+    if (all == null || all.size() + storedSql.bytes() > MAX_SEARCHED_BYTES || !hasClose(all)) {
+      return true;
+    }
+    String text = new String(all.array(), 0, all.size(), ISO_8859_1) + storedSql.texts().values();
+    return text.toLowerCase(Locale.ROOT).contains(lowerCaseWord);
+  }
+
+  private static boolean hasClose(Buffer all) {
+    WireReader list = new WireReader().open(all);
+    WireReader each = new WireReader();
+    while (list.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
+      if (each.enter(list).next() && each.field() == StreamRequest.CLOSE_FIELD_NUMBER) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean closedStream() {

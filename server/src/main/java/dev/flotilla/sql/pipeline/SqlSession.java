@@ -1,5 +1,6 @@
 package dev.flotilla.sql.pipeline;
 
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.flotilla.runtime.Buffer;
@@ -38,6 +39,7 @@ final class SqlSession implements Session {
   private final StoredSql storedSql;
   private final PipelineTerms terms;
   private final Pipeline pipeline;
+  private final BooleanSupplier maySetAutoVacuum;
   private State state = State.IDLE;
 
   /** What was unpacked, until a statement needs the connection. */
@@ -53,6 +55,7 @@ final class SqlSession implements Session {
     this.storedSql = new StoredSql(shared.limits().requestBytes());
     this.terms = new PipelineTerms(shared, backing);
     this.pipeline = new Pipeline(this, storedSql, terms);
+    this.maySetAutoVacuum = () -> pipeline.streamMayMention("auto_vacuum");
   }
 
   @Override
@@ -87,7 +90,7 @@ final class SqlSession implements Session {
   Runner runner() {
     Runner open = runner;
     if (open == null) {
-      open = Runner.borrow(shared, backing, terms);
+      open = Runner.borrow(shared, backing, terms, maySetAutoVacuum);
       synchronized (this) {
         runner = open;
       }

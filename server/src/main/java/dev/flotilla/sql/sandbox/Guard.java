@@ -46,6 +46,7 @@ public final class Guard {
   private boolean appliesSettings = true;
   private boolean tiesStream;
   private boolean spent;
+  private boolean created;
   private boolean definedWhileRunning;
   private boolean vacuuming;
 
@@ -102,7 +103,16 @@ public final class Guard {
    * control and {@code foreign_keys} leave it fit for another.
    */
   public boolean isSpent() {
-    return spent;
+    return spent || created;
+  }
+
+  /**
+   * Makes the connection fit again if it has done no more than create tables, indexes, views and
+   * triggers. The caller must then drop the schema, which is all that those leave.
+   */
+  public boolean tryRenew() {
+    created = false;
+    return !spent;
   }
 
   public void spend() {
@@ -124,8 +134,8 @@ public final class Guard {
   public boolean authorize(Action action, String subject, String detail, String schema) {
     if (compiling != null) {
       compiling.observe(action, subject, detail, schema);
-      if (action == Action.MAINTAIN && subject.equals("main") && !detail.isEmpty()) {
-        // It is an ALTER TABLE. A transaction can end with the same definition and yet other rows.
+      if (altersTable(action, subject, detail)) {
+        // A transaction can end with the same definition and yet other rows.
         compiling.writtenTables().add(action, detail, subject);
       }
     }
@@ -172,7 +182,13 @@ public final class Guard {
           throw refuse(detail + "() is not allowed");
         }
       }
-      case CREATE_TABLE, CREATE_INDEX, CREATE_TEMPORARY, MAINTAIN, ANALYZE, DROP -> onDefinition();
+      case CREATE_TABLE, CREATE_INDEX, MAINTAIN -> {
+        if (compiling == null || altersTable(action, subject, detail)) {
+          onDefinition();
+        }
+        created = true;
+      }
+      case CREATE_TEMPORARY, ANALYZE, DROP -> onDefinition();
       case TRANSACTION, SAVEPOINT, TRIGGERED_WRITE, OTHER -> {}
     }
     return true;
@@ -200,6 +216,10 @@ public final class Guard {
     if (all.size() > MAX_REPORTS) {
       throw refuse("the statement is too complex for a token for tables");
     }
+  }
+
+  private static boolean altersTable(Action action, String subject, String detail) {
+    return action == Action.MAINTAIN && subject.equals("main") && !detail.isEmpty();
   }
 
   private void onDefinition() {
