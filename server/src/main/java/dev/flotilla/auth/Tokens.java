@@ -1,11 +1,9 @@
 package dev.flotilla.auth;
 
-import static java.util.Objects.requireNonNullElseGet;
-import dev.flotilla.runtime.BytesCache;
-import dev.flotilla.runtime.Buffer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTCreator;
@@ -13,6 +11,8 @@ import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.hash.Hashing;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
@@ -210,7 +210,9 @@ public final class Tokens {
       key.algorithm.verify(jwt);
       // The library also takes other spellings of a signature, each of which would be a new token.
       String signature = jwt.getSignature();
-      checkArgument(signature.length() == SIGNATURE_CHARS && SIGNATURE_ENDINGS.indexOf(signature.charAt(SIGNATURE_CHARS - 1)) >= 0);
+      checkArgument(
+          signature.length() == SIGNATURE_CHARS
+              && SIGNATURE_ENDINGS.indexOf(signature.charAt(SIGNATURE_CHARS - 1)) >= 0);
     } catch (RuntimeException e) {
       // On some rubbish the library throws plain exceptions, and not its own.
       throw Code.UNAUTHORIZED.because(

@@ -245,7 +245,9 @@ public final class CatalogMap {
     forget(Sweep.EXPIRE, entry, batch);
   }
 
-  /** A later entry about any of a delete's subjects is about the first too, which so speaks for all. */
+  /**
+   * A later entry about any of a delete's subjects is about the first too, which so speaks for all.
+   */
   private void dropSubjects(Entry entry, Batch batch) {
     List<byte[]> keys = CatalogKeys.subjects(entry);
     if (!keys.isEmpty() && shows(keys.getFirst(), entry)) {

@@ -120,7 +120,8 @@ public final class Volumes {
     long layer = commit.layer();
     boolean format1 = commit.isOfFormat1();
     boolean indexed = format1 || layer != commit.family();
-    // A template's layer is negative, and may have been here before. A later part may repeat a page.
+    // A template's layer is negative, and may have been here before. A later part may repeat a
+    // page.
     boolean hasNewKeys = layer > 0 && commit.part() == 0;
     long historyBytes = 0;
     for (int at = CommitEntry.HEADER_BYTES; at < commit.size(); at = commit.after(at)) {

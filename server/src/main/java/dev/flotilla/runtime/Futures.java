@@ -1,6 +1,5 @@
 package dev.flotilla.runtime;
 
-import java.util.concurrent.CompletionException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.runtime.Failure.Code;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;

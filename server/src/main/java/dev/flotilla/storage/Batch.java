@@ -1,7 +1,7 @@
 package dev.flotilla.storage;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Changes that a store makes together, in order. The arrays must not change afterward. */

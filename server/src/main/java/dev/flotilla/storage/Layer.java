@@ -1,6 +1,5 @@
 package dev.flotilla.storage;
 
-import java.util.BitSet;
 import static dev.flotilla.storage.SortedKeys.NONE;
 import static java.util.Arrays.compareUnsigned;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -161,7 +161,9 @@ final class Layer {
     if (value != null) {
       return Optional.of(new Batch.Put(space, key, value));
     }
-    return births.get(firstOfKey(change)) ? Optional.empty() : Optional.of(new Batch.Delete(space, key));
+    return births.get(firstOfKey(change))
+        ? Optional.empty()
+        : Optional.of(new Batch.Delete(space, key));
   }
 
   private int firstOfKey(int change) {

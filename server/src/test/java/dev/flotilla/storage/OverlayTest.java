@@ -48,6 +48,23 @@ class OverlayTest {
     }
   }
 
+  @Test
+  void theTablesNeverHearOfANewKeyThatIsDeletedBeforeTheCheckpoint() {
+    overlay.write(new Batch().putNew(STATE, KEY, VALUE).put(STATE, KEY, VALUE).delete(STATE, KEY));
+
+    assertThat(overlay.freeze().netChanges()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatAnEarlierCheckpointHasIsDeletedEvenIfItWasNewSince() {
+    overlay.write(new Batch().putNew(STATE, KEY, VALUE));
+    assertThat(overlay.freeze().netChanges()).singleElement().isInstanceOf(Batch.Put.class);
+
+    overlay.write(new Batch().delete(STATE, KEY).putNew(STATE, KEY, VALUE).delete(STATE, KEY));
+
+    assertThat(overlay.freeze().netChanges()).singleElement().isInstanceOf(Batch.Delete.class);
+  }
+
   private static final class EmptyTables implements Tables, Store.Snapshot, View.Scan {
     @Override
     public void write(Iterable<Batch.Change> changes) {}

@@ -1,6 +1,5 @@
 package dev.flotilla.sqlite;
 
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -9,7 +8,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.audit;
 
-import java.util.Optional;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -91,7 +91,11 @@ final class Ring {
   Optional<Run> remembered() {
     return last - sent > recent.size() || sent < inherited
         ? Optional.empty()
-        : Optional.of(new Run(List.copyOf(recent).subList(0, (int) (stored - sent)), stored, /* isInherited= */ false));
+        : Optional.of(
+            new Run(
+                List.copyOf(recent).subList(0, (int) (stored - sent)),
+                stored,
+                /* isInherited= */ false));
   }
 
   /**

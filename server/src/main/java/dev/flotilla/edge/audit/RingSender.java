@@ -48,7 +48,10 @@ final class RingSender {
   private void send() {
     isBusy = !ring.isEmpty();
     if (isBusy) {
-      ring.remembered().ifPresentOrElse(this::send, () -> Futures.on(context.loop(), context.offload(ring.oldest()), this::send));
+      ring.remembered()
+          .ifPresentOrElse(
+              this::send,
+              () -> Futures.on(context.loop(), context.offload(ring.oldest()), this::send));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.http;
 
-import io.netty.channel.ChannelOutboundBuffer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.runtime.Buffer;
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;

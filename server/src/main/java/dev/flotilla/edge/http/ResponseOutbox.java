@@ -1,9 +1,9 @@
 package dev.flotilla.edge.http;
 
-import org.jspecify.annotations.Nullable;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one loop's small responses, and sends them one after another once the queries that were
@@ -53,7 +53,9 @@ final class ResponseOutbox {
     return true;
   }
 
-  /** Direct memory that the caller may use until the next {@link #add}. Null if it has too little. */
+  /**
+   * Direct memory that the caller may use until the next {@link #add}. Null if it has too little.
+   */
   @Nullable ByteBuffer spare(int length) {
     return offsets[count] + length > CAPACITY_BYTES ? null : bytes.slice(offsets[count], length);
   }

@@ -1,11 +1,10 @@
 package dev.flotilla.edge.locate;
 
-
-import dev.flotilla.runtime.Futures;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
 import io.micrometer.core.instrument.Counter;

@@ -1,11 +1,11 @@
 package dev.flotilla.edge.locate;
 
-import dev.flotilla.runtime.Futures;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
@@ -107,9 +107,7 @@ final class Search<T> {
             return next.apply(candidates);
           }
           Failure failure = Failure.of(thrown);
-          return failure.code() == Code.OVERLOADED
-              ? Futures.<T>refused(failure)
-              : fromShards();
+          return failure.code() == Code.OVERLOADED ? Futures.<T>refused(failure) : fromShards();
         })
         .thenCompose(outcome -> outcome);
   }

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.query;
 
-import dev.flotilla.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,6 +15,7 @@ import dev.flotilla.protocol.TableAction;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.transfer.Whereabouts;
 import dev.flotilla.usage.Quotas;

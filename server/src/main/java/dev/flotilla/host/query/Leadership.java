@@ -1,6 +1,5 @@
 package dev.flotilla.host.query;
 
-import dev.flotilla.runtime.Futures;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -44,6 +43,7 @@ import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;

@@ -1,9 +1,8 @@
 package dev.flotilla.host.usage;
 
-import com.google.common.collect.EvictingQueue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HourClock;
@@ -18,7 +17,6 @@ import dev.flotilla.host.state.Stays;
 import dev.flotilla.limits.Served;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.UsageGate;
-import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.usage.Hours;

@@ -1,6 +1,5 @@
 package dev.flotilla.sql.connection;
 
-import java.util.function.BooleanSupplier;
 import static dev.flotilla.sql.resource.SqlFailure.Code.TRANSACTION_LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,6 +24,7 @@ import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,11 @@ public final class Runner {
    *
    * @param maySetAutoVacuum SQLite ignores that on a connection that has ever made a first page
    */
-  public static Runner borrow(SessionResources shared, Backing backing, PipelineTerms terms, BooleanSupplier maySetAutoVacuum) {
+  public static Runner borrow(
+      SessionResources shared,
+      Backing backing,
+      PipelineTerms terms,
+      BooleanSupplier maySetAutoVacuum) {
     SchemaMemo memo;
     Bucket bucket;
     int pageCount;
@@ -120,7 +124,8 @@ public final class Runner {
     boolean needsNew = pageCount == 0 && maySetAutoVacuum.getAsBoolean();
     Runner runner = needsNew ? null : pool.take(bucket);
     if (runner == null) {
-      Supplier<Runner> open = () -> new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket);
+      Supplier<Runner> open =
+          () -> new Runner(shared, new Sandbox(shared, backing, terms, memo), bucket);
       runner = needsNew ? pool.takeNew(open) : pool.takeOther(bucket, open);
     }
     runner.sandbox.attach(backing, terms, memo);

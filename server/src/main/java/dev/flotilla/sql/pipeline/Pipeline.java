@@ -1,8 +1,7 @@
 package dev.flotilla.sql.pipeline;
 
-import java.util.Locale;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -28,6 +27,7 @@ import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**

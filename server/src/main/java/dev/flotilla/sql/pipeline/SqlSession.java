@@ -1,6 +1,5 @@
 package dev.flotilla.sql.pipeline;
 
-import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.flotilla.runtime.Buffer;
@@ -16,6 +15,7 @@ import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

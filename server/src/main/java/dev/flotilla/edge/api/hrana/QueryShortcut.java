@@ -1,6 +1,5 @@
 package dev.flotilla.edge.api.hrana;
 
-import dev.flotilla.runtime.BytesCache;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import dev.flotilla.edge.query.QueryListener;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.Output;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pool;
 import dev.flotilla.wire.catalog.Route;

@@ -1,7 +1,5 @@
 package dev.flotilla.edge.api.route;
 
-import java.util.Map;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +16,8 @@ import dev.flotilla.wire.audit.AuditEntry;
 import dev.flotilla.wire.audit.Caller;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
