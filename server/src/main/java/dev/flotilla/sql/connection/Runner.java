@@ -131,7 +131,10 @@ public final class Runner {
     runner.sandbox.attach(backing, terms, memo);
     runner.foundSameContent = runner.file.lastRead(contentId);
     runner.firstContentId = contentId;
-    if (pageCount == 0) {
+    if (needsNew) {
+      // Its like would never take it from the pool.
+      runner.sandbox.guard().spend();
+    } else if (pageCount == 0) {
       runner.emptyBucket = bucket;
     }
     if (!runner.freshness.hasLoaded(bucket)) {
