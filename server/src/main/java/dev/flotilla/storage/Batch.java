@@ -51,7 +51,7 @@ public final class Batch {
     return changes.isEmpty();
   }
 
-  boolean putsNewKey(int change) {
+  public boolean putsNewKey(int change) {
     return newKeys.get(change);
   }
 }

@@ -49,7 +49,7 @@ final class Layer {
   private final SortedKeys[] spaces =
       Stream.of(Space.values()).map(_ -> new SortedKeys()).toArray(SortedKeys[]::new);
 
-  /** The changes that put a key which did not exist. It is read only once the layer is frozen. */
+  /** The changes that put a key which the tables lack. It is read only once the layer is frozen. */
   private final BitSet births = new BitSet();
 
   /** The first is the overlay. */
@@ -100,7 +100,8 @@ final class Layer {
   /** See {@link Batch#putNew}. */
   void addNew(Batch.Put put) {
     add(put);
-    births.set(changes.last());
+    // After a delete in this same layer, the tables may still have the key.
+    births.set(changes.last(), changes.older(changes.last()) == NONE);
   }
 
   boolean isVisible(int change, long sequence) {
@@ -161,17 +162,9 @@ final class Layer {
     if (value != null) {
       return Optional.of(new Batch.Put(space, key, value));
     }
-    return births.get(firstOfKey(change))
+    return births.get(changes.older(change))
         ? Optional.empty()
         : Optional.of(new Batch.Delete(space, key));
-  }
-
-  private int firstOfKey(int change) {
-    int first = change;
-    while (changes.older(first) != NONE) {
-      first = changes.older(first);
-    }
-    return first;
   }
 
   /** False if it has been emptied. Otherwise it stays whole until the matching {@link #release}. */

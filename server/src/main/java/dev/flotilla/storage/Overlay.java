@@ -32,8 +32,6 @@ final class Overlay implements View {
     for (int i = 0; i < changes.size(); i++) {
       Batch.Change change = changes.get(i);
       if (batch.putsNewKey(i) && change instanceof Batch.Put put) {
-        assert get(layers, visible + i, tables, put.space(), put.key()) == null
-            : "the key is not new";
         layer.addNew(put);
       } else {
         layer.add(change);

@@ -47,6 +47,9 @@ public final class Disk {
   private boolean failing;
   private boolean swapped;
 
+  /** Its tables may then have a key that the log has yet to put. */
+  boolean wasTamperedWith;
+
   Disk(RandomGenerator random) {
     this.random = random;
     this.platter = new Platter(random);
@@ -129,6 +132,7 @@ public final class Disk {
 
   /** Changes the disk behind the node's back, in a way that the store's checksums do not see. */
   public void tamper(Batch batch) {
+    wasTamperedWith = true;
     platter.tamper(batch);
     store.tamper(batch);
     visible = visible.with(batch);

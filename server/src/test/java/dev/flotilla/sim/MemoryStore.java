@@ -1,5 +1,7 @@
 package dev.flotilla.sim;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -10,9 +12,11 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.SyncPoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -129,6 +133,7 @@ public final class MemoryStore extends LoggedStore {
 
   @Override
   public void stage(Batch batch) {
+    checkNewKeys(batch);
     if (isRunning() && !batch.isEmpty()) {
       disk.onWrite(batch);
       super.stage(batch);
@@ -223,6 +228,19 @@ public final class MemoryStore extends LoggedStore {
     return List.of(parts.syncThread(), parts.checkpointThread(), parts.flushThread()).stream()
         .flatMap(thread -> ((Worker) thread).tasks.stream().limit(1))
         .toList();
+  }
+
+  private void checkNewKeys(Batch batch) {
+    Set<ByteString> deleted = new HashSet<>();
+    for (int i = 0; i < batch.changes().size() && isRunning() && !disk.wasTamperedWith; i++) {
+      boolean isNew = batch.putsNewKey(i);
+      switch (batch.changes().get(i)) {
+        case Batch.Delete delete -> deleted.add(ByteString.copyFrom(delete.key()));
+        case Batch.Put put when isNew && super.get(put.space(), put.key()) != null ->
+            checkState(deleted.contains(ByteString.copyFrom(put.key())), "the key is not new");
+        default -> {}
+      }
+    }
   }
 
   private boolean isRunning() {

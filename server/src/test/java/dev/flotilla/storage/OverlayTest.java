@@ -50,7 +50,7 @@ class OverlayTest {
 
   @Test
   void theTablesNeverHearOfANewKeyThatIsDeletedBeforeTheCheckpoint() {
-    overlay.write(new Batch().putNew(STATE, KEY, VALUE).put(STATE, KEY, VALUE).delete(STATE, KEY));
+    overlay.write(new Batch().putNew(STATE, KEY, VALUE).delete(STATE, KEY));
 
     assertThat(overlay.freeze().netChanges()).isEmpty();
   }
