@@ -84,6 +84,18 @@ public final class Workers implements AutoCloseable {
     return new EdgeClient(thread(task), edges.get(edge % edges.size()).url(), timeout);
   }
 
+  /**
+   * Starts a connection from each thread to each edge. A request to a distant edge stands for a
+   * user who is near it, and who would not wait for a handshake across the world.
+   */
+  public void connectEverywhere() {
+    for (int thread = 0; thread < count(); thread++) {
+      for (int edge = 0; edge < edges.size(); edge++) {
+        thread(thread).loop().execute(edge(thread, edge)::health);
+      }
+    }
+  }
+
   /** Runs tasks 0 to {@code count - 1}, each on its thread, and waits. A failure ends them all. */
   public void forEach(int count, IntFunction<CompletableFuture<?>> task) {
     forEach(count, IN_FLIGHT, task);

@@ -102,6 +102,7 @@ public final class SiteLoad extends SiteCommand {
               concat(List.of(common), site.mix().accounts()),
               concat(popular.open(), takeActive(site, ranking.own())));
       UsageProbe probe = new UsageProbe(site.workers(), balancer, probed(site, home), timeline);
+      site.workers().connectEverywhere();
       Thread.sleep(Audit.USAGE_LAG); // Usage must first have counted what a fill has just written.
       Map<String, Long> before = new Audit(home, active, timeline::wrong).counted();
       before.remove(common.slug()); // It is new, and other sites may still be setting theirs up.
