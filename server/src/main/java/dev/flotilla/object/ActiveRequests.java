@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * admission is never kept. It belongs to the loop.
  */
 final class ActiveRequests {
-  /** Besides those that wait for the write lock. */
-  private static final int MAX_REQUESTS = 1_024;
-
   /** Left for replicating a commit, and for the answer's way back. */
   private static final long REPLY_MILLIS = 2_000;
 
@@ -31,7 +28,6 @@ final class ActiveRequests {
   // The requests hold the links of their list, so keeping one fetches nothing more from memory.
   private @Nullable Request oldest;
   private @Nullable Request newest;
-  private int count;
 
   ActiveRequests(Resources node, RequestShares shares, OpenDatabase database) {
     this.node = node;
@@ -43,13 +39,10 @@ final class ActiveRequests {
    * Why a new request cannot be taken, or null. A transaction may be what the others wait for, so
    * it has room when they have none.
    */
-  @Nullable Failure refusal(@Nullable Stream open, int waitingWriters) {
+  @Nullable Failure refusal(@Nullable Stream open) {
     if (open != null && open.inTransaction) {
       return shares.refusal(
           database.tenant, open.holdsLock ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS);
-    }
-    if (count - waitingWriters >= MAX_REQUESTS) {
-      return Code.OVERLOADED.because("the database has " + MAX_REQUESTS + " requests waiting");
     }
     return shares.refusal(database.tenant, FairShare.HALF);
   }
@@ -103,7 +96,6 @@ final class ActiveRequests {
     request.weight = shares.draw(database.tenant, request.requests.size() + storedSqlBytes);
     join(newest, request);
     join(request, null);
-    count++;
   }
 
   void remove(Request request) {
@@ -111,7 +103,6 @@ final class ActiveRequests {
       join(request.older, request.newer);
       request.older = null;
       request.newer = null;
-      count--;
       shares.giveBack(database.tenant, request.weight);
       request.weight = 0;
     }
@@ -131,12 +122,12 @@ final class ActiveRequests {
   }
 
   boolean isEmpty() {
-    return count == 0;
+    return oldest == null;
   }
 
   /** A copy, so the caller may end them. */
   List<Request> list() {
-    List<Request> all = new ArrayList<>(count);
+    List<Request> all = new ArrayList<>();
     for (Request each = oldest; each != null; each = each.newer) {
       all.add(each);
     }

@@ -108,7 +108,7 @@ public final class DatabaseObject {
       refusal =
           open != null && !open.fitsInBaton() && !Batons.isInScope(call)
               ? Code.FORBIDDEN.because("the stream belongs to a token with other rules for tables")
-              : requests.refusal(open, engine.waitingWriters());
+              : requests.refusal(open);
       refusal = refusal != null ? refusal : requests.refusalByLimits(call, open);
     }
     if (refusal != null) {

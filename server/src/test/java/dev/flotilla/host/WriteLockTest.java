@@ -104,6 +104,18 @@ class WriteLockTest extends OneDatabase {
   }
 
   @Test
+  void aBusyDatabaseRefusesNothingWhileItsCommitsAreStoredLate() {
+    List<CompletableFuture<Answer>> writes = new ArrayList<>(List.of(sendWriteThatIsStoredLate()));
+    for (int i = 0; i < 2_000; i++) {
+      writes.add(rig.send(rig.query(database, INSERT)));
+      world.runFor(Duration.ofNanos(100_000));
+    }
+
+    writes.forEach(world::await);
+    assertThat(rig.number(database, COUNT)).isEqualTo(writes.size());
+  }
+
+  @Test
   void aLoneBeginIsAnsweredBeforeTheLastCommitIsStoredButNothingThatShowsIt() {
     CompletableFuture<Answer> write = sendWriteThatIsStoredLate();
 
