@@ -23,7 +23,7 @@ record CoreAffinity(int threadId) {
   private static final MethodHandle GET_CORE =
       Libc.function("sched_getcpu", FunctionDescriptor.of(JAVA_INT));
 
-  /** That of the first thread, which only the operator changes. */
+  /** That of the first thread, which stands for all threads but the loops. */
   static CoreAffinity ofProcess() {
     return new CoreAffinity((int) ProcessHandle.current().pid());
   }

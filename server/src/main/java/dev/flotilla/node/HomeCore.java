@@ -1,5 +1,7 @@
 package dev.flotilla.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import dev.flotilla.runtime.Loop;
@@ -28,6 +30,9 @@ final class HomeCore {
   /** The wait for the core, as a part of the time on it, that costs more than moving does. */
   private static final double CROWDED = 0.2;
 
+  /** A node that starts under load needs all its cores for compiling and for waking databases. */
+  private static final Duration WARM_UP = Duration.ofMinutes(1);
+
   private static final Path SCHEDULING = Path.of("/proc/thread-self/schedstat");
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final ThreadMXBean JVM = ManagementFactory.getThreadMXBean();
@@ -54,6 +59,40 @@ final class HomeCore {
   }
 
   /**
+   * The same for a node's own loop, unless the operator has set a core aside for it. That is off by
+   * default, since no node knows what else runs on its machine. Where several hosts share one, it
+   * shortens the median wait by a third: see journal/slowest-percent-of-a-fleet.md.
+   */
+  static void keepNodeLoop(Loop loop) {
+    Integer core = Integer.getInteger("flotilla.loopCore");
+    if (core == null) {
+      keep(loop);
+      return;
+    }
+    BitSet given = CoreAffinity.ofProcess().cores();
+    checkArgument(
+        core >= 0 && given.get(core) && given.cardinality() > 1,
+        "flotilla.loopCore must be one of at least two cores that the node has, and those are %s",
+        given);
+    loop.execute(() ->
+        loop.schedule(
+            WARM_UP,
+            () -> {
+              HomeCore home = new HomeCore();
+              home.takeAlone(core);
+              loop.repeat(PERIOD, PERIOD, home::freeNewThreads);
+            }));
+  }
+
+  /** Moves the loop to this core, and the process's other threads off it. */
+  void takeAlone(int core) {
+    BitSet rest = CoreAffinity.ofProcess().cores();
+    rest.clear(core);
+    listThreads().forEach(thread -> thread.set(rest));
+    hold(core);
+  }
+
+  /**
    * A thread is born with the cores of the one that started it. The next review sees to that, and a
    * thread that cannot wait so long calls this.
    */
@@ -74,7 +113,7 @@ final class HomeCore {
       freeNewThreads();
     }
     if (wanted && !isHeld) {
-      hold();
+      hold(CoreAffinity.currentCore());
     } else if (!wanted && isHeld) {
       isHeld = false;
       leave();
@@ -93,8 +132,7 @@ final class HomeCore {
     }
   }
 
-  private void hold() {
-    int core = CoreAffinity.currentCore();
+  private void hold(int core) {
     if (core >= 0) {
       BitSet home = new BitSet();
       home.set(core);
@@ -111,8 +149,7 @@ final class HomeCore {
       return;
     }
     BitSet home = own.cores();
-    for (Path folder : listThreads()) {
-      CoreAffinity thread = new CoreAffinity(Integer.parseInt(folder.getFileName().toString()));
+    for (CoreAffinity thread : listThreads()) {
       if (!LOOPS.contains(thread) && thread.cores().equals(home)) {
         thread.set(CoreAffinity.ofProcess().cores());
       }
@@ -120,9 +157,11 @@ final class HomeCore {
   }
 
   /** If no descriptor is free, the next review tries again. */
-  private List<Path> listThreads() {
+  List<CoreAffinity> listThreads() {
     try {
-      return MoreFiles.listFiles(THREADS);
+      return MoreFiles.listFiles(THREADS).stream()
+          .map(folder -> new CoreAffinity(Integer.parseInt(folder.getFileName().toString())))
+          .toList();
     } catch (IOException e) {
       startedThreads = 0;
       return List.of();

@@ -173,7 +173,7 @@ public final class Node {
       serveClients(roles.edge().get());
     }
     MemoryCeilings.publish(fleet, metrics);
-    HomeCore.keep(loop);
+    HomeCore.keepNodeLoop(loop);
     probeLag(metrics.timer("flotilla.loop.lag"));
     NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();

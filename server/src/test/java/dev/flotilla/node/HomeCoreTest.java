@@ -1,6 +1,7 @@
 package dev.flotilla.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.BitSet;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +26,20 @@ class HomeCoreTest {
 
     home.setHeld(false);
     assertThat(CoreAffinity.ofThisThread().cores()).isEqualTo(all);
+  }
+
+  @Test
+  void aLoopThatTakesACoreLeavesTheOthersToTheRestOfTheProcess() {
+    assumeTrue(all.cardinality() > 1);
+    int last = all.length() - 1;
+    try {
+      home.takeAlone(last);
+
+      assertThat(CoreAffinity.ofThisThread().cores().stream()).containsExactly(last);
+      assertThat(CoreAffinity.ofProcess().cores()).isEqualTo(all.get(0, last));
+    } finally {
+      home.listThreads().forEach(thread -> thread.set(all));
+    }
   }
 
   @Test
