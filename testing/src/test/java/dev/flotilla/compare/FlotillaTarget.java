@@ -31,7 +31,8 @@ final class FlotillaTarget implements Target {
 
   /**
    * @param checkout the folder of the build to run
-   * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core
+   * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core. They
+   *     are in one region, since copies stay in their leader's.
    */
   FlotillaTarget(
       Path checkout, Servers servers, Clients clients, EdgeChoice choice, int pinnedHosts)
@@ -51,6 +52,7 @@ final class FlotillaTarget implements Target {
         "up",
         "--detach",
         sites,
+        "--regions=1",
         "--dir",
         dir,
         "--port",
