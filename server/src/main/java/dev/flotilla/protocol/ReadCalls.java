@@ -1,5 +1,6 @@
 package dev.flotilla.protocol;
 
+import dev.flotilla.wire.raft.Testimony;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
@@ -12,6 +13,9 @@ import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Notice;
 import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.QuickQuestion;
+import dev.flotilla.wire.read.QuickNews;
+import dev.flotilla.wire.read.Summons;
 import dev.flotilla.wire.read.ReadPlan;
 import dev.flotilla.wire.read.ReadReport;
 import dev.flotilla.wire.shard.Answer;
@@ -30,6 +34,14 @@ public final class ReadCalls {
   /** To a leader, which answers once a quorum has confirmed it since the question came. */
   public static final Method<Question, News> ASK =
       new Method<>(371, "read.ask", Lane.REQUEST, Question.parser(), News.parser());
+
+  /** To a leader, which answers at once. */
+  public static final Method<QuickQuestion, QuickNews> ASK_QUICKLY =
+      new Method<>(379, "read.ask.quickly", Lane.REQUEST, QuickQuestion.parser(), QuickNews.parser());
+
+  /** To the witness of a quick question. */
+  public static final Method<Summons, Testimony> SUMMON =
+      new Method<>(389, "read.summon", Lane.REQUEST, Summons.parser(), Testimony.parser());
 
   /** To a leader, for at most {@link CopyCalls#MAX_PAGES}. */
   public static final Method<Fetch, Pages> FETCH =

@@ -153,6 +153,10 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
     return !closed;
   }
 
+  void flush() {
+    writer.flush();
+  }
+
   /** Whether the kernel keeps resending, and the peer's kernel acknowledges nothing. */
   boolean isCutOff() {
     if (!channel.isOpen()) {

@@ -233,6 +233,12 @@ final class Link {
     calls.failImpatient(reason);
   }
 
+  void flush() {
+    if (connection != null) {
+      connection.flush();
+    }
+  }
+
   /** Gives up a dial that has no socket yet. */
   void stopConnecting() {
     if (!hasSocket()) {

@@ -201,6 +201,14 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void flush(String node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.flush();
+    }
+  }
+
+  @Override
   public void onPeerGone(Consumer<String> listener) {
     handlers.goneListeners.add(listener);
   }

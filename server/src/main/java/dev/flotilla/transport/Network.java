@@ -67,6 +67,9 @@ public interface Network extends Caller {
    */
   boolean isConnected(String node);
 
+  /** Sends a node the requests and answers that would otherwise leave at the end of this turn. */
+  void flush(String node);
+
   /**
    * Names each node that this one had reached, once its connections have ended and its port refuses
    * new ones. Its process has then very likely died. But a firewall can look the same, so no safety

@@ -79,6 +79,18 @@ final class Peer {
     return !isCutOff && Iterables.any(links.values(), Link::hasSocket);
   }
 
+  /** See {@link Network#flush}. */
+  void flush() {
+    Link link = links.get(Lane.REQUEST);
+    if (link != null) {
+      link.flush();
+    }
+    Inbound inbound = acceptedByLane.get(Lane.REQUEST.name());
+    if (inbound != null) {
+      inbound.connection().flush();
+    }
+  }
+
   void setCutOff(boolean isCutOff) {
     this.isCutOff = isCutOff;
   }

@@ -179,6 +179,10 @@ final class Endpoint implements Network {
     return network.link(machine, node).isConnected();
   }
 
+  /** Nothing here waits for the end of a turn. */
+  @Override
+  public void flush(String node) {}
+
   @Override
   public void onPeerGone(Consumer<String> listener) {
     goneListeners.add(listener);

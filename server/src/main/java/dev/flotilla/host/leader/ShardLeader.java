@@ -57,6 +57,9 @@ public interface ShardLeader {
   /** See {@link dev.flotilla.raft.driver.Replica#isConfirmedBy}. */
   boolean isConfirmedBy(String node, Testimony testimony);
 
+  /** See {@link dev.flotilla.raft.driver.Replica#neededFrom}. */
+  Optional<Testimony> neededFrom(String node);
+
   /** Fails, but only as the true leader: one that was deposed unawares judges from old records. */
   <T> CompletableFuture<T> refuse(Throwable refusal);
 

@@ -483,6 +483,11 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
+  public Optional<Testimony> neededFrom(String node) {
+    return shard.replica().neededFrom(node);
+  }
+
+  @Override
   public @Nullable Restriction restriction(long account) {
     return restrictions.on(account);
   }

@@ -23,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  * One database on a host that does not lead it. It belongs to the loop, but for {@link #latest}.
  */
 abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
-  /** What a host's copies share. */
+  /**
+   * What a host's copies share.
+   *
+   * @param crowd so many reads are worth a quick question
+   */
   record Node(
       NodeContext context,
       ShardClient shards,
       ReadHost host,
       LongSupplier contentIds,
       IntSupplier allowedPages,
-      Counter questions) {}
+      Counter questions, QuickQuestions quickQuestions, int crowd) {}
 
   final Node node;
   final Loop loop;
@@ -66,6 +70,11 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
     return view;
   }
 
+  /** Of its shard. They may be out of date. */
+  final List<String> members() {
+    return members;
+  }
+
   /** Puts off the copy's end. */
   final void keep() {
     keptNanos = loop.nanoTime();
@@ -95,7 +104,7 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
     }
   }
 
-  /** Takes news that follows on from the last, or that starts over. */
+  
   final void update(News news, HiddenPages hidden) {
     News last = pages.news();
     boolean isSameLineage = news.getLineage() == last.getLineage();

@@ -94,13 +94,16 @@ final class CopyPages {
     }
   }
 
-  /** Takes the answer to a question that named the last news. */
+  /** The news may repeat commits. If it leaves some out, the pages cannot be brought up to date. */
   void update(News next) {
+    long missed = next.getVersion() - news.getVersion();
+    int count = next.getCommitsCount();
+    boolean follows = next.getLineage() == news.getLineage() && missed >= 0 && missed <= count;
     news = next;
-    if (next.getStartsOver() || hasWrongPages()) {
+    if (!follows || next.getStartsOver() || hasWrongPages()) {
       startOver();
     } else {
-      for (ByteString commit : next.getCommitsList()) {
+      for (ByteString commit : next.getCommitsList().subList(count - (int) missed, count)) {
         PagePatch.allIn(new CommitEntry(commit)).forEach(this::apply);
       }
     }

@@ -1,5 +1,7 @@
 package dev.flotilla.host.read;
 
+import dev.flotilla.object.DatabaseView;
+import dev.flotilla.wire.raft.Testimony;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,6 +27,8 @@ import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.read.Fetch;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.QuickQuestion;
+import dev.flotilla.wire.read.QuickNews;
 import dev.flotilla.wire.read.ReadReport;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -136,6 +140,20 @@ public final class HotDatabases {
             ? completedFuture(openObject.apply(route))
             : confirm(route);
     return confirmed.thenApply(object -> watch(route).newsFor(question, object.view(), lineage()));
+  }
+
+  QuickNews answerQuickly(String copy, QuickQuestion asked) {
+    checkNear(copy);
+    Testimony needed =
+        leader
+            .neededFrom(asked.getWitness())
+            .orElseThrow(() -> Code.UNAVAILABLE.because("that witness makes no quorum"));
+    Question question = asked.getQuestion();
+    DatabaseView view = openObject.apply(question.getRoute()).view();
+    return QuickNews.newBuilder()
+        .setNews(watch(question.getRoute()).newsFor(question, view, lineage()))
+        .setNeeded(needed)
+        .build();
   }
 
   /** A copy checks no page against a later version, so they must be of its own lineage. */

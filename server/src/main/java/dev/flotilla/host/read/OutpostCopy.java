@@ -54,7 +54,7 @@ final class OutpostCopy extends Copy {
       keep();
       notice = next.toBuilder().clearNews().build();
       update(
-          followingOn(next.getNews()),
+          next.getNews(),
           new HiddenPages(next.getHidesAll(), Set.copyOf(next.getHiddenPagesList())));
       announced.raise(next.getAnnounced());
     }
@@ -115,13 +115,5 @@ final class OutpostCopy extends Copy {
     return !isWithdrawn
         && start.getClock() == clock
         && loop.nanoTime() - start.getNanos() < ReadCalls.LEASE.toNanos();
-  }
-
-  /** After a notice that was lost or overtaken, the pages cannot be brought up to date. */
-  private News followingOn(News next) {
-    boolean follows =
-        next.getLineage() == news().getLineage()
-            && next.getVersion() - next.getCommitsCount() == news().getVersion();
-    return follows ? next : next.toBuilder().setStartsOver(true).build();
   }
 }

@@ -34,6 +34,9 @@ final class ReadCopies {
 
   private static final int MAX_OUTPOSTS_OF_ACCOUNT = 128;
 
+  /** A database that is barely hot has this many crowds' worth of reads a second. */
+  private static final int CROWDS_PER_SECOND = 100;
+
   private static final Duration REPORT_PERIOD = Duration.ofMillis(100);
 
   /** It outlasts the reads that were confirmed last, so that they are billed. */
@@ -51,7 +54,7 @@ final class ReadCopies {
       ShardClient shards,
       ReadHost host,
       LongSupplier contentIds,
-      long memoryBytes) {
+      long memoryBytes, QuickQuestions quickQuestions, int hotPerSecond) {
     MeterRegistry metrics = context.metrics();
     this.loop = context.loop();
     this.node =
@@ -61,7 +64,7 @@ final class ReadCopies {
             host,
             contentIds,
             () -> Math.clamp(memoryBytes / Page.BYTES / Math.max(1, copies.size()), 1, 1 << 30),
-            metrics.counter("flotilla.reads.questions"));
+            metrics.counter("flotilla.reads.questions"), quickQuestions, Math.max(2, hotPerSecond / CROWDS_PER_SECOND));
     metrics.gauge("flotilla.reads.copies", copies, Map::size);
     metrics.gauge("flotilla.reads.outposts", this, it -> it.outposts);
     metrics.gauge("flotilla.reads.copies.bytes", this, it -> it.heldBytes);

@@ -1,6 +1,7 @@
 package dev.flotilla.host.read;
 
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.flotilla.protocol.QueryCall;
@@ -13,14 +14,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One hot database on a host that does not lead it. It trusts nothing that it holds: reads wait for
- * the answer to a question that left after they came. One question is under way at a time, and the
- * next serves all the reads that have come meanwhile. It belongs to the loop.
+ * the answer to any question that left after they came. One plain question is under way at a time.
+ * A crowd of reads does not wait for that, and gets one of the {@link QuickQuestions}. It belongs
+ * to the loop.
  *
- * <p>While it is new, and after any failure, it turns reads away at once and asks on its own.
+ * <p>While it is new, and after a plain question fails, it turns reads away and asks on its own.
  */
 final class ReadCopy extends Copy {
   /** Reads are better off looking for a new leader by themselves. */
@@ -28,11 +29,27 @@ final class ReadCopy extends Copy {
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** They wait for the next question. */
-  private List<Consumer<ReadSource>> waiting = new ArrayList<>();
+  
 
-  /** They wait for the one that is under way. Null if none is. */
-  private @Nullable List<Consumer<ReadSource>> asked;
+  /** Each answer repeats the commits of those that were under way when it was asked for. */
+  private static final int MAX_QUICK = 2;
+
+  /** Questions are numbered, and this waits for one from {@code firstQuestion} on. */
+  private record Waiter(long firstQuestion, Consumer<ReadSource> next) {}
+
+  private final Deque<Waiter> waiting = new ArrayDeque<>();
+  private long lastAsked;
+  private long lastAnswered;
+  private int readsSinceQuestion;
+  
+  /** Some reads may have no question under way. */
+  private boolean needsQuestion;
+
+  private boolean isAskingPlainly;
+  private int quickUnderWay;
+
+  /** A quick question has failed, so plain ones have to do until then. */
+  private long noQuickUntilNanos;
 
   private int era;
   private long askedNanos;
@@ -45,6 +62,7 @@ final class ReadCopy extends Copy {
   ReadCopy(Node node, Route route) {
     super(node, route, /* eagerPages= */ 1);
     this.askedNanos = loop.nanoTime();
+    this.noQuickUntilNanos = askedNanos;
   }
 
   @Override
@@ -55,64 +73,119 @@ final class ReadCopy extends Copy {
       next.accept(NONE);
     } else {
       count(reads);
-      waiting.add(next);
+      readsSinceQuestion += reads.size();
+needsQuestion = true;
+      waiting.add(new Waiter(lastAsked + 1, next));
     }
     askWhenDue();
   }
 
   private void askWhenDue() {
-    if (asked != null || isPausing) {
+    boolean isQuick =
+        readsSinceQuestion >= node.crowd()
+            && quickUnderWay < MAX_QUICK
+            && loop.nanoTime() - noQuickUntilNanos >= 0;
+    if (isPausing || (isAskingPlainly && !isQuick)) {
       return;
     }
     long leftNanos = askedNanos + pauseNanos - loop.nanoTime();
-    if (leftNanos <= 0) {
-      ask();
-    } else {
+    if (leftNanos > 0) {
       isPausing = true;
-      loop.schedule(Duration.ofNanos(leftNanos), this::ask);
+      loop.schedule(Duration.ofNanos(leftNanos), this::endPause);
+    } else {
+      ask(isQuick);
     }
   }
 
-  private void ask() {
+  private void endPause() {
     isPausing = false;
+    if (latest() == null) {
+      askWhenDue();
+    } else {
+      askIfNeeded();
+    }
+  }
+
+  private void askIfNeeded() {
+    if (!waiting.isEmpty() && needsQuestion) {
+      askWhenDue();
+    }
+  }
+
+  
+
+  private void ask(boolean isQuick) {
+    long number = ++lastAsked;
+needsQuestion = false;
     askedNanos = loop.nanoTime();
-    asked = waiting;
-    waiting = new ArrayList<>();
+    readsSinceQuestion = 0;
     int shard = route.getShard();
-    Question question =
+    String leader = node.shards().lastLeader(shard);
+    Question.Builder question =
         Question.newBuilder()
             .setRoute(route)
             .setEra(era)
-            .setTestimony(node.host().testify(shard, node.shards().lastLeader(shard)))
             .setLineage(news().getLineage())
-            .setVersion(news().getVersion())
-            .build();
+            .setVersion(news().getVersion());
     node.questions().increment();
+    if (isQuick) {
+      askQuickly(number, leader, question.build());
+    } else {
+      askPlainly(number, question.setTestimony(node.host().testify(shard, leader)).build());
+    }
+  }
+
+  private void askPlainly(long number, Question question) {
+    isAskingPlainly = true;
     Futures.on(
         loop,
-        node.shards().call(shard, ReadCalls.ASK, question, TIMEOUT),
-        this::onNews,
+        node.shards().call(route.getShard(), ReadCalls.ASK, question, TIMEOUT),
+        news -> {
+          isAskingPlainly = false;
+          onNews(number, news);
+        },
         _ -> onFailure());
   }
 
-  private void onNews(News news) {
-    update(news, HiddenPages.NONE);
-    List<Consumer<ReadSource>> confirmed = requireNonNull(asked);
-    asked = null;
-    pauseNanos = MICROSECONDS.toNanos(news.getPauseMicros());
-    if (!waiting.isEmpty()) {
-      askWhenDue();
+  private void askQuickly(long number, String leader, Question question) {
+    quickUnderWay++;
+    Futures.on(
+        loop,
+        node.quickQuestions().ask(leader, members(), question),
+        news -> {
+          quickUnderWay--;
+          onNews(number, news);
+        },
+        _ -> {
+          quickUnderWay--;
+          noQuickUntilNanos = loop.nanoTime() + RETRY_NANOS;
+needsQuestion = true;
+          askIfNeeded();
+        });
+  }
+
+  private void onNews(long number, News news) {
+    if (number > lastAnswered) {
+      lastAnswered = number;
+      update(news, HiddenPages.NONE);
+      pauseNanos = MICROSECONDS.toNanos(news.getPauseMicros());
     }
-    confirmed.forEach(next -> next.accept(this));
+    List<Waiter> confirmed = new ArrayList<>();
+    while (!waiting.isEmpty() && waiting.getFirst().firstQuestion <= lastAnswered) {
+      confirmed.add(waiting.removeFirst());
+    }
+    askIfNeeded();
+    confirmed.forEach(it -> it.next.accept(this));
   }
 
   private void onFailure() {
-    List<Consumer<ReadSource>> failed = requireNonNull(asked);
-    failed.addAll(waiting);
-    asked = null;
-    waiting = new ArrayList<>();
+    List<Waiter> failed = List.copyOf(waiting);
+    waiting.clear();
+    readsSinceQuestion = 0;
+    lastAnswered = lastAsked;
+    isAskingPlainly = false;
     hide();
     pauseNanos = RETRY_NANOS;
-    failed.forEach(next -> next.accept(NONE));
+    failed.forEach(it -> it.next.accept(NONE));
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.raft.core;
 
+import java.util.Optional;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
@@ -63,9 +64,19 @@ public final class Confirmation {
 
   /** Whether it shows, with no round, that no other member had been elected when it was given. */
   public boolean isConfirmedBy(String node, Testimony testimony) {
-    return counts(node, testimony)
-        && Memberships.isQuorum(
-            raft.log.membership(), voter -> voter.equals(node) || voter.equals(raft.node.name()));
+    return counts(node, testimony) && isQuorumWith(node);
+  }
+
+  /** What somebody else would need to hear from a node, to the same end. See {@link #meets}. */
+  public Optional<Testimony> neededFrom(String node) {
+    return isQuorumWith(node) ? Optional.of(expectedOf(node)) : Optional.empty();
+  }
+
+  /** Neither end may be on a disk that the other knows it to have left behind. */
+  public static boolean meets(Testimony given, Testimony needed) {
+    return given.getTerm() == needed.getTerm()
+        && given.getLife() >= needed.getLife()
+        && given.getLeadersLife() <= needed.getLeadersLife();
   }
 
   /** Whether somebody waits for a round that has not been started, and there is anyone to ask. */
@@ -123,11 +134,21 @@ public final class Confirmation {
     count();
   }
 
-  /** Neither end may be on a disk that the other knows it to have left behind. */
   private boolean counts(String node, Testimony testimony) {
-    return testimony.getTerm() == raft.term()
-        && testimony.getLife() >= raft.hardState.lives.of(node)
-        && testimony.getLeadersLife() <= raft.life();
+    return meets(testimony, expectedOf(node));
+  }
+
+  private Testimony expectedOf(String node) {
+    return Testimony.newBuilder()
+        .setTerm(raft.term())
+        .setLife(raft.hardState.lives.of(node))
+        .setLeadersLife(raft.life())
+        .build();
+  }
+
+  private boolean isQuorumWith(String node) {
+    return Memberships.isQuorum(
+        raft.log.membership(), voter -> voter.equals(node) || voter.equals(raft.node.name()));
   }
 
   private void count() {

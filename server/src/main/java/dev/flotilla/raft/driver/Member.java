@@ -215,6 +215,12 @@ public final class Member implements Replica {
     return leader != null && leader.confirmation.isConfirmedBy(node, testimony);
   }
 
+  @Override
+  public Optional<Testimony> neededFrom(String node) {
+    Leader leader = leader();
+    return leader == null ? Optional.empty() : leader.confirmation.neededFrom(node);
+  }
+
   /** Releases the reads that are confirmed, and has a round sent for the rest. */
   void advanceReads() {
     LeaderWaiters current = currentWaiters();

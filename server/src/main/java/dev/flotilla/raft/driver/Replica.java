@@ -1,5 +1,7 @@
 package dev.flotilla.raft.driver;
 
+import dev.flotilla.raft.core.Confirmation;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
@@ -94,6 +96,18 @@ public interface Replica {
    * later term by then. A read whose client asked before then needs no {@link #confirmLeadership}.
    */
   boolean isConfirmedBy(String node, Testimony testimony);
+
+  /**
+   * The same for a third node, which asks {@code node} itself and checks that the answer {@link
+   * #meets} this. It is empty unless this member leads, and the two are a quorum.
+   */
+  default Optional<Testimony> neededFrom(String node) {
+    return Optional.empty();
+  }
+
+  static boolean meets(Testimony given, Testimony needed) {
+    return Confirmation.meets(given, needed);
+  }
 
   /**
    * Whether this member leads as the only voter, so that reads that have run need not wait for

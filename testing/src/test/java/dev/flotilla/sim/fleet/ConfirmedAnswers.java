@@ -15,6 +15,7 @@ import dev.flotilla.wire.raft.TestimonyRequest;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.Summons;
 import dev.flotilla.wire.shard.Query;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,7 +37,8 @@ final class ConfirmedAnswers {
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Member, Long> lastVotes = new HashMap<>();
   private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
-  private final Map<Integer, Long> lastWordNanos = new HashMap<>();
+  private final SetMultimap<String, Summons> summonsesByCopy = HashMultimap.create();
+private final Map<Integer, Long> lastWordNanos = new HashMap<>();
 
   private final SetMultimap<String, Integer> shardsByInquirer = HashMultimap.create();
   private final Map<Member, Long> lastHeardNanos = new HashMap<>();
@@ -77,7 +79,7 @@ final class ConfirmedAnswers {
       case Testimonies answer -> {
         // An answer does not name its shards, so it counts for each that it could be about.
         for (int shard : shardsByAsker.get(message.to())) {
-          if (answer.getTestimoniesList().stream().anyMatch(it -> isTrue(message, shard, it))) {
+          if (answer.getTestimoniesList().stream().anyMatch(it -> isTrue(message.from(), message.to(), shard, it))) {
             onWord(shard);
           }
         }
@@ -85,6 +87,8 @@ final class ConfirmedAnswers {
       case Query query when query.hasTestimony() -> onVouchedQuery(message, query);
       case Question question when question.getTestimony().getTerm() != 0 ->
           onWord(question.getRoute().getShard());
+      case Summons summons -> summonsesByCopy.put(message.from(), summons);
+      case Testimony testimony -> summonsesByCopy.get(message.to()).stream().filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), testimony)).forEach(it -> onWord(it.getShard()));
       case Inquiry inquiry -> shardsByInquirer.put(message.from(), inquiry.getRoute().getShard());
       case Heard _ ->
           shardsByInquirer
@@ -114,7 +118,7 @@ final class ConfirmedAnswers {
   private void onVouchedQuery(Message message, Query query) {
     int shard = query.getRoute().getShard();
     ANSWERS_ARE_CONFIRMED.require(
-        isTrue(message, shard, query.getTestimony()),
+        isTrue(message.from(), message.to(), shard, query.getTestimony()),
         "%s testifies falsely for %s in shard %s",
         message.from(),
         message.to(),
@@ -122,10 +126,10 @@ final class ConfirmedAnswers {
     onWord(shard);
   }
 
-  /** Whether its receiver has led that term, and its sender has voted in no later one. */
-  private boolean isTrue(Message message, int shard, Testimony testimony) {
-    return message.to().equals(leaders.get(new Term(shard, testimony.getTerm())))
-        && testimony.getTerm() >= lastVotes.getOrDefault(new Member(message.from(), shard), 0L);
+  /** Whether the leader has led that term, and the witness has voted in no later one. */
+  private boolean isTrue(String witness, String leader, int shard, Testimony testimony) {
+    return leader.equals(leaders.get(new Term(shard, testimony.getTerm())))
+        && testimony.getTerm() >= lastVotes.getOrDefault(new Member(witness, shard), 0L);
   }
 
   private void onWord(int shard) {

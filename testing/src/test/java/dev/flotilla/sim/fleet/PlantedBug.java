@@ -62,8 +62,8 @@ enum PlantedBug {
       "raft/core/Confirmation",
       "&& follower.follows(leader)",
       "",
-      "testimony.getTerm() == raft.term()",
-      "testimony.getTerm() != 0"),
+      "given.getTerm() == needed.getTerm()",
+      "given.getTerm() != 0"),
   ANY_VOTERS_EDGE_CONFIRMS("raft/core/Confirmation", "return counts(node, testimony) &&", "return"),
   EDGE_REUSES_A_TESTIMONY(
       "shard/QueryPort",
@@ -75,7 +75,7 @@ enum PlantedBug {
           + " java.util.HashMap<>();"),
 
   READ_JOINS_A_QUESTION_ALREADY_SENT(
-      "host/read/ReadCopy", "waiting.add(next);", "(asked == null ? waiting : asked).add(next);"),
+      "host/read/ReadCopy", "new Waiter(lastAsked + 1,", "new Waiter(lastAnswered + 1,"),
   COPY_KEEPS_AN_OLD_PAGE(
       "host/read/CopyPages",
       "before != null || (patch.isWhole() && !isFull())",
@@ -85,10 +85,11 @@ enum PlantedBug {
       "host/read/ReadCopy",
       "_ -> onFailure());",
       "failure -> { if (latest() != null && failure.code().httpStatus() == 404) {"
-          + " onNews(news().toBuilder().clearCommits().clearStartsOver().build());"
+          + " isAskingPlainly = false; onNews(number, news().toBuilder().clearCommits().clearStartsOver().build());"
           + " } else { onFailure(); } });"),
   COPY_IGNORES_A_ROTATION(
       "host/read/ReadEngine", "!node.host.admits(call.grant, view.record())", "false"),
+  QUICK_QUESTION_IGNORES_ITS_WITNESS("host/read/QuickQuestions", "summon(witness, summons), QuickQuestions::check", "completedFuture(summons), (answer, _) -> answer.getNews()"),
   QUESTION_IS_NOT_CONFIRMED(
       "host/read/HotDatabases", "leader.isConfirmedBy(copy, question.getTestimony())", "true"),
   OUTPOST_SHOWS_A_HIDDEN_PAGE("host/read/CopyView", "content.hidden.hides(number)", "false"),

@@ -96,14 +96,18 @@ abstract class ReadRig {
     Set<Long> answers = new HashSet<>();
     for (int tries = 0; tries < 50; tries++) {
       Queries.Result result = ask(host, sql).value();
-      var batch = Typed.answer(result.answer()).getResults(0).getOk().getBatch().getResult();
-      answers.add(batch.getStepResultsOrThrow(0).getRows(0).getValues(0).getInteger());
+      answers.add(integerIn(result));
       if (result.servedBy().equals(host.name())) {
         return Iterables.getOnlyElement(answers);
       }
       world.runFor(PAUSE);
     }
     throw new AssertionError("the copy never answered " + sql);
+  }
+
+  static long integerIn(Queries.Result result) {
+    var batch = Typed.answer(result.answer()).getResults(0).getOk().getBatch().getResult();
+    return batch.getStepResultsOrThrow(0).getRows(0).getValues(0).getInteger();
   }
 
   Reply<Queries.Result> ask(Machine edge, String sql) {
