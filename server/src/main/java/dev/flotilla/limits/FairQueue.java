@@ -174,6 +174,13 @@ public final class FairQueue<T> {
     return account.length + (database == null ? 0 : database.aside);
   }
 
+  /** How many of a database's items wait for a place. */
+  public int asideOf(Tenant tenant) {
+    AccountLine account = accounts.get(tenant.account());
+    DatabaseLine database = account == null ? null : account.databases.get(tenant.database());
+    return database == null ? 0 : database.aside;
+  }
+
   /** The greatest {@link #lengthFor} any tenant. */
   public int longest() {
     int longest = 0;

@@ -61,6 +61,8 @@ public final class QueryScheduler {
   /** With fewer waiting, nothing is refused. So a closed loop of fewer clients never is. */
   private static final int CROWD = 512;
 
+private static final int BACKLOG = 64;
+
   /**
    * No query keeps the loop for a millisecond, so fewer than this a second are no overload. If they
    * pile up, the node is new or is catching up, and will soon work them off.
@@ -86,6 +88,7 @@ public final class QueryScheduler {
   private final WarmUp warmUp;
   private int longest;
   private boolean inTurn;
+private boolean isServingBacklog;
   private long turnStartNanos;
   private long yieldedNanos;
   private long crowdedNanos;
@@ -115,6 +118,11 @@ public final class QueryScheduler {
    */
   public boolean admitsForwarded(Entry entry) {
     return waiting.size() < 2 * CROWD || admits(entry.tenant());
+  }
+
+  /** Whether many more of its database's queries wait behind the one that is being started. */
+  public boolean isServingBacklog() {
+    return isServingBacklog;
   }
 
   /** Throws {@code OVERLOADED} if new databases must give way. See {@link WarmUp}. */
@@ -205,7 +213,8 @@ public final class QueryScheduler {
     if (isStale && !next.entry.continuesStream()) {
       next.entry.refuse(OVERLOADED);
     } else {
-      next.entry.run();
-    }
-  }
+      isServingBacklog = waiting.size() >= BACKLOG && waiting.asideOf(next.entry.tenant()) >= BACKLOG;
+next.entry.run();
+isServingBacklog = false;
+}}
 }

@@ -63,6 +63,9 @@ public abstract class QueryCall {
   public boolean endsWithEdge;
   public Testimony testimony = Testimony.getDefaultInstance();
 
+  /** Whether many of its database's queries were still waiting when its turn came. */
+  public boolean isBacklogged;
+
   /** Set if a job on this host has sent it. */
   public @Nullable JobVisit job;
 

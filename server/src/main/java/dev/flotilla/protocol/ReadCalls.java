@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.order.Moment;
 import dev.flotilla.wire.read.Fetch;
@@ -50,6 +51,10 @@ public final class ReadCalls {
   /** To a leader, which bills it. It must not be repeated. */
   public static final Method<ReadReport, Excess> REPORT =
       new Method<>(373, "read.report", Lane.REQUEST, ReadReport.parser(), Excess.parser());
+
+  /** One-way, from a leader to a host that it has chosen for a copy. */
+  public static final Method<HeadStart, Empty> HEAD_START =
+      new Method<>(388, "read.head.start", Lane.REQUEST, HeadStart.parser(), Empty.parser());
 
   /** One-way, from a leader to an edge. */
   public static final Method<ReadPlan, Empty> PLAN =

@@ -1,5 +1,6 @@
 package dev.flotilla.host.read;
 
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,6 +11,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.News;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
@@ -106,6 +108,10 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
 
   
   final void update(News news, HiddenPages hidden) {
+update(news, hidden, List.of());
+}
+
+private void update(News news, HiddenPages hidden, List<ByteString> firstPages) {
     News last = pages.news();
     boolean isSameLineage = news.getLineage() == last.getLineage();
     if (content == null || !isSameLineage || news.getSchema() != last.getSchema()) {
@@ -122,8 +128,14 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
       usage = new CopyUsage(node.shards, news.getDatabase());
     }
     usage.activity.setExcess(news.getExcess());
-    pages.update(news);
-    publish();
+    pages.update(news, firstPages);
+publish();
+  }
+
+  /** Call it before any other news. */
+  final void begin(HeadStart start) {
+    keep();
+    update(start.getNews(), HiddenPages.NONE, start.getPagesList());
   }
 
   final void fetchMissedPages() {

@@ -95,7 +95,7 @@ final class CopyPages {
   }
 
   /** The news may repeat commits. If it leaves some out, the pages cannot be brought up to date. */
-  void update(News next) {
+  void update(News next, List<ByteString> firstPages) {
     long missed = next.getVersion() - news.getVersion();
     int count = next.getCommitsCount();
     boolean follows = next.getLineage() == news.getLineage() && missed >= 0 && missed <= count;
@@ -107,10 +107,11 @@ final class CopyPages {
         PagePatch.allIn(new CommitEntry(commit)).forEach(this::apply);
       }
     }
-    fetchIfWanted();
-  }
+for (int i = 0; i < firstPages.size(); i++) { tree = tree.with(i + 1, firstPages.get(i).toByteArray()); }
+fetchIfWanted();
+}
 
-  private boolean isFull() {
+private boolean isFull() {
     return tree.size() >= allowedPages.getAsInt();
   }
 

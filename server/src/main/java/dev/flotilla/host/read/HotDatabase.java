@@ -1,5 +1,6 @@
 package dev.flotilla.host.read;
 
+import java.util.function.Consumer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.object.DatabaseView;
@@ -42,15 +43,15 @@ final class HotDatabase {
 
   private int coolWindows;
 
-  /** {@code onCooled} hears that the notes can go. */
+  /** {@code onChosen} hears of each new host for a copy, and {@code onCooled} that the notes can go. */
   HotDatabase(
-      NodeContext context, ShardLeader leader, String id, double hotPerSecond, Runnable onCooled) {
+      NodeContext context, ShardLeader leader, String id, double hotPerSecond, Consumer<String> onChosen, Runnable onCooled) {
     this.loop = context.loop();
     this.leader = leader;
     this.onCooled = onCooled;
     this.windowStartNanos = loop.nanoTime();
     this.windowEnd = loop.schedule(Heat.WINDOW, this::endWindow);
-    this.planner = new Planner(context, id, heat, hotPerSecond);
+    this.planner = new Planner(context, id, heat, hotPerSecond, onChosen);
   }
 
   void onCommit(CommitEntry commit) {

@@ -1,5 +1,9 @@
 package dev.flotilla.host.read;
 
+import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Failure;
+import java.lang.foreign.MemorySegment;
+import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.wire.raft.Testimony;
 import static com.google.common.base.Preconditions.checkArgument;
@@ -21,6 +25,7 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
@@ -50,6 +55,11 @@ public final class HotDatabases {
    */
   public static final int HOT_PER_SECOND = 2_000;
 
+  private static final int HEAD_START_PAGES = 64;
+
+  /** A leader that is behind sees only the reads that it gets to, so each counts as this many. */
+  private static final int READS_PER_BACKLOGGED = 4;
+
   private final NodeContext context;
   private final ShardLeader leader;
   private final Function<Route, DatabaseObject> openObject;
@@ -76,9 +86,9 @@ public final class HotDatabases {
 
   /** Call it with each query that goes to an object. */
   public void onQuery(QueryCall call) {
-    HotDatabase database = find(call.route.getSequence());
+    HotDatabase database = notesOn(call.route, /* mayBeHot= */ call.isBacklogged);
     if (database != null && peek.isLoneRead(call)) {
-      database.onReads(call.edgeNode, 1);
+      database.onReads(call.edgeNode, call.isBacklogged ? READS_PER_BACKLOGGED : 1);
     }
   }
 
@@ -86,9 +96,7 @@ public final class HotDatabases {
   public void onAnswers(Route route, long requests, long rowsRead) {
     boolean mayBeHot = 8 * Activity.weight(requests, rowsRead) >= hotPerSecond;
     HotDatabase database =
-        mayBeHot && context.topology().with(Role.HOST).size() > 1
-            ? watch(route)
-            : find(route.getSequence());
+        notesOn(route, mayBeHot);
     if (database != null) {
       database.heat.onAnswers(requests, rowsRead);
     }
@@ -154,6 +162,28 @@ public final class HotDatabases {
         .setNews(watch(question.getRoute()).newsFor(question, view, lineage()))
         .setNeeded(needed)
         .build();
+  }
+
+  /**
+   * A new copy would otherwise leave its reads to the leader until a question and a fetch had been
+   * answered, and a leader in a surge is slow to answer.
+   */
+  private void sendHeadStart(String host, Route route) {
+    DatabaseView view;
+    try {
+      view = openObject.apply(route).view();
+    } catch (Failure notServing) {
+      return;
+    }
+    HeadStart.Builder start =
+        HeadStart.newBuilder()
+            .setNews(watch(route).newsFor(Question.getDefaultInstance(), view, lineage()));
+    byte[] page = new byte[Page.BYTES];
+    while (start.getPagesCount() < Math.min(view.pageCount(), HEAD_START_PAGES)
+        && view.copyPage(start.getPagesCount() + 1, MemorySegment.ofArray(page), 0)) {
+      start.addPages(ByteString.copyFrom(page));
+    }
+    context.network().send(host, ReadCalls.HEAD_START, start.build());
   }
 
   /** A copy checks no page against a later version, so they must be of its own lineage. */
@@ -238,7 +268,11 @@ public final class HotDatabases {
     return lineage;
   }
 
-  private @Nullable HotDatabase find(long sequence) {
+  private @Nullable HotDatabase notesOn(Route route, boolean mayBeHot) {
+return mayBeHot && context.topology().with(Role.HOST).size() > 1 ? watch(route) : find(route.getSequence());
+}
+
+private @Nullable HotDatabase find(long sequence) {
     return hot.isEmpty() ? null : hot.get(sequence);
   }
 
@@ -247,7 +281,7 @@ public final class HotDatabases {
     if (database == null) {
       database =
           new HotDatabase(
-              context, leader, route.getId(), hotPerSecond, () -> hot.remove(route.getSequence()));
+              context, leader, route.getId(), hotPerSecond, host -> sendHeadStart(host, route), () -> hot.remove(route.getSequence()));
       hot.put(route.getSequence(), database);
     }
     return database;

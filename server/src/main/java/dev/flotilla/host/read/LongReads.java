@@ -1,5 +1,7 @@
 package dev.flotilla.host.read;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -45,7 +47,7 @@ final class LongReads {
   private final FairPool places = new FairPool(MAX_RUNNING, FairShare.HALF);
 
   /** One read loads each, or a new copy would start a session and a worker for all its reads. */
-  private final Set<SchemaMemo> loading = new HashSet<>();
+  private final Map<SchemaMemo, CompletableFuture<Void>> loading = new HashMap<>();
 
   LongReads(
       NodeContext context,
@@ -60,24 +62,24 @@ final class LongReads {
     this.host = host;
   }
 
-  /** Gives the session that has the answer, which the caller must release; or else null. */
+  /** Gives the session that has the answer, which the caller must release; or else null. It is null too once another read has tried to load the schema that this one needs. */
   CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
     SchemaMemo schema = view.schema();
     boolean loads = !schema.isKnown();
-    if ((loads && loading.contains(schema)) || !places.draw(call.tenant(), 1)) {
+    CompletableFuture<Void> load = loading.get(schema);
+if (loads && load != null) { return load.thenApply(_ -> null); }
+if (!places.draw(call.tenant(), 1)) {
       return completedFuture(null);
     }
-    CompletableFuture<@Nullable ViewSession> result = new Read(call, view).start();
-    if (loads) {
-      loading.add(schema);
-      result.thenRun(() -> loading.remove(schema));
-    }
-    return result;
+    Read read = new Read(call, view);
+if (loads) { loading.put(schema, read.worked); read.worked.thenRun(() -> loading.remove(schema)); }
+return read.start();
   }
 
   private final class Read {
     private final CompletableFuture<@Nullable ViewSession> result = new CompletableFuture<>();
-    private final ViewSession session = new ViewSession(context, sessions);
+    private final CompletableFuture<Void> worked = new CompletableFuture<>();
+private final ViewSession session = new ViewSession(context, sessions);
     private final DatabaseView view;
 
     // The call is used again once it has been given up, perhaps while its worker still runs.
@@ -122,11 +124,13 @@ final class LongReads {
 
     private void abandon() {
       session.abandon();
+worked.complete(null);
       result.complete(null);
     }
 
     private void onWorkerDone(boolean answers) {
       places.giveBack(tenant, 1);
+worked.complete(null);
       if (answers && !result.isDone()) {
         sources.confirm(route, List.of(), this::end);
       } else {

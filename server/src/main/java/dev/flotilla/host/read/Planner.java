@@ -1,5 +1,6 @@
 package dev.flotilla.host.read;
 
+import java.util.function.Consumer;
 import static java.util.Comparator.comparing;
 
 import com.google.common.collect.Iterables;
@@ -49,6 +50,7 @@ final class Planner {
   private final String databaseId;
   private final Heat heat;
   private final double hotPerSecond;
+private final Consumer<String> onChosen;
 
   /** The hosts besides the leader, each with its silent windows. */
   private final Map<String, Integer> chosen = new TreeMap<>();
@@ -63,7 +65,9 @@ final class Planner {
 
   private boolean isHot;
 
-  Planner(NodeContext context, String databaseId, Heat heat, double hotPerSecond) {
+  /** {@code onChosen} hears of a new host before any edge does. */
+Planner(NodeContext context, String databaseId, Heat heat, double hotPerSecond, Consumer<String> onChosen) {
+this.onChosen = onChosen;
     this.context = context;
     this.databaseId = databaseId;
     this.heat = heat;
@@ -139,7 +143,9 @@ final class Planner {
             .limit(Math.clamp(Math.round(rest), 0, MAX_HOSTS - 1 - busy.size()))
             .toList();
     chosen.keySet().removeIf(host -> !busy.contains(host) && !spare.contains(host));
-    Iterables.concat(busy, spare).forEach(host -> chosen.putIfAbsent(host, 0));
+    for (String host : Iterables.concat(busy, spare)) {
+if (chosen.putIfAbsent(host, 0) == null) { onChosen.accept(host); }
+}
     dealt = spare;
     if (spare.size() < Math.round(rest)) {
       dealt = new ArrayList<>(chosen.keySet());

@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.order.Moment;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
@@ -23,7 +24,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A host's copies. One is made by its first read or notice, and dropped when idle. It belongs to
+ * A host's copies. One is made by its first read, head start or notice, and dropped when idle. It belongs to
  * the loop.
  */
 final class ReadCopies {
@@ -81,6 +82,14 @@ final class ReadCopies {
       copy = add(new ReadCopy(node, route));
     }
     copy.confirm(reads, era, next);
+  }
+
+  /** A copy that exists ignores it, since its confirmed reads must not meet an older version. */
+  void begin(HeadStart start) {
+    Route route = start.getNews().getDatabase().getRoute();
+    if (!copies.containsKey(route) && copies.size() < MAX_COPIES) {
+      add(new ReadCopy(node, route)).begin(start);
+    }
   }
 
   /** See {@link ReadCalls#NOTIFY}. */

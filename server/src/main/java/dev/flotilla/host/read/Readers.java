@@ -44,7 +44,8 @@ this.quickQuestions = new QuickQuestions(context, host);
   public void serve(Network network) {
 quickQuestions.serve();
     ReadCopies copies = node.sources().copies;
-    network.serve(ReadCalls.NOTIFY, (_, notice) -> completedFuture(copies.take(notice)));
+    network.listen(ReadCalls.HEAD_START, (_, start) -> copies.begin(start));
+network.serve(ReadCalls.NOTIFY, (_, notice) -> completedFuture(copies.take(notice)));
     network.serve(ReadCalls.INQUIRE, (_, inquiry) -> completedFuture(copies.answer(inquiry)));
     network.serve(
         ReadCalls.WITHDRAW,

@@ -61,15 +61,20 @@ class HotReadsTest extends ReadRig {
 
   @Test
   void aSurgeIsSpreadWithinATenthOfASecondAndOnlyWhereItComesFrom() {
-    for (int millis = 0; millis < 100; millis++) {
-      for (int i = 0; i < 10; i++) {
-        send(near, COUNT);
-      }
-      world.runFor(ofMillis(1));
-    }
+    surge();
 
     assertThat(ask(near, COUNT).value().servedBy()).isEqualTo(near.name());
     assertThat(copies()).containsExactly(near.name());
+  }
+
+  @Test
+  void aNewCopyOfASmallDatabaseLeavesNoReadToItsLeader() {
+    near.setBackgroundTime(ofMillis(20));
+    surge();
+
+    var metrics = near.context().metrics();
+    assertThat(metrics.counter("flotilla.reads.served", "by", "copy").count()).isGreaterThan(300);
+    assertThat(metrics.counter("flotilla.reads.passed.on").count()).isZero();
   }
 
   @Test
@@ -248,7 +253,11 @@ class HotReadsTest extends ReadRig {
         .hasSize(2);
   }
 
-  private long fromCopy(String sql) {
+  private void surge() {
+for (int millis = 0; millis < 100; millis++) { for (int i = 0; i < 10; i++) { send(near, COUNT); } world.runFor(ofMillis(1)); }
+}
+
+private long fromCopy(String sql) {
     return fromCopy(near, sql);
   }
 
