@@ -85,6 +85,9 @@ final class Compare implements Callable<Integer> {
       description = "Flotilla has a site on each of the cores but the last, which is the centre's.")
   boolean smallHosts;
 
+@Option(names = "--one-region", description = "Flotilla's sites are in one region, so that each can have a hot database's copy.")
+boolean inOneRegion;
+
   @Option(names = "--first-core", defaultValue = "0")
   int firstCore;
 
@@ -158,7 +161,7 @@ final class Compare implements Callable<Integer> {
               servers,
               clients,
               new EdgeChoice(homeEdges, remoteShare, balanced),
-              smallHosts ? cores - 1 : 0);
+              smallHosts ? cores - 1 : 0, inOneRegion ? List.of("--regions=1") : List.of());
         });
   }
 

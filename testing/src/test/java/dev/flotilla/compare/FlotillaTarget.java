@@ -1,6 +1,7 @@
 package dev.flotilla.compare;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Http;
@@ -31,11 +32,11 @@ final class FlotillaTarget implements Target {
 
   /**
    * @param checkout the folder of the build to run
-   * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core. They
-   *     are in one region, since copies stay in their leader's.
+   * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core
+   * @param upOptions more options for {@code flotilla up}
    */
   FlotillaTarget(
-      Path checkout, Servers servers, Clients clients, EdgeChoice choice, int pinnedHosts)
+      Path checkout, Servers servers, Clients clients, EdgeChoice choice, int pinnedHosts, List<String> upOptions)
       throws IOException {
     this.servers = servers;
     this.program = checkout.resolve("bin/flotilla").toString();
@@ -45,18 +46,19 @@ final class FlotillaTarget implements Target {
     String options =
         System.getenv().getOrDefault(JAVA_OPTIONS, "")
             + (pinnedHosts == 0 ? "" : " -XX:ActiveProcessorCount=1");
-    servers.run(
-        "env",
+    List<String> up = Lists.newArrayList("env",
         JAVA_OPTIONS + "=" + options,
         program,
         "up",
         "--detach",
         sites,
-        "--regions=1",
+        
         "--dir",
         dir,
         "--port",
         "" + servers.firstPort());
+up.addAll(upOptions);
+servers.run(up.toArray(String[]::new));
     this.cluster = ClusterFile.read(Path.of(dir));
     if (pinnedHosts > 0) {
       pinNodes(pinnedHosts);
