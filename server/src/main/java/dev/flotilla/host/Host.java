@@ -133,7 +133,14 @@ public final class Host {
     this.gates = new QueryGates(services, call -> leader(call.route.getShard(), call.era));
     this.readers =
         new Readers(
-            context, sessions, sqlWorkers, awake, shardClient, new ForReads(), objectMemoryBytes, hotReadsPerSecond);
+            context,
+            sessions,
+            sqlWorkers,
+            awake,
+            shardClient,
+            new ForReads(),
+            objectMemoryBytes,
+            hotReadsPerSecond);
     this.jobs =
         new JobDesk(
             services,

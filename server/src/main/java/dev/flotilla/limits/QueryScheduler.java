@@ -61,7 +61,7 @@ public final class QueryScheduler {
   /** With fewer waiting, nothing is refused. So a closed loop of fewer clients never is. */
   private static final int CROWD = 512;
 
-private static final int BACKLOG = 64;
+  private static final int BACKLOG = 64;
 
   /**
    * No query keeps the loop for a millisecond, so fewer than this a second are no overload. If they
@@ -88,7 +88,7 @@ private static final int BACKLOG = 64;
   private final WarmUp warmUp;
   private int longest;
   private boolean inTurn;
-private boolean isServingBacklog;
+  private boolean isServingBacklog;
   private long turnStartNanos;
   private long yieldedNanos;
   private long crowdedNanos;
@@ -213,8 +213,10 @@ private boolean isServingBacklog;
     if (isStale && !next.entry.continuesStream()) {
       next.entry.refuse(OVERLOADED);
     } else {
-      isServingBacklog = waiting.size() >= BACKLOG && waiting.asideOf(next.entry.tenant()) >= BACKLOG;
-next.entry.run();
-isServingBacklog = false;
-}}
+      isServingBacklog =
+          waiting.size() >= BACKLOG && waiting.asideOf(next.entry.tenant()) >= BACKLOG;
+      next.entry.run();
+      isServingBacklog = false;
+    }
+  }
 }

@@ -1,24 +1,24 @@
 package dev.flotilla.protocol;
 
-import dev.flotilla.wire.raft.Testimony;
 import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.order.Moment;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.read.Fetch;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Notice;
 import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.read.QuickQuestion;
 import dev.flotilla.wire.read.QuickNews;
-import dev.flotilla.wire.read.Summons;
+import dev.flotilla.wire.read.QuickQuestion;
 import dev.flotilla.wire.read.ReadPlan;
 import dev.flotilla.wire.read.ReadReport;
+import dev.flotilla.wire.read.Summons;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.usage.Excess;
@@ -38,7 +38,8 @@ public final class ReadCalls {
 
   /** To a leader, which answers at once. */
   public static final Method<QuickQuestion, QuickNews> ASK_QUICKLY =
-      new Method<>(379, "read.ask.quickly", Lane.REQUEST, QuickQuestion.parser(), QuickNews.parser());
+      new Method<>(
+          379, "read.ask.quickly", Lane.REQUEST, QuickQuestion.parser(), QuickNews.parser());
 
   /** To the witness of a quick question. */
   public static final Method<Summons, Testimony> SUMMON =

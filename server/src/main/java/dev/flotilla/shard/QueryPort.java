@@ -50,11 +50,12 @@ public final class QueryPort {
   }
 
   public void serve(QueryCall.Handler handler) {
-    host = call -> {
-call.isBacklogged = scheduler.isServingBacklog();
-handler.handle(call);
-};
-context.network().serveFlat(ShardCalls.QUERY, remote(host));
+    host =
+        call -> {
+          call.isBacklogged = scheduler.isServingBacklog();
+          handler.handle(call);
+        };
+    context.network().serveFlat(ShardCalls.QUERY, remote(host));
     context.network().serveFlat(ShardCalls.DETOUR, this::onDetour);
   }
 

@@ -36,6 +36,7 @@ class QuerySchedulerTest implements Loop {
     int open;
     int answered;
     int refused;
+    int startedWithBacklog;
     long longestWait;
 
     Account(long id) {
@@ -82,6 +83,7 @@ class QuerySchedulerTest implements Loop {
 
     @Override
     public void run() {
+      account.startedWithBacklog += scheduler.isServingBacklog() ? 1 : 0;
       now += account.serveNanos;
       account.answered++;
       account.open--;
@@ -278,6 +280,18 @@ class QuerySchedulerTest implements Loop {
     now += Duration.ofMinutes(1).toNanos();
     crowd(100);
     assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+  }
+
+  @Test
+  void onlyADatabaseWithALongLineOfItsOwnHasABacklog() {
+    Account wide = new Account(99);
+    wide.databases = 100;
+    wide.unsent = 400;
+    wide.send();
+    offer(20, Duration.ofMillis(200));
+
+    assertThat(greedy.startedWithBacklog).isGreaterThan(greedy.answered / 2);
+    assertThat(wide.startedWithBacklog + modest.startedWithBacklog).isZero();
   }
 
   private void crowd(int accounts) {

@@ -85,8 +85,11 @@ final class Compare implements Callable<Integer> {
       description = "Flotilla has a site on each of the cores but the last, which is the centre's.")
   boolean smallHosts;
 
-@Option(names = "--one-region", description = "Flotilla's sites are in one region, so that each can have a hot database's copy.")
-boolean inOneRegion;
+  @Option(
+      names = "--one-region",
+      description =
+          "Flotilla's sites are in one region, so that each can have a hot database's copy.")
+  boolean inOneRegion;
 
   @Option(names = "--first-core", defaultValue = "0")
   int firstCore;
@@ -161,7 +164,8 @@ boolean inOneRegion;
               servers,
               clients,
               new EdgeChoice(homeEdges, remoteShare, balanced),
-              smallHosts ? cores - 1 : 0, inOneRegion ? List.of("--regions=1") : List.of());
+              smallHosts ? cores - 1 : 0,
+              inOneRegion ? List.of("--regions=1") : List.of());
         });
   }
 

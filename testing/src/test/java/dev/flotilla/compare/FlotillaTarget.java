@@ -36,7 +36,12 @@ final class FlotillaTarget implements Target {
    * @param upOptions more options for {@code flotilla up}
    */
   FlotillaTarget(
-      Path checkout, Servers servers, Clients clients, EdgeChoice choice, int pinnedHosts, List<String> upOptions)
+      Path checkout,
+      Servers servers,
+      Clients clients,
+      EdgeChoice choice,
+      int pinnedHosts,
+      List<String> upOptions)
       throws IOException {
     this.servers = servers;
     this.program = checkout.resolve("bin/flotilla").toString();
@@ -46,19 +51,20 @@ final class FlotillaTarget implements Target {
     String options =
         System.getenv().getOrDefault(JAVA_OPTIONS, "")
             + (pinnedHosts == 0 ? "" : " -XX:ActiveProcessorCount=1");
-    List<String> up = Lists.newArrayList("env",
-        JAVA_OPTIONS + "=" + options,
-        program,
-        "up",
-        "--detach",
-        sites,
-        
-        "--dir",
-        dir,
-        "--port",
-        "" + servers.firstPort());
-up.addAll(upOptions);
-servers.run(up.toArray(String[]::new));
+    List<String> up =
+        Lists.newArrayList(
+            "env",
+            JAVA_OPTIONS + "=" + options,
+            program,
+            "up",
+            "--detach",
+            sites,
+            "--dir",
+            dir,
+            "--port",
+            "" + servers.firstPort());
+    up.addAll(upOptions);
+    servers.run(up.toArray(String[]::new));
     this.cluster = ClusterFile.read(Path.of(dir));
     if (pinnedHosts > 0) {
       pinNodes(pinnedHosts);

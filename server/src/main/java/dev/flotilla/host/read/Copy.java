@@ -1,9 +1,9 @@
 package dev.flotilla.host.read;
 
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.protocol.QueryCall;
@@ -36,7 +36,9 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
       ReadHost host,
       LongSupplier contentIds,
       IntSupplier allowedPages,
-      Counter questions, QuickQuestions quickQuestions, int crowd) {}
+      Counter questions,
+      QuickQuestions quickQuestions,
+      int crowd) {}
 
   final Node node;
   final Loop loop;
@@ -106,12 +108,11 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
     }
   }
 
-  
   final void update(News news, HiddenPages hidden) {
-update(news, hidden, List.of());
-}
+    update(news, hidden, List.of());
+  }
 
-private void update(News news, HiddenPages hidden, List<ByteString> firstPages) {
+  private void update(News news, HiddenPages hidden, List<ByteString> firstPages) {
     News last = pages.news();
     boolean isSameLineage = news.getLineage() == last.getLineage();
     if (content == null || !isSameLineage || news.getSchema() != last.getSchema()) {
@@ -129,7 +130,7 @@ private void update(News news, HiddenPages hidden, List<ByteString> firstPages) 
     }
     usage.activity.setExcess(news.getExcess());
     pages.update(news, firstPages);
-publish();
+    publish();
   }
 
   /** Call it before any other news. */

@@ -107,11 +107,13 @@ final class CopyPages {
         PagePatch.allIn(new CommitEntry(commit)).forEach(this::apply);
       }
     }
-for (int i = 0; i < firstPages.size(); i++) { tree = tree.with(i + 1, firstPages.get(i).toByteArray()); }
-fetchIfWanted();
-}
+    for (int i = 0; i < firstPages.size(); i++) {
+      tree = tree.with(i + 1, firstPages.get(i).toByteArray());
+    }
+    fetchIfWanted();
+  }
 
-private boolean isFull() {
+  private boolean isFull() {
     return tree.size() >= allowedPages.getAsInt();
   }
 

@@ -1,6 +1,5 @@
 package dev.flotilla.host.read;
 
-import java.util.function.Consumer;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.object.DatabaseView;
@@ -10,6 +9,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's notes on one database that is hot, or may be. */
@@ -43,9 +43,16 @@ final class HotDatabase {
 
   private int coolWindows;
 
-  /** {@code onChosen} hears of each new host for a copy, and {@code onCooled} that the notes can go. */
+  /**
+   * {@code onChosen} hears of each new host for a copy, and {@code onCooled} that the notes can go.
+   */
   HotDatabase(
-      NodeContext context, ShardLeader leader, String id, double hotPerSecond, Consumer<String> onChosen, Runnable onCooled) {
+      NodeContext context,
+      ShardLeader leader,
+      String id,
+      double hotPerSecond,
+      Consumer<String> onChosen,
+      Runnable onCooled) {
     this.loop = context.loop();
     this.leader = leader;
     this.onCooled = onCooled;

@@ -1,21 +1,17 @@
 package dev.flotilla.host.read;
 
-import com.google.protobuf.ByteString;
-import dev.flotilla.runtime.Failure;
-import java.lang.foreign.MemorySegment;
-import dev.flotilla.protocol.ReadCalls;
-import dev.flotilla.object.DatabaseView;
-import dev.flotilla.wire.raft.Testimony;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.DatabaseView;
 import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Page;
@@ -23,20 +19,24 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ReadCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.read.Fetch;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.read.QuickQuestion;
 import dev.flotilla.wire.read.QuickNews;
+import dev.flotilla.wire.read.QuickQuestion;
 import dev.flotilla.wire.read.ReadReport;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -95,8 +95,7 @@ public final class HotDatabases {
   /** Call it with what a database has answered, each second, and sooner if that is much. */
   public void onAnswers(Route route, long requests, long rowsRead) {
     boolean mayBeHot = 8 * Activity.weight(requests, rowsRead) >= hotPerSecond;
-    HotDatabase database =
-        notesOn(route, mayBeHot);
+    HotDatabase database = notesOn(route, mayBeHot);
     if (database != null) {
       database.heat.onAnswers(requests, rowsRead);
     }
@@ -269,10 +268,12 @@ public final class HotDatabases {
   }
 
   private @Nullable HotDatabase notesOn(Route route, boolean mayBeHot) {
-return mayBeHot && context.topology().with(Role.HOST).size() > 1 ? watch(route) : find(route.getSequence());
-}
+    return mayBeHot && context.topology().with(Role.HOST).size() > 1
+        ? watch(route)
+        : find(route.getSequence());
+  }
 
-private @Nullable HotDatabase find(long sequence) {
+  private @Nullable HotDatabase find(long sequence) {
     return hot.isEmpty() ? null : hot.get(sequence);
   }
 
@@ -281,7 +282,12 @@ private @Nullable HotDatabase find(long sequence) {
     if (database == null) {
       database =
           new HotDatabase(
-              context, leader, route.getId(), hotPerSecond, host -> sendHeadStart(host, route), () -> hot.remove(route.getSequence()));
+              context,
+              leader,
+              route.getId(),
+              hotPerSecond,
+              host -> sendHeadStart(host, route),
+              () -> hot.remove(route.getSequence()));
       hot.put(route.getSequence(), database);
     }
     return database;

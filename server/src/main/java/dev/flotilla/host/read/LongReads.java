@@ -1,7 +1,5 @@
 package dev.flotilla.host.read;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -19,9 +17,9 @@ import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -62,24 +60,32 @@ final class LongReads {
     this.host = host;
   }
 
-  /** Gives the session that has the answer, which the caller must release; or else null. It is null too once another read has tried to load the schema that this one needs. */
+  /**
+   * Gives the session that has the answer, which the caller must release; or else null. It is null
+   * too once another read has tried to load the schema that this one needs.
+   */
   CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
     SchemaMemo schema = view.schema();
     boolean loads = !schema.isKnown();
     CompletableFuture<Void> load = loading.get(schema);
-if (loads && load != null) { return load.thenApply(_ -> null); }
-if (!places.draw(call.tenant(), 1)) {
+    if (loads && load != null) {
+      return load.thenApply(_ -> null);
+    }
+    if (!places.draw(call.tenant(), 1)) {
       return completedFuture(null);
     }
     Read read = new Read(call, view);
-if (loads) { loading.put(schema, read.worked); read.worked.thenRun(() -> loading.remove(schema)); }
-return read.start();
+    if (loads) {
+      loading.put(schema, read.worked);
+      read.worked.thenRun(() -> loading.remove(schema));
+    }
+    return read.start();
   }
 
   private final class Read {
     private final CompletableFuture<@Nullable ViewSession> result = new CompletableFuture<>();
     private final CompletableFuture<Void> worked = new CompletableFuture<>();
-private final ViewSession session = new ViewSession(context, sessions);
+    private final ViewSession session = new ViewSession(context, sessions);
     private final DatabaseView view;
 
     // The call is used again once it has been given up, perhaps while its worker still runs.
@@ -124,13 +130,13 @@ private final ViewSession session = new ViewSession(context, sessions);
 
     private void abandon() {
       session.abandon();
-worked.complete(null);
+      worked.complete(null);
       result.complete(null);
     }
 
     private void onWorkerDone(boolean answers) {
       places.giveBack(tenant, 1);
-worked.complete(null);
+      worked.complete(null);
       if (answers && !result.isDone()) {
         sources.confirm(route, List.of(), this::end);
       } else {

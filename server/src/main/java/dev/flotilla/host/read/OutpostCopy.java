@@ -10,7 +10,6 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.order.Moment;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
-import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Notice;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.flotilla.host.read;
 
-import java.util.function.Consumer;
 import static java.util.Comparator.comparing;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -50,7 +50,7 @@ final class Planner {
   private final String databaseId;
   private final Heat heat;
   private final double hotPerSecond;
-private final Consumer<String> onChosen;
+  private final Consumer<String> onChosen;
 
   /** The hosts besides the leader, each with its silent windows. */
   private final Map<String, Integer> chosen = new TreeMap<>();
@@ -66,8 +66,13 @@ private final Consumer<String> onChosen;
   private boolean isHot;
 
   /** {@code onChosen} hears of a new host before any edge does. */
-Planner(NodeContext context, String databaseId, Heat heat, double hotPerSecond, Consumer<String> onChosen) {
-this.onChosen = onChosen;
+  Planner(
+      NodeContext context,
+      String databaseId,
+      Heat heat,
+      double hotPerSecond,
+      Consumer<String> onChosen) {
+    this.onChosen = onChosen;
     this.context = context;
     this.databaseId = databaseId;
     this.heat = heat;
@@ -144,8 +149,10 @@ this.onChosen = onChosen;
             .toList();
     chosen.keySet().removeIf(host -> !busy.contains(host) && !spare.contains(host));
     for (String host : Iterables.concat(busy, spare)) {
-if (chosen.putIfAbsent(host, 0) == null) { onChosen.accept(host); }
-}
+      if (chosen.putIfAbsent(host, 0) == null) {
+        onChosen.accept(host);
+      }
+    }
     dealt = spare;
     if (spare.size() < Math.round(rest)) {
       dealt = new ArrayList<>(chosen.keySet());

@@ -1,24 +1,25 @@
 package dev.flotilla.host.read;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.flotilla.runtime.Failure.Code;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import dev.flotilla.transport.Network;
-import dev.flotilla.wire.read.News;
-import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.wire.read.Question;
-import dev.flotilla.protocol.ReadCalls;
-import dev.flotilla.raft.driver.Replica;
-import dev.flotilla.wire.raft.Testimony;
-import dev.flotilla.fleet.Topology;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import dev.flotilla.wire.read.QuickQuestion;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.ReadCalls;
+import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Network;
+import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.read.Question;
 import dev.flotilla.wire.read.QuickNews;
+import dev.flotilla.wire.read.QuickQuestion;
 import dev.flotilla.wire.read.Summons;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks a leader and one of its followers at the same time, and answers such questions. A plain one
@@ -35,7 +36,7 @@ final class QuickQuestions {
   private final NodeContext context;
   private final Network network;
   private final ReadHost host;
-private final Set<String> doubted = new HashSet<>();
+  private final Set<String> doubted = new HashSet<>();
 
   QuickQuestions(NodeContext context, ReadHost host) {
     this.context = context;
@@ -61,8 +62,7 @@ private final Set<String> doubted = new HashSet<>();
     CompletableFuture<News> news =
         network
             .call(leader, ReadCalls.ASK_QUICKLY, asked, TIMEOUT)
-            .thenCombine(
-                summon(witness, summons), QuickQuestions::check);
+            .thenCombine(summon(witness, summons), QuickQuestions::check);
     network.flush(leader);
     network.flush(witness);
     return news;

@@ -8,8 +8,8 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.order.Moment;
+import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.Notice;
@@ -24,8 +24,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A host's copies. One is made by its first read, head start or notice, and dropped when idle. It belongs to
- * the loop.
+ * A host's copies. One is made by its first read, head start or notice, and dropped when idle. It
+ * belongs to the loop.
  */
 final class ReadCopies {
   private static final int MAX_COPIES = 256;
@@ -55,7 +55,9 @@ final class ReadCopies {
       ShardClient shards,
       ReadHost host,
       LongSupplier contentIds,
-      long memoryBytes, QuickQuestions quickQuestions, int hotPerSecond) {
+      long memoryBytes,
+      QuickQuestions quickQuestions,
+      int hotPerSecond) {
     MeterRegistry metrics = context.metrics();
     this.loop = context.loop();
     this.node =
@@ -65,7 +67,9 @@ final class ReadCopies {
             host,
             contentIds,
             () -> Math.clamp(memoryBytes / Page.BYTES / Math.max(1, copies.size()), 1, 1 << 30),
-            metrics.counter("flotilla.reads.questions"), quickQuestions, Math.max(2, hotPerSecond / CROWDS_PER_SECOND));
+            metrics.counter("flotilla.reads.questions"),
+            quickQuestions,
+            Math.max(2, hotPerSecond / CROWDS_PER_SECOND));
     metrics.gauge("flotilla.reads.copies", copies, Map::size);
     metrics.gauge("flotilla.reads.outposts", this, it -> it.outposts);
     metrics.gauge("flotilla.reads.copies.bytes", this, it -> it.heldBytes);

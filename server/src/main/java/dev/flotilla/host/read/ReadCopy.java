@@ -1,7 +1,5 @@
 package dev.flotilla.host.read;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.flotilla.protocol.QueryCall;
@@ -11,7 +9,9 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -29,8 +29,6 @@ final class ReadCopy extends Copy {
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  
-
   /** Each answer repeats the commits of those that were under way when it was asked for. */
   private static final int MAX_QUICK = 2;
 
@@ -41,7 +39,7 @@ final class ReadCopy extends Copy {
   private long lastAsked;
   private long lastAnswered;
   private int readsSinceQuestion;
-  
+
   /** Some reads may have no question under way. */
   private boolean needsQuestion;
 
@@ -74,7 +72,7 @@ final class ReadCopy extends Copy {
     } else {
       count(reads);
       readsSinceQuestion += reads.size();
-needsQuestion = true;
+      needsQuestion = true;
       waiting.add(new Waiter(lastAsked + 1, next));
     }
     askWhenDue();
@@ -112,11 +110,9 @@ needsQuestion = true;
     }
   }
 
-  
-
   private void ask(boolean isQuick) {
     long number = ++lastAsked;
-needsQuestion = false;
+    needsQuestion = false;
     askedNanos = loop.nanoTime();
     readsSinceQuestion = 0;
     int shard = route.getShard();
@@ -159,7 +155,7 @@ needsQuestion = false;
         _ -> {
           quickUnderWay--;
           noQuickUntilNanos = loop.nanoTime() + RETRY_NANOS;
-needsQuestion = true;
+          needsQuestion = true;
           askIfNeeded();
         });
   }

@@ -186,18 +186,26 @@ final class ReadEngine implements QueryCall.Reader {
   }
 
   private void runOnWorker(QueryCall call, DatabaseView view) {
-boolean lackedSchema = !view.schema().isKnown();
+    boolean lackedSchema = !view.schema().isKnown();
     toNodeLoop.execute(() ->
         Futures.on(
             node.context.loop(),
             node.longReads.run(call, view),
-            answered -> fromNodeLoop.execute(() -> onWorkerDone(call, view, lackedSchema, answered))));
+            answered ->
+                fromNodeLoop.execute(() -> onWorkerDone(call, view, lackedSchema, answered))));
   }
 
-  private void onWorkerDone(QueryCall call, DatabaseView view, boolean lackedSchema, @Nullable ViewSession answered) {
-if (answered != null) { answer(call, view, answered); answered.release(); }
-else if (lackedSchema && view.schema().isKnown()) { waiting++; onConfirmed(List.of(call), () -> view); }
-else { passOn(call); }
+  private void onWorkerDone(
+      QueryCall call, DatabaseView view, boolean lackedSchema, @Nullable ViewSession answered) {
+    if (answered != null) {
+      answer(call, view, answered);
+      answered.release();
+    } else if (lackedSchema && view.schema().isKnown()) {
+      waiting++;
+      onConfirmed(List.of(call), () -> view);
+    } else {
+      passOn(call);
+    }
   }
 
   private void answer(QueryCall call, DatabaseView view, ViewSession answered) {

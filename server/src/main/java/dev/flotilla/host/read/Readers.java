@@ -21,7 +21,7 @@ public final class Readers {
   private static final int MEMORY_DIVISOR = 4;
 
   private final ReadEngine.Node node;
-private final QuickQuestions quickQuestions;
+  private final QuickQuestions quickQuestions;
 
   public Readers(
       NodeContext context,
@@ -30,11 +30,18 @@ private final QuickQuestions quickQuestions;
       AwakeDatabases awake,
       ShardClient shards,
       ReadHost host,
-      long objectMemoryBytes, int hotPerSecond) {
-this.quickQuestions = new QuickQuestions(context, host);
+      long objectMemoryBytes,
+      int hotPerSecond) {
+    this.quickQuestions = new QuickQuestions(context, host);
     ReadCopies copies =
         new ReadCopies(
-            context, shards, host, awake::newContentId, objectMemoryBytes / MEMORY_DIVISOR, quickQuestions, hotPerSecond);
+            context,
+            shards,
+            host,
+            awake::newContentId,
+            objectMemoryBytes / MEMORY_DIVISOR,
+            quickQuestions,
+            hotPerSecond);
     ReadSources sources = new ReadSources(context.loop(), shards, host, copies);
     LongReads longReads = new LongReads(context, sessions, workers, sources, host);
     this.node = new ReadEngine.Node(context, sessions, workers, awake, host, sources, longReads);
@@ -42,10 +49,10 @@ this.quickQuestions = new QuickQuestions(context, host);
 
   /** Serves quick questions, and the calls to the hosts of outposts. */
   public void serve(Network network) {
-quickQuestions.serve();
+    quickQuestions.serve();
     ReadCopies copies = node.sources().copies;
     network.listen(ReadCalls.HEAD_START, (_, start) -> copies.begin(start));
-network.serve(ReadCalls.NOTIFY, (_, notice) -> completedFuture(copies.take(notice)));
+    network.serve(ReadCalls.NOTIFY, (_, notice) -> completedFuture(copies.take(notice)));
     network.serve(ReadCalls.INQUIRE, (_, inquiry) -> completedFuture(copies.answer(inquiry)));
     network.serve(
         ReadCalls.WITHDRAW,

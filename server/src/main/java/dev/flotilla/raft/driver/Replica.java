@@ -1,13 +1,13 @@
 package dev.flotilla.raft.driver;
 
-import dev.flotilla.raft.core.Confirmation;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
+import dev.flotilla.raft.core.Confirmation;
 import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */

@@ -38,7 +38,7 @@ final class ConfirmedAnswers {
   private final Map<Member, Long> lastVotes = new HashMap<>();
   private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
   private final SetMultimap<String, Summons> summonsesByCopy = HashMultimap.create();
-private final Map<Integer, Long> lastWordNanos = new HashMap<>();
+  private final Map<Integer, Long> lastWordNanos = new HashMap<>();
 
   private final SetMultimap<String, Integer> shardsByInquirer = HashMultimap.create();
   private final Map<Member, Long> lastHeardNanos = new HashMap<>();
@@ -79,7 +79,8 @@ private final Map<Integer, Long> lastWordNanos = new HashMap<>();
       case Testimonies answer -> {
         // An answer does not name its shards, so it counts for each that it could be about.
         for (int shard : shardsByAsker.get(message.to())) {
-          if (answer.getTestimoniesList().stream().anyMatch(it -> isTrue(message.from(), message.to(), shard, it))) {
+          if (answer.getTestimoniesList().stream()
+              .anyMatch(it -> isTrue(message.from(), message.to(), shard, it))) {
             onWord(shard);
           }
         }
@@ -88,7 +89,10 @@ private final Map<Integer, Long> lastWordNanos = new HashMap<>();
       case Question question when question.getTestimony().getTerm() != 0 ->
           onWord(question.getRoute().getShard());
       case Summons summons -> summonsesByCopy.put(message.from(), summons);
-      case Testimony testimony -> summonsesByCopy.get(message.to()).stream().filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), testimony)).forEach(it -> onWord(it.getShard()));
+      case Testimony testimony ->
+          summonsesByCopy.get(message.to()).stream()
+              .filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), testimony))
+              .forEach(it -> onWord(it.getShard()));
       case Inquiry inquiry -> shardsByInquirer.put(message.from(), inquiry.getRoute().getShard());
       case Heard _ ->
           shardsByInquirer

@@ -254,10 +254,15 @@ class HotReadsTest extends ReadRig {
   }
 
   private void surge() {
-for (int millis = 0; millis < 100; millis++) { for (int i = 0; i < 10; i++) { send(near, COUNT); } world.runFor(ofMillis(1)); }
-}
+    for (int millis = 0; millis < 100; millis++) {
+      for (int i = 0; i < 10; i++) {
+        send(near, COUNT);
+      }
+      world.runFor(ofMillis(1));
+    }
+  }
 
-private long fromCopy(String sql) {
+  private long fromCopy(String sql) {
     return fromCopy(near, sql);
   }
 

@@ -84,12 +84,15 @@ enum PlantedBug {
   COPY_OUTLIVES_A_DELETE(
       "host/read/ReadCopy",
       "_ -> onFailure());",
-      "failure -> { if (latest() != null && failure.code().httpStatus() == 404) {"
-          + " isAskingPlainly = false; onNews(number, news().toBuilder().clearCommits().clearStartsOver().build());"
-          + " } else { onFailure(); } });"),
+      "failure -> { if (latest() != null && failure.code().httpStatus() == 404) { isAskingPlainly ="
+          + " false; onNews(number, news().toBuilder().clearCommits().clearStartsOver().build()); }"
+          + " else { onFailure(); } });"),
   COPY_IGNORES_A_ROTATION(
       "host/read/ReadEngine", "!node.host.admits(call.grant, view.record())", "false"),
-  QUICK_QUESTION_IGNORES_ITS_WITNESS("host/read/QuickQuestions", "summon(witness, summons), QuickQuestions::check", "completedFuture(summons), (answer, _) -> answer.getNews()"),
+  QUICK_QUESTION_IGNORES_ITS_WITNESS(
+      "host/read/QuickQuestions",
+      "summon(witness, summons), QuickQuestions::check",
+      "completedFuture(summons), (answer, _) -> answer.getNews()"),
   QUESTION_IS_NOT_CONFIRMED(
       "host/read/HotDatabases", "leader.isConfirmedBy(copy, question.getTestimony())", "true"),
   OUTPOST_SHOWS_A_HIDDEN_PAGE("host/read/CopyView", "content.hidden.hides(number)", "false"),

@@ -1,25 +1,27 @@
 package dev.flotilla.sim.fleet;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import dev.flotilla.sim.Machine;
-import dev.flotilla.edge.query.Queries;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.time.Duration.ofMillis;
-import dev.flotilla.sim.SimNetwork.Message;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A crowd reads at a copy whose host is no member of the shard. A round trip takes 4 to 6 ms. */
 class QuickQuestionsTest extends ReadRig {
   private static final Duration UNDER_TWO_TRIPS = ofMillis(8);
 
   private final List<String> members =
-      world.await(fleet.edge(home).shards().directory().placement(database.getRoute().getShard())).getMembersList();
+      world
+          .await(fleet.edge(home).shards().directory().placement(database.getRoute().getShard()))
+          .getMembersList();
   private final Machine copy =
       fleet.edges().stream().filter(it -> !members.contains(it.name())).findFirst().orElseThrow();
   private final Machine follower = world.machine(members.getLast());
@@ -61,12 +63,12 @@ class QuickQuestionsTest extends ReadRig {
   @Test
   void aLeaderThatHasBeenReplacedConfirmsNoRead() {
     world.runFor(Duration.ofMillis(200));
-home.suspend();
+    home.suspend();
     world.network().dropIf(it -> touches(it, home) && !touches(it, copy));
     world.runFor(Duration.ofSeconds(3));
-assertThat(ask(follower, "INSERT INTO t VALUES (2)").ok()).isTrue();
+    assertThat(ask(follower, "INSERT INTO t VALUES (2)").ok()).isTrue();
     home.resume();
-world.runFor(Duration.ofMillis(100));
+    world.runFor(Duration.ofMillis(100));
 
     assertThat(sendCrowd())
         .allSatisfy(it -> assertThat(integerIn(world.await(it).value())).isEqualTo(2));
@@ -76,7 +78,10 @@ world.runFor(Duration.ofMillis(100));
   void aWitnessThatHangsIsLeftOut() {
     follower.pause();
 
-    assertThat(Stream.generate(this::longestOfCrowd).limit(40)).filteredOn(it -> it.toMillis() > 50).singleElement().matches(it -> it.toMillis() < 200);
+    assertThat(Stream.generate(this::longestOfCrowd).limit(40))
+        .filteredOn(it -> it.toMillis() > 50)
+        .singleElement()
+        .matches(it -> it.toMillis() < 200);
     assertThat(longestOfCrowd()).isLessThan(UNDER_TWO_TRIPS);
   }
 
