@@ -135,13 +135,13 @@ describe("a fleet with two releases", { skip }, () => {
   it("goes forward, back and forward, and is finalized, with no failed query", async (t) => {
     const running = await Checker.start(cluster);
     checker = running;
-    try {
-      await forwardBackForwardAndFinalize();
-      await running.progress();
-    } finally {
+    t.after(() => {
       checker = undefined;
-      await running.judge();
-    }
+      running.abandon();
+    });
+
+    await forwardBackForwardAndFinalize();
+    await running.progress();
 
     const verdict = await running.judge();
     assert.equal(verdict.status, 0, verdict.stdout + verdict.stderr);

@@ -11,12 +11,16 @@ export interface Setting {
   env?: Record<string, string>;
   input?: string | Buffer;
   program?: string;
+  abort?: AbortSignal;
 }
 
 /** Runs `bin/flotilla` to its end, whether or not it succeeds. */
-export function run(args: string[], { env, input, program }: Setting = {}): Promise<Outcome> {
+export function run(
+  args: string[],
+  { env, input, program, abort }: Setting = {},
+): Promise<Outcome> {
   return new Promise((resolve) => {
-    const options = { env: { ...process.env, ...env } };
+    const options = { env: { ...process.env, ...env }, signal: abort };
     const child = execFile(program ?? LAUNCHER, args, options, (_, stdout, stderr) => {
       resolve({ status: child.exitCode ?? -1, stdout, stderr });
     });

@@ -17,11 +17,14 @@ const micros = () => Date.now() * 1_000;
 /** `flotilla check`, running until it is told to judge. */
 export class Checker {
   private readonly restarts: object[] = [];
+  private readonly ending = new AbortController();
   private readonly outcome: Promise<Outcome>;
 
   private constructor(private readonly cluster: Cluster) {
     const files = ["history", "faults", "until"].flatMap((it) => [`--${it}`, this.file(it)]);
-    this.outcome = run(["check", "--dir", cluster.dir, "--rate", "40", ...files]);
+    this.outcome = run(["check", "--dir", cluster.dir, "--rate", "40", ...files], {
+      abort: this.ending.signal,
+    });
   }
 
   /** Gives it once its queries are flowing. */
@@ -62,6 +65,11 @@ export class Checker {
     );
     await writeFile(this.file("until"), "");
     return this.outcome;
+  }
+
+  /** Its last reads would wait for minutes on a fleet that is broken. */
+  abandon(): void {
+    this.ending.abort();
   }
 
   /** Every request of every transaction so far. */
