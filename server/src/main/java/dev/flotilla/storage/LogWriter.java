@@ -140,7 +140,8 @@ final class LogWriter {
   private void beginSoon() {
     if (!busy && !held && isDue) {
       busy = true;
-      loop.execute(this::begin); // Behind the tasks that are ready, whose writes then join in.
+      // Behind the turn's writes, which join in, and its packets, since the thread may take the core.
+      loop.atEndOfTurn(this::begin);
     }
   }
 
