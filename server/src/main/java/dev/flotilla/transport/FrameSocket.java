@@ -149,6 +149,10 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
     return writer.hasRoom(account, bytes, capacityBytes);
   }
 
+  boolean isAboutToSend() {
+    return writer.isAboutToSend();
+  }
+
   boolean isOpen() {
     return !closed;
   }

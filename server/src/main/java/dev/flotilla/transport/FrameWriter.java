@@ -113,6 +113,10 @@ final class FrameWriter {
     return backlog == null ? 0 : backlog.totalPendingWriteBytes() + queue.bytes();
   }
 
+  boolean isAboutToSend() {
+    return flushScheduled && bytesOfTurn <= SMALL_BYTES && backlogBytes() == 0;
+  }
+
   void flush() {
     flushScheduled = false;
     bytesOfTurn = 0;

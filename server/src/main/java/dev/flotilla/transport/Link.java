@@ -98,6 +98,10 @@ final class Link {
     return connection != null && quietTicks() < SILENT_TICKS / 2;
   }
 
+  boolean isAboutToSend() {
+    return connection != null && connection.isAboutToSend();
+  }
+
   boolean hasSocket() {
     return connection != null || shakingHands;
   }

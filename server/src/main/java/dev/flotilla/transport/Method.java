@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 
@@ -32,7 +33,21 @@ public record Method<Q extends MessageLite, A extends MessageLite>(
      * Small messages about a peer's requests. They go back on the connection that brought those, so
      * they arrive whenever the answers would, even if the peer cannot be dialled.
      */
-    BACK;
+    BACK,
+    /**
+     * Replies to log entries. They go back on the connection that brought those, so that TCP's own
+     * acknowledgements need no packets.
+     */
+    RECEIPT;
+
+    /** The peer's lane whose connection it goes back on, or null if it dials its own. */
+    @Nullable Lane returnsOn() {
+      return switch (this) {
+        case BACK -> REQUEST;
+        case RECEIPT -> REPLICATION;
+        default -> null;
+      };
+    }
 
     /** The least time between two writes to the socket. */
     public long paceNanos() {

@@ -165,6 +165,12 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public boolean isAboutToSend(String node, Method.Lane lane) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.isAboutToSend(lane);
+  }
+
+  @Override
   public void serveFlat(Method<?, ?> method, FlatHandler handler) {
     handlers.serveFlat(method, handler);
   }

@@ -50,6 +50,9 @@ public interface Network extends Caller {
   /** Calls another node. Whether that serves the method flat makes no difference. */
   void call(String node, Call call);
 
+  /** Whether a small packet leaves on that lane in this turn, which a message could share. */
+  boolean isAboutToSend(String node, Method.Lane lane);
+
   /** Only other nodes can call it. */
   void serveFlat(Method<?, ?> method, FlatHandler handler);
 

@@ -9,7 +9,6 @@ import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,9 +96,14 @@ final class Peer {
 
   void send(Call call) {
     watch();
-    if (call.method().lane() == Lane.BACK) {
-      wayBack(call.requestBytes())
-          .ifPresentOrElse(way -> way.send(call), () -> refuse(call, "it is not connected"));
+    Lane theirs = call.method().lane().returnsOn();
+    if (theirs != null) {
+      Inbound way = wayBack(theirs, call.requestBytes());
+      if (way == null) {
+        refuse(call, "it is not connected");
+      } else {
+        way.send(call);
+      }
       return;
     }
     Link link = link(call.method().lane());
@@ -111,8 +115,12 @@ final class Peer {
   }
 
   void send(Method<?, ?> method, MessageLite message) {
-    if (method.lane() == Lane.BACK) {
-      wayBack(message.getSerializedSize()).ifPresent(way -> way.send(method, message));
+    Lane theirs = method.lane().returnsOn();
+    if (theirs != null) {
+      Inbound way = wayBack(theirs, message.getSerializedSize());
+      if (way != null) {
+        way.send(method, message);
+      }
       return;
     }
     Link link = link(method.lane());
@@ -121,9 +129,20 @@ final class Peer {
     }
   }
 
-  private Optional<Inbound> wayBack(int bytes) {
-    return Optional.ofNullable(acceptedByLane.get(Lane.REQUEST.name()))
-        .filter(inbound -> inbound.hasRoom(bytes));
+  private @Nullable Inbound wayBack(Lane theirs, int bytes) {
+    Inbound inbound = acceptedByLane.get(theirs.name());
+    return inbound != null && inbound.hasRoom(bytes) ? inbound : null;
+  }
+
+  /** See {@link Network#isAboutToSend}. */
+  boolean isAboutToSend(Lane lane) {
+    Lane theirs = lane.returnsOn();
+    if (theirs != null) {
+      Inbound inbound = acceptedByLane.get(theirs.name());
+      return inbound != null && inbound.connection().isAboutToSend();
+    }
+    Link link = links.get(lane);
+    return link != null && link.isAboutToSend();
   }
 
   /** Fails a call that was never sent. */

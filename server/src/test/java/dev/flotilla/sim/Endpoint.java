@@ -99,6 +99,11 @@ final class Endpoint implements Network {
   }
 
   @Override
+  public boolean isAboutToSend(String node, Lane lane) {
+    return network.link(machine, node).hasJustSent(lane);
+  }
+
+  @Override
   public void serveFlat(Method<?, ?> method, FlatHandler handler) {
     serveParsed(method, handler);
   }

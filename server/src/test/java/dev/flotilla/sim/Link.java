@@ -13,11 +13,13 @@ import java.util.Set;
  */
 final class Link {
   private static final long MAX_RECONNECT_NANOS = 50_000_000;
+  private static final long TURN_NANOS = 50_000;
 
   private final World world;
   private final Machine from;
   private final Machine to;
   private final long[] lastArrivalNanos = new long[Lane.values().length];
+  private final long[] lastSentNanos = new long[Lane.values().length];
   private final Set<Endpoint.Call<?>> calls = new LinkedHashSet<>();
 
   /** Messages that met a cut. As with TCP, they arrive after all if it is short. */
@@ -61,8 +63,14 @@ final class Link {
     return calls.remove(call);
   }
 
+  /** A simulated loop has no turns, so this takes a short time for one. */
+  boolean hasJustSent(Lane lane) {
+    return world.nanos() - lastSentNanos[lane.ordinal()] < TURN_NANOS;
+  }
+
   /** Runs {@code arrival} on {@code target}, after the lane's earlier messages. */
   void carry(Lane lane, Endpoint target, Runnable arrival) {
+    lastSentNanos[lane.ordinal()] = world.nanos();
     long nanos = world.nanos() + world.network().drawLatencyNanos(from.node(), to.node());
     nanos = Math.max(nanos, lastArrivalNanos[lane.ordinal()]);
     lastArrivalNanos[lane.ordinal()] = nanos;

@@ -159,6 +159,32 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aReceiptGoesBackOnTheConnectionOfTheEntries() throws InterruptedException {
+    a.call("b", ECHO.on(Method.Lane.REPLICATION), HELLO).join();
+    b.loop.execute(() -> b.network.send("a", NOTE.on(Method.Lane.RECEIPT), HELLO));
+
+    assertThat(a.notes.take()).isEqualTo("b: hello");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REQUEST, BACK", "REPLICATION, RECEIPT"})
+  void onlyASmallPacketThatHasYetToLeaveCanBeShared(Method.Lane forth, Method.Lane back) {
+    a.call("b", ECHO.on(forth), HELLO).join();
+
+    assertThat(a.onLoop(() -> a.network.isAboutToSend("b", forth))).isFalse();
+    assertThat(canShareAfter(a, "b", forth, HELLO)).isTrue();
+    assertThat(canShareAfter(b, "a", back, HELLO)).isTrue();
+    assertThat(canShareAfter(a, "b", forth, noise(1 << 20))).isFalse();
+  }
+
+  private static boolean canShareAfter(TestNode from, String to, Method.Lane lane, BytesValue note) {
+    return from.onLoop(() -> {
+      from.network.send(to, NOTE.on(lane), note);
+      return from.network.isAboutToSend(to, lane);
+    });
+  }
+
+  @Test
   void aCallBackToAPausedCallerFails() {
     a.call("b", ECHO, HELLO).join();
     a.pause();

@@ -1,6 +1,6 @@
 package dev.flotilla.raft.core;
 
-import static java.util.Comparator.comparingInt;
+import com.google.common.collect.ComparisonChain;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.raft.log.Memberships;
@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * never what is confirmed, since a clock can stand still.
  */
 public final class Confirmation {
+  private record Choice(List<Progress> witnesses, List<Progress> sole) {}
+
   private final Raft raft;
   private final Map<String, Progress> followers;
 
   /** Those that have been late with a testimony or refused one, and have not answered since. */
   private final Set<String> doubted = new HashSet<>();
 
-  private @Nullable List<Progress> witnesses;
+  private @Nullable Choice choice;
   private long lastRound;
   private boolean isWanted;
   private volatile long confirmedRound;
@@ -94,10 +96,19 @@ public final class Confirmation {
    * reads then wait for a late answer or a heartbeat's.
    */
   public List<Progress> witnesses() {
-    if (witnesses == null) {
-      witnesses = chooseWitnesses();
+    return choice().witnesses;
+  }
+
+  /** The voters that are as near as any, and of which one could be asked in place of those. */
+  public List<Progress> soleWitnesses() {
+    return choice().sole;
+  }
+
+  private Choice choice() {
+    if (choice == null) {
+      choice = choose();
     }
-    return witnesses;
+    return choice;
   }
 
   /** Takes what a node said when it was asked after the start of {@code round}. */
@@ -114,7 +125,7 @@ public final class Confirmation {
   /** A node has not testified for {@code round}, so others are to be asked. */
   public void doubt(String node, long round) {
     if (followers.containsKey(node) && doubted.add(node)) {
-      witnesses = null;
+      choice = null;
     }
     isWanted |= !isConfirmed(round);
   }
@@ -122,7 +133,7 @@ public final class Confirmation {
   /** A follower has answered a round, and its {@link Progress} knows. */
   void onAnswerFrom(String node) {
     if (doubted.remove(node)) {
-      witnesses = null;
+      choice = null;
     }
     count();
   }
@@ -130,7 +141,7 @@ public final class Confirmation {
   /** Call it when the members, or the distances to them, may have changed. */
   void review() {
     doubted.retainAll(followers.keySet());
-    witnesses = null;
+    choice = null;
     count();
   }
 
@@ -165,24 +176,43 @@ public final class Confirmation {
    * Among equally near voters, the names after the leader's come first. So a node's shards mostly
    * ask the same peer, in one call, and different leaders ask different peers.
    */
-  private List<Progress> chooseWitnesses() {
+  private int compareNearness(Progress one, Progress other) {
     String self = raft.node.name();
-    List<Progress> nearestFirst =
-        followers.values().stream()
-            .filter(it -> Memberships.isVoter(raft.log.membership(), it.follower()))
-            .filter(it -> !doubted.contains(it.follower()))
-            .sorted(
-                comparingInt((Progress it) -> it.roundTrip.millis())
-                    .thenComparing(it -> it.follower().compareTo(self) < 0)
-                    .thenComparing(Progress::follower))
-            .toList();
-    List<String> quorum = new ArrayList<>(List.of(self));
+    return ComparisonChain.start()
+        .compare(one.roundTrip.millis(), other.roundTrip.millis())
+        .compareFalseFirst(one.follower().compareTo(self) < 0, other.follower().compareTo(self) < 0)
+        .compare(one.follower(), other.follower())
+        .result();
+  }
+
+  private Choice choose() {
+    List<Progress> nearestFirst = new ArrayList<>();
+    for (Progress each : followers.values()) {
+      if (Memberships.isVoter(raft.log.membership(), each.follower())
+          && !doubted.contains(each.follower())) {
+        nearestFirst.add(each);
+      }
+    }
+    nearestFirst.sort(this::compareNearness);
+    List<String> quorum = new ArrayList<>(List.of(raft.node.name()));
     for (Progress next : nearestFirst) {
       quorum.add(next.follower());
       if (Memberships.isQuorum(raft.log.membership(), quorum::contains)) {
-        return nearestFirst.subList(0, quorum.size() - 1);
+        return new Choice(
+            List.copyOf(nearestFirst.subList(0, quorum.size() - 1)), soleAmong(nearestFirst));
       }
     }
-    return List.of();
+    return new Choice(List.of(), List.of());
+  }
+
+  private List<Progress> soleAmong(List<Progress> nearestFirst) {
+    List<Progress> sole = new ArrayList<>();
+    for (Progress each : nearestFirst) {
+      if (each.roundTrip.millis() == nearestFirst.getFirst().roundTrip.millis()
+          && isQuorumWith(each.follower())) {
+        sole.add(each);
+      }
+    }
+    return List.copyOf(sole);
   }
 }

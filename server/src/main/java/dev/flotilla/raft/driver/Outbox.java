@@ -30,12 +30,18 @@ final class Outbox implements BiConsumer<String, RaftMessage> {
 
   @Override
   public void accept(String to, RaftMessage message) {
-    boolean isUrgent = !message.hasAppend() && !message.hasAppendReply();
-    Parcel parcel = parcelFor(to, isUrgent ? PeerCalls.URGENT : PeerCalls.REPLICATE);
+    Parcel parcel = parcelFor(to, methodOf(message));
     parcel.envelope.addMessages(message);
     parcel.bytes += message.getSerializedSize();
     parcel.isUnhurried &=
         message.getAppend().getUnhurried() || message.getAppendReply().getUnhurried();
+  }
+
+  private static Method<Envelope, ?> methodOf(RaftMessage message) {
+    if (message.hasAppend()) {
+      return PeerCalls.REPLICATE;
+    }
+    return message.hasAppendReply() ? PeerCalls.REPLICATED : PeerCalls.URGENT;
   }
 
   boolean isEmpty() {

@@ -17,9 +17,12 @@ public final class PeerCalls {
   public static final Method<Envelope, Empty> URGENT =
       new Method<>(510, "raft.urgent", Lane.URGENT, Envelope.parser(), Empty.parser());
 
-  /** Appends and their replies. One way. */
+  /** Appends. One way. */
   public static final Method<Envelope, Empty> REPLICATE =
       new Method<>(511, "raft.replicate", Lane.REPLICATION, Envelope.parser(), Empty.parser());
+
+  /** The same, for the replies. */
+  static final Method<Envelope, Empty> REPLICATED = REPLICATE.on(Lane.RECEIPT);
 
   public static final Method<SnapshotChunk, SnapshotReply> SNAPSHOT =
       new Method<>(512, "raft.snapshot", Lane.BULK, SnapshotChunk.parser(), SnapshotReply.parser());

@@ -1,5 +1,6 @@
 package dev.flotilla.raft.driver;
 
+import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.core.Confirmation;
 import dev.flotilla.raft.core.Leader;
@@ -27,6 +28,13 @@ final class TestimonyCalls {
 
   /** Heartbeats have long since made up for a call that takes longer. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final List<Method<?, ?>> WAYS =
+      List.of(
+          PeerCalls.TESTIFY,
+          PeerCalls.TESTIFY.on(Lane.BACK),
+          PeerCalls.TESTIFY.on(Lane.REPLICATION),
+          PeerCalls.TESTIFY.on(Lane.RECEIPT));
 
   private record Round(Member member, Confirmation confirmation, long number) {}
 
@@ -58,8 +66,10 @@ final class TestimonyCalls {
       member.awaitsTestimony = false;
       if (member.raft.role() instanceof Leader leader && leader.confirmation.needsRound()) {
         Round round = new Round(member, leader.confirmation, leader.confirmation.startRound());
-        for (Progress witness : leader.confirmation.witnesses()) {
-          questionFor(witness).rounds.add(round);
+        if (!trySharePacket(round)) {
+          for (Progress witness : leader.confirmation.witnesses()) {
+            questionFor(witness, PeerCalls.TESTIFY).rounds.add(round);
+          }
         }
       }
     }
@@ -70,13 +80,26 @@ final class TestimonyCalls {
     unsent.clear();
   }
 
-  private Question questionFor(Progress witness) {
+  /** Asks a follower to which a packet is leaving anyway, if its word is enough. */
+  private boolean trySharePacket(Round round) {
+    for (Progress witness : round.confirmation.soleWitnesses()) {
+      for (Method<?, ?> way : WAYS) {
+        if (network.isAboutToSend(witness.follower(), way.lane())) {
+          questionFor(witness, way).rounds.add(round);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Question questionFor(Progress witness, Method<?, ?> way) {
     for (Question question : unsent) {
       if (question.peer.equals(witness.follower())) {
         return question;
       }
     }
-    unsent.add(new Question(witness));
+    unsent.add(new Question(witness, way));
     return unsent.getLast();
   }
 
@@ -84,10 +107,12 @@ final class TestimonyCalls {
   private final class Question implements Call {
     final String peer;
     final List<Round> rounds = new ArrayList<>();
+    private final Method<?, ?> way;
     private final long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
     private Loop.Timer lateness;
 
-    Question(Progress witness) {
+    Question(Progress witness, Method<?, ?> way) {
+      this.way = way;
       this.peer = witness.follower();
       this.lateness =
           loop.schedule(
@@ -96,7 +121,7 @@ final class TestimonyCalls {
 
     @Override
     public Method<?, ?> method() {
-      return PeerCalls.TESTIFY;
+      return way;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.flotilla.raft.core;
 
+import dev.flotilla.wire.raft.Envelope;
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.flotilla.raft.Rig.SHARD;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
@@ -32,7 +34,7 @@ final class ConfirmationTest {
     rig.world
         .network()
         .observe(message -> {
-          if (message.method().equals(PeerCalls.TESTIFY) && !message.isAnswer()) {
+          if (message.method().number() == PeerCalls.TESTIFY.number() && !message.isAnswer()) {
             asked.add(message.to());
           }
         });
@@ -82,6 +84,20 @@ final class ConfirmationTest {
     asked.clear();
     timeReads(20);
     assertThat(asked).containsOnly("c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, c", "40000, b"})
+  void aFollowerThatIsGettingAPacketAnywayIsAskedIfItIsAsNear(long micros, String witness) {
+    rig.setRoundTrip("c", ofNanos(1_000 * micros));
+    rig.runSeconds(1);
+    rig.world
+        .context("a")
+        .network()
+        .send("c", PeerCalls.REPLICATE, Envelope.getDefaultInstance());
+    rig.world.await(rig.tally("a").read());
+
+    assertThat(asked).containsExactly(witness);
   }
 
   @Test
