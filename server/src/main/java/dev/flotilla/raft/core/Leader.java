@@ -37,7 +37,6 @@ public final class Leader implements RaftRole {
   private final Handover handover;
 
   public final Confirmation confirmation;
-  public final Spares spares;
 
   /** The entry that opens the term. Earlier ones are committed only along with it. */
   private final long firstIndex;
@@ -64,7 +63,6 @@ public final class Leader implements RaftRole {
     this.log = raft.log;
     this.handover = new Handover(raft, followers.values());
     this.confirmation = new Confirmation(raft, followers);
-    this.spares = new Spares(log, confirmation);
     this.firstIndex = log.lastIndex() + 1;
     this.termId = Terms.drawId(raft.node.random());
   }
@@ -173,22 +171,30 @@ public final class Leader implements RaftRole {
   /** Sends what the turn's proposals and replies have made possible. */
   void flush() {
     for (Progress progress : followers.values()) {
-      if (isDueEntries(progress)) {
-        progress.replicate(/* isUnhurried= */ spares.includes(progress));
+      if (progress.canSendMore()) {
+        progress.replicate(/* isUnhurried= */ isSpare(progress));
       }
     }
     handover.completeIfReady(isEstablished());
   }
 
-  /** A leader whose own disk was passed by the last commit needs all of its followers. */
-  private boolean isDueEntries(Progress progress) {
-    return progress.canSendMore()
-        && !(spares.isGathering() && syncedIndex >= log.commit() && spares.includes(progress));
+  /**
+   * Whether the next commit is unlikely to wait for this follower: nearer ones make a quorum, and
+   * none of those was passed by the last commit.
+   */
+  private boolean isSpare(Progress progress) {
+    List<Progress> nearest = confirmation.witnesses();
+    for (int i = 0; i < nearest.size(); i++) {
+      if (nearest.get(i) == progress || nearest.get(i).match() < log.commit()) {
+        return false;
+      }
+    }
+    return !nearest.isEmpty();
   }
 
   public boolean canSendMore() {
     for (Progress progress : followers.values()) {
-      if (isDueEntries(progress)) {
+      if (progress.canSendMore()) {
         return true;
       }
     }

@@ -38,7 +38,6 @@ public final class RaftDriver {
 
   private final NodeContext context;
   private final FollowerBatches followerBatches;
-  private final SpareBatches spareBatches;
   private final int applyBytes;
   private final long startNanos;
   private final Runnable turn = this::run;
@@ -60,7 +59,6 @@ public final class RaftDriver {
     this.context = context;
     this.testimonies = new TestimonyCalls(context);
     this.followerBatches = new FollowerBatches(context.loop(), this::wake);
-    this.spareBatches = new SpareBatches(context.loop(), this);
     this.applyBytes = tuning.applyBytes();
     this.startNanos = context.loop().nanoTime();
   }
@@ -155,9 +153,6 @@ public final class RaftDriver {
     for (Member member : nextRound) {
       member.isInRound = false;
       member.appendProposals();
-      if (rounds.isBusy(now)) {
-        spareBatches.join(member);
-      }
       wake(member);
     }
     nextRound.clear();

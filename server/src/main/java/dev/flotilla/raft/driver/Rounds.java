@@ -72,16 +72,13 @@ final class Rounds {
       return 0;
     }
     if (waiting == 0 && unhurriedSince != NONE) {
-      return isBusy(now) ? Math.max(0, unhurriedSince + PATIENCE_NANOS - now) : 0;
+      boolean isBusy = lastBusyRound != NONE && now - lastBusyRound < BUSY_NANOS;
+      return isBusy ? Math.max(0, unhurriedSince + PATIENCE_NANOS - now) : 0;
     }
     if (waiting >= Math.min(writers, FULL_PROPOSALS)) {
       return 0;
     }
     return Math.max(0, lastRound + (syncsAnyway ? GAP_NANOS / 2 : GAP_NANOS) - now);
-  }
-
-  boolean isBusy(long now) {
-    return lastBusyRound != NONE && now - lastBusyRound < BUSY_NANOS;
   }
 
   void onRound(long now) {
