@@ -15,9 +15,9 @@ import io.netty.channel.epoll.EpollIoOps;
  * set. Netty 4.2.21 removes one that waits for nothing, as a half-closed one does, and never adds
  * it again. So a write that then fills the socket fails, where it should wait for room.
  */
-record WatchedSockets(IoHandler epoll, Alarm alarm) implements IoHandler {
+record WatchedSockets(IoHandler epoll) implements IoHandler {
   static IoHandlerFactory newFactory() {
-    return executor -> new WatchedSockets(EpollIoHandler.newFactory().newHandler(executor), new Alarm(System.nanoTime()));
+    return executor -> new WatchedSockets(EpollIoHandler.newFactory().newHandler(executor));
   }
 
   @Override
@@ -33,9 +33,7 @@ record WatchedSockets(IoHandler epoll, Alarm alarm) implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    int events = epoll.run(new Sleep(context, alarm));
-    alarm.onPolled(events);
-    return events;
+    return epoll.run(context);
   }
 
   @Override
@@ -56,23 +54,6 @@ record WatchedSockets(IoHandler epoll, Alarm alarm) implements IoHandler {
   @Override
   public void destroy() {
     epoll.destroy();
-  }
-
-  private record Sleep(IoHandlerContext loop, Alarm alarm) implements IoHandlerContext {
-    @Override
-    public boolean canBlock() {
-      return loop.canBlock();
-    }
-
-    @Override
-    public long delayNanos(long nowNanos) {
-      return alarm.sleepNanos(nowNanos, loop.delayNanos(nowNanos));
-    }
-
-    @Override
-    public long deadlineNanos() {
-      return loop.deadlineNanos();
-    }
   }
 
   private record Registration(IoRegistration inner, DirectSocket socket) implements IoRegistration {
