@@ -140,7 +140,8 @@ final class LogWriter {
   private void beginSoon() {
     if (!busy && !held && isDue) {
       busy = true;
-      // Behind the turn's writes, which join in, and its packets, since the thread may take the core.
+      // Behind the turn's writes, which join in, and its packets, since the thread may take the
+      // core.
       loop.atEndOfTurn(this::begin);
     }
   }

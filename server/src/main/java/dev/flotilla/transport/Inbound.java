@@ -137,7 +137,9 @@ final class Inbound implements FrameSocket.Owner {
     }
   }
 
-  /** Whether it can carry a message of a lane that {@linkplain Method.Lane#returnsOn returns on} it. */
+  /**
+   * Whether it can carry a message of a lane that {@linkplain Method.Lane#returnsOn returns on} it.
+   */
   boolean hasRoom(int bytes) {
     return connection.isOpen()
         && connection.hasRoom(Network.NOBODY, bytes, Answers.MAX_BACKLOG_BYTES);

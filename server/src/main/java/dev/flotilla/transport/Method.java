@@ -1,8 +1,8 @@
 package dev.flotilla.transport;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A kind of message between nodes.

@@ -177,7 +177,8 @@ class NettyNetworkTest {
     assertThat(canShareAfter(a, "b", forth, noise(1 << 20))).isFalse();
   }
 
-  private static boolean canShareAfter(TestNode from, String to, Method.Lane lane, BytesValue note) {
+  private static boolean canShareAfter(
+      TestNode from, String to, Method.Lane lane, BytesValue note) {
     return from.onLoop(() -> {
       from.network.send(to, NOTE.on(lane), note);
       return from.network.isAboutToSend(to, lane);

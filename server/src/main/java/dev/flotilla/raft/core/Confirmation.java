@@ -1,8 +1,8 @@
 package dev.flotilla.raft.core;
 
-import com.google.common.collect.ComparisonChain;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ComparisonChain;
 import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.wire.raft.Testimony;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.flotilla.raft.driver;
 
-import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.core.Confirmation;
 import dev.flotilla.raft.core.Leader;
@@ -10,6 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
+import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.raft.Testimony;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package dev.flotilla.raft.core;
 
-import dev.flotilla.wire.raft.Envelope;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.flotilla.raft.Rig.SHARD;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
@@ -11,6 +9,7 @@ import dev.flotilla.raft.Rig;
 import dev.flotilla.raft.Tally;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.Testimony;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What confirms a read, and what that costs. Node a leads, and b and c follow. */
@@ -91,10 +91,7 @@ final class ConfirmationTest {
   void aFollowerThatIsGettingAPacketAnywayIsAskedIfItIsAsNear(long micros, String witness) {
     rig.setRoundTrip("c", ofNanos(1_000 * micros));
     rig.runSeconds(1);
-    rig.world
-        .context("a")
-        .network()
-        .send("c", PeerCalls.REPLICATE, Envelope.getDefaultInstance());
+    rig.world.context("a").network().send("c", PeerCalls.REPLICATE, Envelope.getDefaultInstance());
     rig.world.await(rig.tally("a").read());
 
     assertThat(asked).containsExactly(witness);

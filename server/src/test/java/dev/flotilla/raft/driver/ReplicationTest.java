@@ -68,7 +68,9 @@ final class ReplicationTest {
       rig.tally("a", shard).orElseThrow().write(rig.command());
     }
     rig.runSeconds(1);
-    assertThat(sent).filteredOn(message -> message.method().number() == PeerCalls.REPLICATE.number()).hasSize(4);
+    assertThat(sent)
+        .filteredOn(message -> message.method().number() == PeerCalls.REPLICATE.number())
+        .hasSize(4);
     assertThat(rig.machine("b").disk().syncs()).isEqualTo(syncs + 1);
     assertThat(rig.tally("b", 50).orElseThrow().count()).isEqualTo(1);
   }
