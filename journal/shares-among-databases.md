@@ -24,4 +24,14 @@ It also let an account that was passed over keep its place, so the one behind it
 
 **Result.** On a busy machine, in one run, the neighbour's slowest query beside the fifty visitors took 24 ms.
 
-**Still by account:** the spacing of large messages, a link's bandwidth, the room for idempotency keys, and places for restores and templates.
+## The resources that were left
+
+| Resource | Now | Why so |
+|---|---|---|
+| Listeners, uploads and dumps, copies of templates | `Holdings`, by database | One app's 30,000 listeners had locked out every other app of its platform. The first list had missed listeners and dumps. |
+| A day's idempotency keys | The same inequality, over a room that is half as large again | A stored count for each database would cost every keyed write a read and a record. So it is in memory, and starts once the account has 16 MiB. A restart forgets it, and the account's bound still holds. |
+| Spacing of large messages | A database has a debt of its own, beside its account's | Giving an account of many databases twice the rate would have halved its neighbours' protection. So a database gets half of the rate when both kinds of neighbour are there. |
+| Restores in place | Unchanged | A database can hold only one place. |
+
+**Still by account:** a link's bandwidth and the memory for half-received messages, since a frame names no database. The spacing of large messages now bounds
+what one database can put there. So are the daily room for kept answers of over 4 KiB, and an account's outposts.

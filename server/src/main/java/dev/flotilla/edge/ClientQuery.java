@@ -49,12 +49,11 @@ public final class ClientQuery {
    */
   public void start(Access access, String baton, Buffer requests, String idempotencyKey) {
     startNanos = clientLoop.context().loop().nanoTime();
-    long account = access.grant().getAccount();
     if (baton.isEmpty() && !clientLoop.admits(access.tenant())) {
       fail(QueryScheduler.OVERLOADED);
       return;
     }
-    clientLoop.limiter.onQuery(account, startNanos);
+    clientLoop.limiter.onQuery(access.tenant(), startNanos);
     routed.prepare(access, baton, requests, idempotencyKey);
     if (crossing == null) {
       routed.submit(startNanos);

@@ -35,9 +35,9 @@ public final class FairPool {
     return draw(Tenant.of(account), amount);
   }
 
-  /** Whether the account is below its share. It may then {@link #overdraw}. */
-  public boolean hasRoomFor(long account) {
-    return hasRoomFor(Tenant.of(account), share);
+  /** Whether the tenant is below its share. It may then {@link #overdraw}. */
+  public boolean hasRoomFor(Tenant tenant) {
+    return hasRoomFor(tenant, share);
   }
 
   /** The same, for a use that has a share of its own. */

@@ -29,7 +29,12 @@ public final class Holdings {
    * everything by using many.
    */
   public synchronized long countedFor(Tenant tenant) {
-    return Math.ceilDiv(heldBy(tenant) + byAccount.getOrDefault(tenant.account(), 0L), 2);
+    return counted(heldBy(tenant), byAccount.getOrDefault(tenant.account(), 0L));
+  }
+
+  /** The same, for holdings that are kept elsewhere. The account's include the database's. */
+  public static long counted(long ofDatabase, long ofAccount) {
+    return Math.ceilDiv(ofDatabase + ofAccount, 2);
   }
 
   public synchronized long heldBy(Tenant tenant) {

@@ -1,19 +1,18 @@
 package dev.flotilla.limits;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.Map;
 
 /**
- * Spaces out each account's large messages. A collection stops the whole node, and only such
- * messages make it long, so no sharing of the core can protect their neighbours.
+ * Spaces out the large messages of each account and each database. A collection stops the whole
+ * node, and only such messages make it long, so no sharing of the core can protect their neighbours.
  *
  * <p>A message that has begun goes on at full speed. Its bytes become a debt, which time pays off,
- * and the account's next large message waits for that. An account that has the node to itself runs
- * up none. Thread-safe.
+ * and the next large message waits for that. An account runs up debts only beside other accounts,
+ * and a database only beside others of its account. Thread-safe.
  */
 public final class LargeMessageLimiter {
   /** A message of up to this size is neither charged nor kept waiting. */
@@ -24,54 +23,76 @@ public final class LargeMessageLimiter {
   /** The bytes of this long delay nothing. */
   private static final Duration CREDIT = Duration.ofSeconds(1);
 
-  /** How long an account counts as a neighbour after its last query. */
-  private static final long PRESENT_NANOS = SECONDS.toNanos(5);
+  /** How long after its last large message an account's databases are told apart. */
+  private static final long WATCHED_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /** Queries are noted only this often, so that most of them write to nothing shared. */
-  private static final long GRAIN_NANOS = PRESENT_NANOS / 100;
+  private final class Sender {
+    final Company databases;
+    final TokenBucket ofAccount;
+    final Map<String, TokenBucket> ofDatabases = new HashMap<>();
+    long chargedNanos;
+
+    Sender(long now) {
+      databases = new Company(now);
+      ofAccount = newBucket(now);
+    }
+  }
 
   private final LongSupplier nanoClock;
   private final long bytesPerSecond;
-
-  /** Of the accounts that have lately been charged. Guarded by this. */
-  private final Map<Long, TokenBucket> buckets = new HashMap<>();
-
-  // The latest query, and the latest of any other account. A lost update only moves them a little.
-  private volatile long lastAccount;
-  private volatile long lastNanos;
-  private volatile long otherNanos;
+  private final Company accounts;
+  private final Map<Long, Sender> senders = new ConcurrentHashMap<>();
 
   public LargeMessageLimiter(LongSupplier nanoClock, int cores) {
     this.nanoClock = nanoClock;
     this.bytesPerSecond = cores * BYTES_PER_CORE_SECOND;
-    this.lastNanos = nanoClock.getAsLong() - PRESENT_NANOS;
-    this.otherNanos = lastNanos;
+    this.accounts = new Company(nanoClock.getAsLong());
   }
 
-  public void onQuery(long account, long nowNanos) {
-    if (nowNanos - (account == lastAccount ? lastNanos : otherNanos) < GRAIN_NANOS) {
-      return;
+  public void onQuery(Tenant tenant, long nowNanos) {
+    onQuery(tenant.account(), tenant.database(), nowNanos);
+  }
+
+  /** The same, for a caller that would have to allocate a tenant for each query. */
+  public void onQuery(long account, String database, long nowNanos) {
+    accounts.onQuery(account, nowNanos);
+    Sender sender = senders.isEmpty() ? null : senders.get(account);
+    if (sender != null) {
+      sender.databases.onQuery(database.hashCode(), nowNanos);
     }
-    if (account != lastAccount) {
-      otherNanos = lastNanos;
-      lastAccount = account;
+  }
+
+  /** How long a large message of this tenant's must wait if it comes now. */
+  public synchronized Duration delay(Tenant tenant) {
+    Sender sender = senders.get(tenant.account());
+    if (sender == null) {
+      return Duration.ZERO;
     }
-    lastNanos = nowNanos;
-  }
-
-  /** How long a large message of this account's must wait if it comes now. */
-  public synchronized Duration delay(long account) {
-    TokenBucket bucket = buckets.get(account);
-    return Duration.ofNanos(bucket == null ? 0 : bucket.debtNanos(nanoClock.getAsLong()));
-  }
-
-  public synchronized void charge(long account, long bytes) {
     long now = nanoClock.getAsLong();
-    if (now - (account == lastAccount ? otherNanos : lastNanos) < PRESENT_NANOS) {
-      buckets.values().removeIf(bucket -> bucket.isFull(now));
-      buckets
-          .computeIfAbsent(account, _ -> new TokenBucket(bytesPerSecond, CREDIT, now))
-          .take(bytes, now);
+    TokenBucket own = sender.ofDatabases.getOrDefault(tenant.database(), sender.ofAccount);
+    return Duration.ofNanos(Math.max(own.debtNanos(now), sender.ofAccount.debtNanos(now)));
+  }
+
+  public synchronized void charge(Tenant tenant, long bytes) {
+    long now = nanoClock.getAsLong();
+    senders.values().removeIf(it -> now - it.chargedNanos > WATCHED_NANOS);
+    Sender sender = senders.computeIfAbsent(tenant.account(), _ -> new Sender(now));
+    sender.chargedNanos = now;
+    boolean isAccountLimited = accounts.hasOthersThan(tenant.account(), now);
+    if (isAccountLimited) {
+      sender.ofAccount.take(bytes, now);
     }
+    if (sender.databases.hasOthersThan(tenant.database().hashCode(), now)) {
+      sender.ofDatabases.values().removeIf(bucket -> bucket.isFull(now));
+      // As with all shares, its own bytes count double. That leaves half of the account's rate.
+      sender
+          .ofDatabases
+          .computeIfAbsent(tenant.database(), _ -> newBucket(now))
+          .take(isAccountLimited ? 2 * bytes : bytes, now);
+    }
+  }
+
+  private TokenBucket newBucket(long now) {
+    return new TokenBucket(bytesPerSecond, CREDIT, now);
   }
 }

@@ -3,7 +3,7 @@ package dev.flotilla.limits;
 import dev.flotilla.runtime.Failure.Code;
 
 /**
- * The places for one kind of work, of which each account may hold its {@link FairShare}. An account
+ * The places for one kind of work, of which each tenant may hold its {@link FairShare}. One
  * that asks for more is refused with 429. Use it on one thread.
  */
 public final class Places {
@@ -16,26 +16,26 @@ public final class Places {
     this.refusal = refusal;
   }
 
-  /** Throws {@code OVERLOADED} if the account has its share. */
-  public void checkRoomFor(long account) {
-    if (!pool.hasRoomFor(account)) {
+  /** Throws {@code OVERLOADED} if the tenant has its share. */
+  public void checkRoomFor(Tenant tenant) {
+    if (!pool.hasRoomFor(tenant)) {
       throw Code.OVERLOADED.because(refusal);
     }
   }
 
   /** The same, and otherwise takes a place. */
-  public void take(long account) {
-    checkRoomFor(account);
-    takeAnyway(account);
+  public void take(Tenant tenant) {
+    checkRoomFor(tenant);
+    takeAnyway(tenant);
   }
 
   /** For work that was let in earlier, and can no longer be refused. */
-  public void takeAnyway(long account) {
-    pool.overdraw(account, 1);
+  public void takeAnyway(Tenant tenant) {
+    pool.overdraw(tenant, 1);
   }
 
-  public void giveBack(long account) {
-    pool.giveBack(account, 1);
+  public void giveBack(Tenant tenant) {
+    pool.giveBack(tenant, 1);
   }
 
   /** For any thread. */

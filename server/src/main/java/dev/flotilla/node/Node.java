@@ -251,7 +251,7 @@ public final class Node {
             .daemon()
             .factory();
     Executor threads =
-        Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_PER_ACCOUNT, factory));
+        Executors.newCachedThreadPool(Niceness.sharing(Transfers.MAX_JOBS_OF_DATABASE, factory));
     return new Transfers(context, edge.shards(), sqlite.checked(), threads, tempDir, sqlMemory);
   }
 

@@ -109,15 +109,15 @@ final class SqlWorkers implements TurnRunners {
   }
 
   @Override
-  public void onBriefQuery(long account) {
-    largeMessages.onQuery(account, loop.nanoTime());
+  public void onBriefQuery(long account, String database) {
+    largeMessages.onQuery(account, database, loop.nanoTime());
   }
 
   @Override
   public Pace pace() {
     Worker worker = requireNonNull(SELF.get());
     Queued task = requireNonNull(worker.current);
-    largeMessages.onQuery(task.tenant().account(), task.nanos());
+    largeMessages.onQuery(task.tenant(), task.nanos());
     return worker.slicer.start(task.tenant());
   }
 

@@ -1,5 +1,7 @@
 package dev.flotilla.node;
 
+import dev.flotilla.object.Turn;
+
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.limits.LargeMessageLimiter;
@@ -95,10 +97,10 @@ final class TimeSlicer implements TurnRunners.Pace {
    */
   @Override
   public boolean takeRation(long answerBytes) {
-    Duration delay = largeMessages.delay(tenant.account());
+    Duration delay = largeMessages.delay(tenant);
     hasRation = delay.isZero() || (hasRation && delay.compareTo(MOST_DELAY) < 0);
     if (hasRation) {
-      largeMessages.charge(tenant.account(), answerBytes);
+      largeMessages.charge(tenant, answerBytes);
     } else {
       standAside();
       Uninterruptibles.sleepUninterruptibly(Comparators.min(delay, LONGEST_SLEEP));

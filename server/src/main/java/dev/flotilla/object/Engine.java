@@ -194,7 +194,7 @@ final class Engine {
 
   private void runOnLoop(Request request) {
     beginTurn(request);
-    node.workers.onBriefQuery(database.account);
+    node.workers.onBriefQuery(database.account, database.id());
     request.connection.runUnder(
         node.briefPace.start(/* isAwaited= */ request.granted), /* mayWait= */ false);
     Progress progress;

@@ -45,7 +45,7 @@ public interface TurnRunners {
   }
 
   /** Tells of a query that needs no worker. It makes its account a neighbour. For any thread. */
-  default void onBriefQuery(long account) {}
+  default void onBriefQuery(long account, String database) {}
 
   /** For a worker that is about to run a request. */
   default Pace pace() {

@@ -1,5 +1,7 @@
 package dev.flotilla.transfer;
 
+import dev.flotilla.limits.Tenant;
+
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
@@ -33,7 +35,7 @@ public final class Transfers {
   /** The most uploads and dumps at once. Each may keep a thread busy. */
   private static final int MAX_JOBS = 8;
 
-  public static final int MAX_JOBS_PER_ACCOUNT = MAX_JOBS / 2;
+  public static final int MAX_JOBS_OF_DATABASE = MAX_JOBS / 2;
 
   private final NodeContext context;
   private final PatientCalls leaders;
@@ -47,8 +49,8 @@ public final class Transfers {
       new Places(
           MAX_JOBS,
           FairShare.HALF,
-          "an edge runs at most %s uploads and dumps at once, and %s for one account, or fewer beside others"
-              .formatted(MAX_JOBS, MAX_JOBS_PER_ACCOUNT));
+          "an edge runs at most %s uploads and dumps at once, and %s for one database, or fewer beside others"
+              .formatted(MAX_JOBS, MAX_JOBS_OF_DATABASE));
 
   /** The threads run untrusted SQL, and so need a stack of {@link SqlThread#STACK_BYTES}. */
   public Transfers(
@@ -161,14 +163,14 @@ public final class Transfers {
   }
 
   private Job startJob(Route route, String name, Grant grant) {
-    long account = grant.getAccount();
-    jobs.take(account);
+    Tenant tenant = new Tenant(grant.getAccount(), route.getId());
+    jobs.take(tenant);
     TransferSpace scratch =
         new TransferSpace(
             library.get(), context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
     Subject subject =
         new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
-    return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(account));
+    return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(tenant));
   }
 
   /** The shard has just been called, so its placement is known before any SQL runs. */

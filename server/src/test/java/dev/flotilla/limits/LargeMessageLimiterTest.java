@@ -1,5 +1,8 @@
 package dev.flotilla.limits;
 
+import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,8 +10,9 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class LargeMessageLimiterTest {
-  private static final long GREEDY = 1;
-  private static final long NEIGHBOUR = 2;
+  private static final Tenant GREEDY = new Tenant(1, "greedy");
+  private static final Tenant SIBLING = new Tenant(1, "sibling");
+  private static final Tenant NEIGHBOUR = Tenant.of(2);
   private static final long SECOND_BYTES = 2 * LargeMessageLimiter.BYTES_PER_CORE_SECOND;
 
   private long nowNanos = Long.MAX_VALUE - SECONDS.toNanos(2);
@@ -28,6 +32,26 @@ class LargeMessageLimiterTest {
 
     nowNanos += SECONDS.toNanos(2);
     assertThat(limiter.delay(GREEDY)).isEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aDatabaseWaitsBesideAnotherOfItsAccount() {
+    limiter.charge(GREEDY, SECOND_BYTES);
+    limiter.onQuery(SIBLING, nowNanos);
+    limiter.charge(GREEDY, 3 * SECOND_BYTES);
+    assertThat(limiter.delay(GREEDY)).isEqualTo(Duration.ofSeconds(2));
+    assertThat(limiter.delay(SIBLING)).isZero();
+  }
+
+  @Test
+  void aDatabaseThatSendsAllItMayLeavesItsAccountNoDebt() {
+    for (int message = 0; message < 100; message++) {
+      limiter.onQuery(NEIGHBOUR, nowNanos);
+      limiter.onQuery(SIBLING, nowNanos);
+      limiter.charge(GREEDY, SECOND_BYTES / 8);
+      assertThat(limiter.delay(SIBLING)).isZero();
+      nowNanos += limiter.delay(GREEDY).toNanos();
+    }
   }
 
   @Test

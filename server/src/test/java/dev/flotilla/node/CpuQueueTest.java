@@ -1,5 +1,8 @@
 package dev.flotilla.node;
 
+import dev.flotilla.node.CpuQueue;
+import dev.flotilla.node.TimeSlicer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.limits.LargeMessageLimiter;
@@ -122,7 +125,7 @@ class CpuQueueTest {
   void anAnswerThatHasBegunGoesOnAndTheAccountsNextWaitsForItsDebt() {
     AtomicLong nowNanos = new AtomicLong();
     LargeMessageLimiter largeMessages = new LargeMessageLimiter(nowNanos::get, 1);
-    largeMessages.onQuery(2, 0);
+    largeMessages.onQuery(Tenant.of(2), 0);
     TimeSlicer slicer =
         new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {});
     slicer.start(Tenant.of(1));
@@ -139,7 +142,7 @@ class CpuQueueTest {
   @Test
   void oneRequestCannotRunUpADebtWithoutEnd() {
     LargeMessageLimiter largeMessages = new LargeMessageLimiter(() -> 0, 1);
-    largeMessages.onQuery(2, 0);
+    largeMessages.onQuery(Tenant.of(2), 0);
     TimeSlicer slicer =
         new TimeSlicer(new CpuQueue(1, Duration.ofDays(1)), largeMessages, () -> {})
             .start(Tenant.of(1));
@@ -147,7 +150,7 @@ class CpuQueueTest {
       assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isTrue();
     }
     assertThat(slicer.takeRation(LargeMessageLimiter.BYTES_PER_CORE_SECOND)).isFalse();
-    assertThat(largeMessages.delay(1)).isEqualTo(Duration.ofSeconds(3));
+    assertThat(largeMessages.delay(Tenant.of(1))).isEqualTo(Duration.ofSeconds(3));
   }
 
   private static void awaitInLine(Thread request) throws InterruptedException {

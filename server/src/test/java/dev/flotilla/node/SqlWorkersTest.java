@@ -1,5 +1,7 @@
 package dev.flotilla.node;
 
+import dev.flotilla.node.SqlWorkers;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -51,7 +53,7 @@ class SqlWorkersTest {
         CompletableFuture.supplyAsync(
             () -> {
               try (TurnRunners.Pace pace = pool.pace()) {
-                pool.onBriefQuery(2);
+                pool.onBriefQuery(2, "");
                 pace.takeRation(1L << 40);
                 return pace.takeRation(1);
               }

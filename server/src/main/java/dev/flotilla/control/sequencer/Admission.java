@@ -1,5 +1,7 @@
 package dev.flotilla.control.sequencer;
 
+import dev.flotilla.limits.Tenant;
+
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
@@ -61,13 +63,13 @@ public final class Admission {
     }
     sequencer.checkAvailable();
     try {
-      places.take(account);
+      places.take(Tenant.of(account));
     } catch (Failure refusal) {
       shed.increment();
       throw refusal;
     }
     AdmittedCall<A> request = new AdmittedCall<>(epoch, sequencer, validity);
-    request.answer().whenComplete((_, _) -> places.giveBack(account));
+    request.answer().whenComplete((_, _) -> places.giveBack(Tenant.of(account)));
     if (byDeadline.isEmpty()) {
       epoch.after(SWEEP_PERIOD, this::sweep);
     }

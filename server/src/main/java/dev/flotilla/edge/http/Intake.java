@@ -6,7 +6,7 @@ import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 
 /**
- * Charges one request to its account's {@link LargeMessageLimiter} while it arrives. A request that
+ * Charges one request to its tenant's {@link LargeMessageLimiter} while it arrives. A request that
  * has to wait does so unread, and so holds almost none of the edge's memory.
  */
 public final class Intake {
@@ -36,14 +36,14 @@ public final class Intake {
     if (arrivedBytes - chargedBytes <= LargeMessageLimiter.FREE_BYTES) {
       return Duration.ZERO;
     }
-    Duration pause = chargedBytes == 0 ? limiter.delay(tenant.account()) : Duration.ZERO;
+    Duration pause = chargedBytes == 0 ? limiter.delay(tenant) : Duration.ZERO;
     if (pause.compareTo(LONGEST_WAIT) > 0) {
       throw Code.OVERLOADED.because(
-          "the account has over %s s of large requests waiting at this edge"
+          "the database or its account has over %s s of large requests waiting at this edge"
               .formatted(LONGEST_WAIT.toSeconds()));
     }
     long knownBytes = Math.max(arrivedBytes, declaredBytes);
-    limiter.charge(tenant.account(), knownBytes - chargedBytes);
+    limiter.charge(tenant, knownBytes - chargedBytes);
     chargedBytes = knownBytes;
     return pause;
   }

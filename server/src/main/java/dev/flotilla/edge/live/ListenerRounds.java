@@ -1,5 +1,7 @@
 package dev.flotilla.edge.live;
 
+import dev.flotilla.limits.Tenant;
+
 import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.query.Access;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * All of an edge's listeners. It keeps each account to its share of them, and visits each once a
+ * All of an edge's listeners. It keeps each database to its share of them, and visits each once a
  * second, a part of them at a time so that no query waits for all.
  */
 final class ListenerRounds {
@@ -47,17 +49,17 @@ final class ListenerRounds {
   }
 
   void checkRoomFor(Access access) {
-    places.checkRoomFor(access.grant().getAccount());
+    places.checkRoomFor(access.tenant());
   }
 
   void add(CommitListener listener) {
-    long account = listener.access.grant().getAccount();
+    Tenant tenant = listener.access.tenant();
     Map<CommitListener, Long> part = parts.get((int) (added++ % PARTS));
-    places.takeAnyway(account);
+    places.takeAnyway(tenant);
     part.put(listener, steps / PARTS);
     listener.whenClosed(() -> {
       part.remove(listener);
-      places.giveBack(account);
+      places.giveBack(tenant);
     });
     if (!running) {
       running = true;

@@ -1,5 +1,7 @@
 package dev.flotilla.edge.locate;
 
+import dev.flotilla.limits.Tenant;
+
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
@@ -65,7 +67,7 @@ final class Lookups {
   CompletableFuture<Candidates> find(DatabaseName name, Set<Long> tried) {
     if (!waiting.containsKey(name)) {
       try {
-        places.take(name.account());
+        places.take(Tenant.of(name.account()));
       } catch (Failure refusal) {
         return failedFuture(refusal);
       }
@@ -92,7 +94,7 @@ final class Lookups {
     List<CompletableFuture<Candidates>> answers = new ArrayList<>();
     while (!waiting.isEmpty() && answers.size() < NAMES_PER_CALL) {
       Map.Entry<DatabaseName, Waiters> next = waiting.pollFirstEntry();
-      places.giveBack(next.getKey().account());
+      places.giveBack(Tenant.of(next.getKey().account()));
       lookup.addNamesBuilder().setAccount(next.getKey().account()).setName(next.getKey().name());
       lookup.addAllKnown(next.getValue().tried());
       answers.add(next.getValue().answer());

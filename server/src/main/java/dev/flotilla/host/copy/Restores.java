@@ -1,5 +1,7 @@
 package dev.flotilla.host.copy;
 
+import dev.flotilla.limits.Tenant;
+
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
@@ -100,7 +102,7 @@ public final class Restores {
       throw Code.CONFLICT.because("the database is already being restored");
     }
     long account = request.getGrant().getAccount();
-    places.take(account);
+    places.take(Tenant.of(account));
     Restore restore =
         new Restore(context, shards, leader, snapshots, moveGate, gate, windows, request);
     running.put(sequence, restore);
@@ -108,7 +110,7 @@ public final class Restores {
         .run()
         .whenComplete((_, _) -> {
           running.remove(sequence);
-          places.giveBack(account);
+          places.giveBack(Tenant.of(account));
         });
   }
 }

@@ -1,5 +1,7 @@
 package dev.flotilla.host.copy;
 
+import dev.flotilla.limits.Tenant;
+
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,7 +36,7 @@ import java.util.concurrent.CompletableFuture;
  * leader does not know what its copies are of, and lets them lapse.
  */
 public final class Templates {
-  /** One account may have half of them. */
+  /** One source may have half of them. */
   private static final int PLACES = 512;
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
@@ -42,7 +44,7 @@ public final class Templates {
   /** Twice the time that a seed is promised for. */
   private static final Duration LAPSE = Duration.ofMinutes(2);
 
-  private record Copy(long account, long layer, CompletableFuture<Seed> seed) {}
+  private record Copy(Tenant source, long layer, CompletableFuture<Seed> seed) {}
 
   private final NodeContext context;
   private final ShardClient shards;
@@ -53,7 +55,7 @@ public final class Templates {
       new Places(
           PLACES,
           FairShare.HALF,
-          "the account has its share of this shard's copies of other shards' databases");
+          "the source has its share of this shard's copies of other shards' databases");
 
   /** By layer, on the monotonic clock. A copy that is still being made is absent. */
   private final Map<Long, Long> lastUsed = new LinkedHashMap<>();
@@ -75,8 +77,9 @@ public final class Templates {
         throw Code.OVERLOADED.because("the shard is short of disk");
       }
       leader.checkWrite(account, /* grows= */ true);
-      places.take(account);
-      copy = start(account, snapshot);
+      Tenant source = new Tenant(account, snapshot.getRoute().getId());
+      places.take(source);
+      copy = start(source, snapshot);
     }
     long layer = copy.layer();
     return copy.seed().whenComplete((_, _) -> touch(layer));
@@ -94,7 +97,7 @@ public final class Templates {
     }
   }
 
-  private Copy start(long account, Snapshot snapshot) {
+  private Copy start(Tenant source, Snapshot snapshot) {
     long layer = context.random().nextLong(Long.MIN_VALUE + 1, -1);
     CompletableFuture<Seed> seed =
         leader
@@ -114,7 +117,7 @@ public final class Templates {
                         volumeOf(layer).getHead().toBuilder()
                             .setTimeMillis(snapshot.getRevision().getTimeMillis()))
                     .build());
-    Copy copy = new Copy(account, layer, seed);
+    Copy copy = new Copy(source, layer, seed);
     copies.put(snapshot, copy);
     seed.whenComplete((_, thrown) -> {
       if (thrown != null) {
@@ -129,7 +132,7 @@ public final class Templates {
       Copy copy = all.next();
       if (copy.layer() == layer) {
         all.remove();
-        places.giveBack(copy.account());
+        places.giveBack(copy.source());
       }
     }
   }

@@ -33,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
  * How a leader keeps a request from being applied twice, when an edge or a client sends it again.
  */
 public final class Deduplicator {
-  /** An account's receipts of one day may take this many times the limit {@code history_bytes}. */
+  /** A database's receipts of one day may take this many times the limit {@code history_bytes}. */
   private static final int TIMES_HISTORY = 4;
 
   /** But at least this, which is about eight million keyed writes with short answers. */
@@ -90,10 +90,10 @@ public final class Deduplicator {
   /** A key must be remembered for a day, so the only way to bound them is to refuse new ones. */
   public void checkRoomForKey(QueryCall call, long account) {
     if (!call.idempotencyKey.isEmpty()
-        && leader.state().receipts.bytesToday(account) >= bytesADay) {
+        && !leader.state().receipts.hasRoomFor(account, call.route.getSequence(), bytesADay)) {
       throw Code.OVERLOADED.because(
-          "the account has used up this shard's room for a day's idempotency keys; send the request"
-              + " without an Idempotency-Key, or wait");
+          "the database has used up its share of this shard's room for a day's idempotency keys;"
+              + " send the request without an Idempotency-Key, or wait");
     }
   }
 

@@ -174,7 +174,7 @@ final class ReadEngine implements QueryCall.Reader {
       // Loading a schema takes long.
       return Outcome.NEEDS_WORKER;
     }
-    node.workers.onBriefQuery(call.account());
+    node.workers.onBriefQuery(call.account(), call.route.getId());
     long limitNanos = MILLISECONDS.toNanos(node.context.limits().requestMillis());
     return session.run(
         view,

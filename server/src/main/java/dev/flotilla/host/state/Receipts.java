@@ -1,5 +1,9 @@
 package dev.flotilla.host.state;
 
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Holdings;
+
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Longs;
@@ -56,6 +60,9 @@ public final class Receipts {
   /** Of one account. They take about a gigabyte. */
   private static final long STREAMS_A_DAY = 1 << 24;
 
+  /** An account with fewer bytes of receipts today is far from its bound. */
+  private static final long MODEST_BYTES = 16 << 20;
+
   /** More than a receipt's first field takes. */
   public static final int START_BYTES = 32;
 
@@ -72,6 +79,9 @@ public final class Receipts {
 
   /** By edge, what those records have. */
   private final Map<Long, Long> storedAttempts;
+
+  /** By sequence number. It only steers a leader's refusals, so it need not be stored. */
+  private final Map<Long, Long> bytesOfDatabases = new HashMap<>();
 
   private long age;
 
@@ -202,13 +212,26 @@ public final class Receipts {
   }
 
   private void keepCounted(long account, long sequence, List<Receipt> receipts, Batch batch) {
-    long bytes = bytesToday(account);
+    long before = bytesToday(account);
+    long bytes = before;
     for (Receipt receipt : receipts) {
       // The idempotency key is stored twice: in the record's key, and in its value.
       bytes += receipt.getKey().length() + receipt.getSerializedSize();
       keep(sequence, receipt, batch);
     }
     batch.put(STATE, allBytes(account), Longs.toByteArray(bytes));
+    if (bytes > MODEST_BYTES) {
+      bytesOfDatabases.merge(sequence, bytes - before, Long::sum);
+    }
+  }
+
+  /** Whether a database is within its share of its account's room, which one alone may fill. */
+  public boolean hasRoomFor(long account, long sequence, long bytesADay) {
+    long ofAccount = bytesToday(account);
+    return ofAccount < bytesADay
+        || FairShare.TWO_THIRDS.allows(
+            Holdings.counted(bytesOfDatabases.getOrDefault(sequence, 0L), ofAccount),
+            FairPool.sizeFor(bytesADay) - ofAccount);
   }
 
   /** The bytes of the receipts that the account's commits here have left today. */
@@ -263,6 +286,7 @@ public final class Receipts {
     if (age % PERIODS_A_DAY == 0) {
       batch.deleteRange(STATE, day(today() - 2).bytes(), day(today() - 1).bytes());
       storedAttempts.clear();
+      bytesOfDatabases.clear();
       loadFences();
     }
   }

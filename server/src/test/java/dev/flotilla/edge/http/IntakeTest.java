@@ -1,5 +1,7 @@
 package dev.flotilla.edge.http;
 
+import dev.flotilla.edge.http.Intake;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,8 +20,8 @@ class IntakeTest {
 
   @BeforeEach
   void useUpTheCreditBesideANeighbour() {
-    limiter.onQuery(ACCOUNT + 1, 0);
-    limiter.charge(ACCOUNT, 2 * SECOND_BYTES);
+    limiter.onQuery(Tenant.of(ACCOUNT + 1), 0);
+    limiter.charge(Tenant.of(ACCOUNT), 2 * SECOND_BYTES);
   }
 
   @Test
@@ -28,7 +30,7 @@ class IntakeTest {
             new Intake(limiter, Tenant.of(ACCOUNT))
                 .pauseAt(LargeMessageLimiter.FREE_BYTES, SECOND_BYTES))
         .isZero();
-    assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(1));
+    assertThat(limiter.delay(Tenant.of(ACCOUNT))).isEqualTo(Duration.ofSeconds(1));
   }
 
   @Test
@@ -36,7 +38,7 @@ class IntakeTest {
     Intake intake = new Intake(limiter, Tenant.of(ACCOUNT));
     assertThat(intake.pauseAt(SECOND_BYTES / 2, 0)).isEqualTo(Duration.ofSeconds(1));
     assertThat(intake.pauseAt(SECOND_BYTES, 0)).isZero();
-    assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(2));
+    assertThat(limiter.delay(Tenant.of(ACCOUNT))).isEqualTo(Duration.ofSeconds(2));
   }
 
   @Test
@@ -48,6 +50,6 @@ class IntakeTest {
     assertThatThrownBy(
             () -> new Intake(limiter, Tenant.of(ACCOUNT)).pauseAt(LARGE_BYTES, SECOND_BYTES))
         .hasMessageContaining("over 5 s of large requests");
-    assertThat(limiter.delay(ACCOUNT)).isEqualTo(Duration.ofSeconds(6));
+    assertThat(limiter.delay(Tenant.of(ACCOUNT))).isEqualTo(Duration.ofSeconds(6));
   }
 }
