@@ -181,13 +181,15 @@ it("an edge whose disk takes no copy gives the same dump, while writes go on", a
   assert.ok((await dump.text()) === expected, "the dumps differ");
 });
 
-it("dumps are limited for an account, and one that is abandoned frees its place", async () => {
+it("dumps are limited for a database, and one that is abandoned frees its place", async () => {
   const database = await account.create("popular", BULK);
   const held: Response[] = [];
   while (held.length < 4) {
     held.push(await eventually(() => startDump(database)));
   }
   assert.equal((await request(database, "dump")).status, 429);
+  const sibling = await account.create("quiet", "CREATE TABLE t (n)");
+  assert.match(await (await startDump(sibling)).text(), /CREATE TABLE t/);
   for (const response of held) {
     await response.body?.cancel();
   }
