@@ -45,7 +45,7 @@ Those examples hid a mistake of ours, which then broke the short soak: that judg
 
 ## The cost on the query's path
 
-**The goal of under 3% is not proven.** By reading the code, a query with no limits gains two readings of the clock, four look-ups in a table that is usually empty,
+By reading the code, a query with no limits gains two readings of the clock, four look-ups in a table that is usually empty,
 two uncontended locks and the addition of a few counters. It gains no message. A statement that must be compiled also has its shape worked out.
 
 One benchmark ran on the quiet machine. It alternated the code without the shares, limits and insights and the code with them. Each run had eight one-site clusters,
@@ -58,3 +58,20 @@ What is left is the whole machine's CPU for each run, which includes start-up, t
 | With | 197 s | 195 s | 172 s |
 
 That spread is far too wide to show 3%.
+
+### By a profile
+
+**Enforcement takes 1.3 to 1.5% of the hosts' CPU, and 2.1 to 2.3% with metering.** A timing cannot resolve that, so these are shares of samples, on a busy machine.
+`bin/load usual` ran at 3,000 to 4,000 queries a second over 3,000 databases. Every database and every organization had a rate limit, a time limit and all four quotas,
+none of which was reached. async-profiler sampled the three hosts each millisecond, with `-XX:+DebugNonSafepoints`. The compilers' threads are left out.
+
+| Samples whose stack has | 30 s | 15 s | 15 s |
+|---|---|---|---|
+| Anything | 52,782 | 21,870 | 22,411 |
+| Enforcement: the usage gate, throttles, quotas, and the reports of demand | 673 | 284 | 336 |
+| Metering: activity, CPU clocks, and all billing, over half of which is for deletes | 410 | 199 | 184 |
+| Insights | 267 | 102 | 114 |
+| Fair queues and shares | 254 | 103 | 104 |
+
+All four together are 3.0 to 3.3%. Of the loops' samples alone, enforcement is 1.7 to 2.0%.
+A share misses what this code costs other code in cache misses and collections, and the sockets' part of the reports. The hosts also served lifecycles, so the share of a query alone is higher.
