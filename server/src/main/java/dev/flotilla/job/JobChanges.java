@@ -1,5 +1,7 @@
 package dev.flotilla.job;
 
+import com.google.common.collect.Iterables;
+
 import static dev.flotilla.storage.Space.STATE;
 
 import dev.flotilla.storage.Batch;
@@ -20,6 +22,9 @@ import java.util.List;
  * changes nothing, so a leader need not know what is ahead of its own entries in the log.
  */
 public record JobChanges(StoredJobs jobs) {
+  private static final List<Character> OF_JOB = List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT);
+  private static final List<Character> OF_TARGETS = List.of(StoredJobs.TARGET, StoredJobs.STATES, StoredJobs.NOTE);
+
   public void apply(JobCommand command, Batch batch) {
     JobRef ref = command.getRef();
     if (command.hasDraft()) {
@@ -37,13 +42,14 @@ public record JobChanges(StoredJobs jobs) {
       return;
     }
     JobRecord.Builder after = job.toBuilder();
+    TargetStates states = new TargetStates(jobs, ref);
     switch (command.getKindCase()) {
-      case START -> command.getStart().getTargetsList().forEach(it -> start(after, it, batch));
+      case START -> command.getStart().getTargetsList().forEach(it -> start(after, states, it, batch));
       case SETTLE -> {
         JobTargets outcomes = command.getSettle();
-        outcomes.getTargetsList().forEach(it -> settle(after, it, outcomes.getEra(), batch));
+        outcomes.getTargetsList().forEach(it -> settle(after, states, it, outcomes, batch));
       }
-      case LOSE -> command.getLose().getTargetsList().forEach(it -> lose(after, it, batch));
+      case LOSE -> lose(after, states, command.getLose(), batch);
       case CHECKED -> onChecked(after, command.getChecked());
       case CANCEL -> {
         if (job.getStatus() == JobStatus.RUNNING) {
@@ -60,22 +66,24 @@ public record JobChanges(StoredJobs jobs) {
       case DRAFT, ADD, OPEN, DROP_DRAFT -> {}
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
+    states.store(batch);
     store(after, batch);
   }
 
   /** Drops every job of a deleted account, even those that are under way. */
   public void forget(long account, Batch batch) {
     for (char kind :
-        List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT, StoredJobs.TARGET)) {
+        Iterables.concat(OF_JOB, OF_TARGETS)) {
       Records.deleteAll(jobs.store(), STATE, jobs.prefix(kind).int64(account).bytes(), batch);
     }
   }
 
   private void applyToDraft(JobRecord draft, JobCommand command, Batch batch) {
-    if (command.hasAdd()) {
-      JobRecord.Builder after = draft.toBuilder();
-      command.getAdd().getTargetsList().forEach(it -> put(after, it.toBuilder(), batch));
-      store(after.setTotal(draft.getTotal() + command.getAdd().getTargetsCount()), batch);
+    if (command.getAdd().getTargetsCount() > 0) {
+      List<JobTarget> page = command.getAdd().getTargetsList();
+      Key key = jobs.key(StoredJobs.TARGET, draft.getRef()).text(page.getLast().getName());
+      batch.put(STATE, key.bytes(), command.getAdd().toByteArray());
+      store(draft.toBuilder().setTotal(draft.getTotal() + page.size()), batch);
     } else if (command.hasOpen()) {
       open(draft, batch);
     } else if (command.hasDropDraft()) {
@@ -111,19 +119,19 @@ public record JobChanges(StoredJobs jobs) {
     }
   }
 
-  private void start(JobRecord.Builder job, JobTarget target, Batch batch) {
-    if (JobRules.failuresToStop(job) > 0 && stateOf(job, target) == TargetState.WAITING) {
+  private static void start(JobRecord.Builder job, TargetStates states, JobTarget target, Batch batch) {
+    if (JobRules.failuresToStop(job) > 0 && JobRules.inRoundOf(job, states.current(target)).getState() == TargetState.WAITING) {
       job.setStarted(job.getStarted() + 1);
-      put(job, target.toBuilder().setState(TargetState.STARTED), batch);
+      states.put(target.toBuilder().setState(TargetState.STARTED), batch);
     }
   }
 
-  private void settle(JobRecord.Builder job, JobTarget outcome, int era, Batch batch) {
-    if (stateOf(job, outcome) != TargetState.STARTED) {
+  private static void settle(JobRecord.Builder job, TargetStates states, JobTarget outcome, JobTargets lot, Batch batch) {
+    if (states.current(outcome).getState() != TargetState.STARTED) {
       return;
     }
     switch (outcome.getState()) {
-      case DONE -> countDone(job, outcome, 1, era);
+      case DONE -> countDone(job, lot.getShard(), 1, lot.getEra());
       case FAILED -> job.setFailed(job.getFailed() + 1);
       case SKIPPED -> job.setSkipped(job.getSkipped() + 1);
       case WAITING -> {}
@@ -131,24 +139,23 @@ public record JobChanges(StoredJobs jobs) {
     }
     int rowBytes = outcome.getRows().size() + outcome.getKept().getRowBytes();
     job.setStarted(job.getStarted() - 1).setRowBytes(job.getRowBytes() + rowBytes);
-    put(job, outcome.toBuilder(), batch);
+    states.put(outcome.toBuilder().setRound(job.getRound()), batch);
   }
 
-  private void lose(JobRecord.Builder job, JobTarget lost, Batch batch) {
-    JobTarget stored = jobs.target(job.getRef(), lost.getName());
-    if (stored.getState() == TargetState.DONE) {
-      countDone(job, stored, -1, Integer.MAX_VALUE);
-      if (stored.getRound() < job.getRound()) {
-        job.setDoneBeforeRound(job.getDoneBeforeRound() - 1);
+  private static void lose(JobRecord.Builder job, TargetStates states, JobCommand.Lose lose, Batch batch) {
+    for (JobTarget lost : lose.getTargetsList()) {
+      if (states.current(lost).getState() == TargetState.DONE) {
+        countDone(job, lose.getShard(), -1, Integer.MAX_VALUE);
+        // The canaries that have succeeded in this round still count.
+        job.setFailed(job.getFailed() + 1).setDoneBeforeRound(job.getDoneBeforeRound() - 1);
+        states.put(lost.toBuilder().setRound(job.getRound()), batch);
       }
-      put(job.setFailed(job.getFailed() + 1), lost.toBuilder(), batch);
     }
   }
 
-  private static void countDone(JobRecord.Builder job, JobTarget target, int change, int era) {
+  private static void countDone(JobRecord.Builder job, int shard, int change, int era) {
     job.setDone(job.getDone() + change);
     if (JobRules.isMigration(job.getTerms())) {
-      int shard = target.getRoute().getShard();
       Marked before = job.getMarkedOrDefault(shard, Marked.newBuilder().setEra(era).build());
       Marked.Builder after = Marked.newBuilder().setCount(before.getCount() + change);
       job.putMarked(shard, after.setEra(Math.min(era, before.getEra())).build());
@@ -160,15 +167,6 @@ public record JobChanges(StoredJobs jobs) {
     if (job.getMarkedOrThrow(check.getShard()).getCount() == check.getFound().getCount()) {
       job.putMarked(check.getShard(), check.getFound());
     }
-  }
-
-  private TargetState stateOf(JobRecord.Builder job, JobTarget target) {
-    return JobRules.stateOf(jobs.target(job.getRef(), target.getName()), job);
-  }
-
-  private void put(JobRecord.Builder job, JobTarget.Builder target, Batch batch) {
-    byte[] key = jobs.key(StoredJobs.TARGET, job.getRef()).text(target.getName()).bytes();
-    batch.put(STATE, key, target.setRound(job.getRound()).build().toByteArray());
   }
 
   private void store(JobRecord.Builder job, Batch batch) {
@@ -184,10 +182,12 @@ public record JobChanges(StoredJobs jobs) {
   }
 
   private void drop(JobRef ref, Batch batch) {
-    for (char kind : List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT)) {
+    for (char kind : OF_JOB) {
       batch.delete(STATE, jobs.key(kind, ref).bytes());
     }
-    byte[] targets = jobs.key(StoredJobs.TARGET, ref).bytes();
-    batch.deleteRange(STATE, targets, Key.after(targets));
+    for (char kind : OF_TARGETS) {
+      byte[] first = jobs.key(kind, ref).bytes();
+      batch.deleteRange(STATE, first, Key.after(first));
+    }
   }
 }

@@ -81,10 +81,10 @@ public final class JobRules {
   }
 
   /** A retry makes the job's failed targets wait again, without rewriting each. */
-  static TargetState stateOf(JobTarget target, JobRecordOrBuilder job) {
+  static JobTarget inRoundOf(JobRecordOrBuilder job, JobTarget target) {
     boolean isRetried =
         target.getState() == TargetState.FAILED && target.getRound() < job.getRound();
-    return isRetried ? TargetState.WAITING : target.getState();
+    return isRetried ? target.toBuilder().setState(TargetState.WAITING).clearError().clearKept().build() : target;
   }
 
   /** Why the account, whose jobs are given newest first, may not have a new one. */

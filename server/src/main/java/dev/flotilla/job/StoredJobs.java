@@ -30,13 +30,17 @@ import java.util.function.Predicate;
  * <pre>
  * a account id        the JobRef of a draft, or of a job that is under way
  * j account id        JobRecord
+ * n account id index  a target's note; see {@link TargetStates}
+ * p account id block  the states of a block of targets
  * s account id        JobScript
- * t account id name   JobTarget
+ * t account id name   JobTargets as they were listed, of which the last has this name
  * </pre>
  */
 public record StoredJobs(View store, int shard) {
   static final char ACTIVE = 'a';
   static final char JOB = 'j';
+  static final char NOTE = 'n';
+  static final char STATES = 'p';
   static final char SCRIPT = 's';
   static final char TARGET = 't';
 
@@ -86,21 +90,19 @@ public record StoredJobs(View store, int shard) {
     return all(prefix(ACTIVE), JobRef.parser());
   }
 
-  JobTarget target(JobRef ref, String name) {
-    return requireNonNull(
-        Records.get(store, STATE, key(TARGET, ref).text(name).bytes(), JobTarget.parser()));
-  }
-
   /** Gives the targets after a name, in order of name, for as long as the visitor returns true. */
   public void visit(JobRecord job, String afterName, Predicate<JobTarget> visitor) {
     byte[] from = Key.next(key(TARGET, job.getRef()).text(afterName).bytes());
     byte[] until = Key.after(key(TARGET, job.getRef()).bytes());
     try (View.Scan scan = store.stream(STATE, from, until)) {
-      boolean wantsMore = true;
-      while (wantsMore && scan.next()) {
-        JobTarget stored = Records.parse(JobTarget.parser(), scan.value());
-        wantsMore =
-            visitor.test(stored.toBuilder().setState(JobRules.stateOf(stored, job)).build());
+      while (scan.next()) {
+        TargetStates states = new TargetStates(this, job.getRef());
+        for (JobTarget listed : Records.parse(JobTargets.parser(), scan.value()).getTargetsList()) {
+          if (listed.getName().compareTo(afterName) > 0
+              && !visitor.test(JobRules.inRoundOf(job, states.current(listed)))) {
+            return;
+          }
+        }
       }
     }
   }

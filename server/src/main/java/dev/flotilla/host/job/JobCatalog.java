@@ -78,7 +78,7 @@ record JobCatalog(RoutingClient routing) {
             page.getDatabasesList().stream()
                 .map(Database::getRoute)
                 .filter(route -> route.getId().equals(target.getRoute().getId()))
-                .map(route -> target.toBuilder().setRoute(route).build())
+                .map(route -> target.toBuilder().setRoute(route).setMoved(true).build())
                 .findFirst()
                 .orElseGet(() -> JobPipeline.deleted(target)))
         .exceptionally(_ -> target);
@@ -126,12 +126,11 @@ record JobCatalog(RoutingClient routing) {
         if (isSelected(database)) {
           found
               .addTargetsBuilder()
-              .setName(last)
+              .setIndex(count++).setName(last)
               .setRoute(database.getRoute())
               .setPinned(!unpinnedGroups.contains(database.getGroupId()));
         }
       }
-      count += found.getTargetsCount();
       if (count > MAX_TARGETS) {
         throw Code.BAD_REQUEST.because(
             "a job may have at most %s databases; select fewer".formatted(MAX_TARGETS));

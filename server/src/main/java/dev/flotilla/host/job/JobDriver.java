@@ -1,5 +1,7 @@
 package dev.flotilla.host.job;
 
+import dev.flotilla.job.TargetStates;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -107,7 +109,7 @@ final class JobDriver {
             "",
             target -> {
               if (!StoredJobs.isSettled(target)) {
-                targets.add(target.toBuilder().clearError().clearKept().build());
+                targets.add(target);
               }
               return true;
             });
@@ -172,16 +174,16 @@ final class JobDriver {
             .thenApply(JobTargets::getTargetsList)
             .thenCompose(outcomes -> catalog.locate(first.getRef().getAccount(), outcomes))
             .exceptionally(_ -> lot),
-        outcomes -> settle(lane, outcomes, run.getEra()));
+        outcomes -> settle(lane, outcomes, run));
   }
 
-  private void settle(Lane lane, List<JobTarget> outcomes, int era) {
+  private void settle(Lane lane, List<JobTarget> outcomes, RunJob run) {
     List<JobTarget> known =
         outcomes.stream().filter(it -> it.getState() != TargetState.STARTED).toList();
     then(
         known.isEmpty()
             ? Futures.delay(context.loop(), PAUSE)
-            : append(known, it -> JobCommand.newBuilder().setSettle(it.setEra(era))),
+            : append(known, it -> JobCommand.newBuilder().setSettle(it.setShard(run.getShard()).setEra(run.getEra()))),
         _ -> {
           outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
           long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
@@ -195,7 +197,7 @@ final class JobDriver {
       List<JobTarget> targets, Function<JobTargets.Builder, JobCommand.Builder> command) {
     return targets.isEmpty()
         ? completedFuture(null)
-        : log.append(first.getRef(), command.apply(JobTargets.newBuilder().addAllTargets(targets)));
+        : log.append(first.getRef(), command.apply(JobTargets.newBuilder().addAllTargets(targets.stream().map(TargetStates::logged).toList())));
   }
 
   private <T> void then(CompletableFuture<T> step, Consumer<T> next) {

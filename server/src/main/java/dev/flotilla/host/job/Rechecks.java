@@ -130,8 +130,8 @@ final class Rechecks {
                       .thenComposeAsync(
                           lost -> {
                             found.setCount(found.getCount() - lost.size());
-                            JobTargets.Builder targets =
-                                JobTargets.newBuilder().addAllTargets(lost);
+                            var targets =
+                                JobCommand.Lose.newBuilder().setShard(check.shard).addAllTargets(lost);
                             return log.append(check.job, JobCommand.newBuilder().setLose(targets));
                           },
                           context.loop()));
