@@ -45,7 +45,8 @@ record JobCatalog(RoutingClient routing) {
                 () ->
                     list(account, requireNonNull(walk.from), PAGE)
                         .thenApply(walk::take)
-                        .thenCompose(sink)));
+                        .thenCompose(page -> walk.logged.thenRun(() -> walk.logged = sink.apply(page))))
+.thenCompose(_ -> walk.logged));
   }
 
   /** Their ids. A group that is made just after this therefore counts as pinned, which is safe. */
@@ -110,6 +111,9 @@ record JobCatalog(RoutingClient routing) {
 
     /** The name after which the next page starts, or null at the end. */
     @Nullable String from;
+
+    /** The last page goes to the log while the next is being listed. */
+    CompletableFuture<Void> logged = completedFuture(null);
 
     Walk(Selection selection, Set<String> unpinnedGroups) {
       this.unpinnedGroups = unpinnedGroups;

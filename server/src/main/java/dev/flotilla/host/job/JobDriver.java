@@ -180,17 +180,25 @@ final class JobDriver {
   private void settle(Lane lane, List<JobTarget> outcomes, RunJob run) {
     List<JobTarget> known =
         outcomes.stream().filter(it -> it.getState() != TargetState.STARTED).toList();
-    then(
+    CompletableFuture<Void> logged =
         known.isEmpty()
             ? Futures.delay(context.loop(), PAUSE)
-            : append(known, it -> JobCommand.newBuilder().setSettle(it.setShard(run.getShard()).setEra(run.getEra()))),
-        _ -> {
-          outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
-          long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
-          lane.lotSize = Math.clamp(2 * reached, SMALLEST_LOT, LARGEST_LOT);
-          lane.isBusy = false;
-          dispatch();
-        });
+            : append(known, it -> JobCommand.newBuilder().setSettle(it.setShard(run.getShard()).setEra(run.getEra())));
+    if (outcomes.stream().allMatch(it -> it.getState() == TargetState.DONE)) {
+      // The next lot's start then shares a sync with this one's end.
+      free(lane, outcomes);
+      then(logged, _ -> dispatch());
+    } else {
+      then(logged, _ -> free(lane, outcomes));
+    }
+  }
+
+  private void free(Lane lane, List<JobTarget> outcomes) {
+    outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
+    long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
+    lane.lotSize = Math.clamp(2 * reached, SMALLEST_LOT, LARGEST_LOT);
+    lane.isBusy = false;
+    dispatch();
   }
 
   private CompletableFuture<Void> append(
