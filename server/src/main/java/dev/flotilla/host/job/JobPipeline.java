@@ -1,5 +1,9 @@
 package dev.flotilla.host.job;
 
+import dev.flotilla.wire.hrana.BatchRan;
+import dev.flotilla.wire.hrana.StreamResponse;
+import dev.flotilla.runtime.WireReader;
+
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Buffer;
@@ -34,6 +38,10 @@ import java.util.Map;
 final class JobPipeline {
   static final int MAX_ROW_BYTES = 256 << 10;
   private static final int MAX_MESSAGE_CHARS = 500;
+
+  private static final int[] PATH_TO_BATCH = {
+    Answer.RESULTS_FIELD_NUMBER, StreamResult.OK_FIELD_NUMBER, StreamResponse.BATCH_FIELD_NUMBER, BatchRan.RESULT_FIELD_NUMBER
+  };
 
   private static final String BROKEN_KEY =
       """
@@ -96,6 +104,9 @@ final class JobPipeline {
           "RESPONSE_TOO_LARGE",
           "a job keeps at most %s KiB of rows from one database".formatted(MAX_ROW_BYTES >> 10));
     }
+    if (!keepsRows && hasNoError(answer)) {
+      return target.toBuilder().setState(TargetState.DONE).build();
+    }
     StreamResult result = Records.parse(Answer.parser(), answer.toByteString()).getResults(0);
     if (result.hasError()) {
       return failed(target, result.getError().getCode(), result.getError().getMessage());
@@ -115,6 +126,18 @@ final class JobPipeline {
               .toByteString());
     }
     return done.build();
+  }
+
+  /** It spares the loop the parsing of every step's result. */
+  private static boolean hasNoError(Buffer answer) {
+    WireReader at = new WireReader().open(answer);
+    for (int field : PATH_TO_BATCH) {
+      if (!at.next(field)) {
+        return false;
+      }
+      at = new WireReader().enter(at);
+    }
+    return !at.next(BatchResult.STEP_ERRORS_FIELD_NUMBER);
   }
 
   private JobTarget explain(JobTarget target, BatchResult batch, int failedStep) {

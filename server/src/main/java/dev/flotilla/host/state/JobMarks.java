@@ -1,5 +1,7 @@
 package dev.flotilla.host.state;
 
+import dev.flotilla.wire.pages.Volume;
+
 import dev.flotilla.job.JobRules;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -62,16 +64,20 @@ public final class JobMarks {
     return jobs.stream().map(job -> mark(job, 0)).toList();
   }
 
-  /** The record once its head is the commit of this job. */
-  static ObjectRecord add(ObjectRecord record, long job) {
-    List<Long> jobs = new ArrayList<>(at(record, Long.MAX_VALUE));
-    jobs.add(job);
-    Set<Long> tooOld = Set.copyOf(jobs.subList(0, Math.max(0, jobs.size() - KEPT)));
-    return record.toBuilder()
-        .clearJobs()
-        .addAllJobs(inHistory(record).filter(it -> !tooOld.contains(it.getJob())).toList())
-        .addJobs(mark(job, record.getVolume().getHead().getVersion()))
-        .build();
+  /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
+  static ObjectRecord add(ObjectRecord record, Volume volume, long job) {
+    Set<Long> tooOld = Set.of();
+    if (record.getJobsCount() >= KEPT) {
+      List<Long> jobs = at(record, Long.MAX_VALUE);
+      tooOld = Set.copyOf(jobs.subList(0, Math.max(0, jobs.size() + 1 - KEPT)));
+    }
+    ObjectRecord.Builder after = record.toBuilder().clearJobs();
+    for (JobMark mark : record.getJobsList()) {
+      if (isInHistory(mark, volume) && !tooOld.contains(mark.getJob())) {
+        after.addJobs(mark);
+      }
+    }
+    return after.addJobs(mark(job, volume.getHead().getVersion())).build();
   }
 
   /** The record once its head is a restore of data that has had these jobs. */
@@ -95,8 +101,11 @@ public final class JobMarks {
   }
 
   private static Stream<JobMark> inHistory(ObjectRecord record) {
-    long floor = record.getVolume().getFloor().getVersion();
-    return record.getJobsList().stream().filter(it -> !isUndone(it) || it.getUntil() > floor);
+    return record.getJobsList().stream().filter(it -> isInHistory(it, record.getVolume()));
+  }
+
+  private static boolean isInHistory(JobMark mark, Volume volume) {
+    return !isUndone(mark) || mark.getUntil() > volume.getFloor().getVersion();
   }
 
   private static boolean isUndone(JobMark mark) {

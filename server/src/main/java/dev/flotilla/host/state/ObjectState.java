@@ -1,5 +1,7 @@
 package dev.flotilla.host.state;
 
+import static java.util.Objects.requireNonNull;
+
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Bytes;
@@ -45,7 +47,7 @@ final class ObjectState extends WriteBackCache.Value {
   private final byte[] database;
 
   /** A record that has only the fields that no other member holds, which are mostly absent. */
-  private final ObjectRecord rest;
+  private ObjectRecord rest;
 
   ObjectState(int shard, ObjectRecord record) {
     this.shard = shard;
@@ -87,6 +89,11 @@ final class ObjectState extends WriteBackCache.Value {
   /** Those that a quota can limit. */
   Usage counts() {
     return served.get().addedTo(Usage.newBuilder().setRowsWritten(rowsWritten).build());
+  }
+
+  /** The head is the commit of this job. */
+  void addMark(long job) {
+    rest = JobMarks.add(rest, requireNonNull(volume).toVolume(), job);
   }
 
   boolean isFrozen() {

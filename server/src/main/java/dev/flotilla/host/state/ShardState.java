@@ -265,7 +265,7 @@ public final class ShardState {
     if (commit.isKeyed()) {
       receipts.keep(object.account, commit, batch);
     } else if (commit.isMigration()) {
-      records.update(JobMarks.add(object.toRecord(), commit.jobs().getFirst()), batch);
+      object.addMark(commit.jobs().getFirst());
     } else if (commit.isRestore()) {
       records.update(JobMarks.replace(object.toRecord(), commit.jobs()), batch);
     }
