@@ -1,10 +1,11 @@
 // Times jobs against a client's script, on a cluster of `flotilla up`. See docs/use/jobs.md.
 // Usage: node e2e/measure/jobs.mjs DIR DATABASES STEP...
-// A step is `fill`, `verify`, or `job:KIND` or `script:KIND` with a kind of SCRIPTS.
+// A step is `fill`, `verify`, or `job:KIND`, `script:KIND` or `beside:KIND` with a kind of SCRIPTS.
 import { readFileSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
 import { once } from "node:events";
+import { createInterface } from "node:readline";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isMainThread, Worker, workerData } from "node:worker_threads";
@@ -108,11 +109,29 @@ async function verify(api) {
   console.log(`Every database has had ${rows[0][0].value} scripts.`);
 }
 
+/** Reads the output of `bin/load`, and has a job running in every other one of its steps. */
+async function besideLoad(api, script) {
+  let job;
+  for await (const line of createInterface(process.stdin)) {
+    if (!line.startsWith("rate")) {
+      console.log(line);
+    } else if (job) {
+      const ended = await call(0, `${ORG}/jobs/${job.id}/cancel`, api, {});
+      console.log(`${ended.job.done} migrated: ${line}`);
+      job = undefined;
+    } else {
+      console.log(`no job: ${line}`);
+      ({ job } = await call(0, `${ORG}/jobs`, api, { select: {}, sql: script() }));
+    }
+  }
+}
+
 function take(step) {
   if (step === "fill") return fill();
   const { api, jwt } = JSON.parse(readFileSync(tokensFile));
   if (step === "verify") return verify(api);
   const [way, kind] = step.split(":");
+  if (way === "beside") return besideLoad(api, SCRIPTS[kind]);
   return way === "job" ? runJob(api, SCRIPTS[kind]()) : visitAll(jwt, SCRIPTS[kind]());
 }
 
