@@ -110,7 +110,41 @@ place the job rests between two databases. Pages of a database that only a job h
 
 `JobResidencyTest` searches every host's replicated state for the rows and errors. It caught one slip: a retried target kept its pointer, and showed its old error.
 
+## Speed of the third version
+
+**The target of three times a script's rate is still missed.** The likely bottleneck is each host's one loop, since every host applies every database's commit.
+The target gives 80,000 databases 2 s, which is 25 µs of each loop for one. A profile on a busy machine showed about 55 µs. It also needs under 300 µs of all CPU
+on 12 cores, where a job that updates a row took 420 to 510.
+
+These are shares of one host's samples, without its compilers, for a job that updates a row in 10,000 databases. The machine was busy.
+
+| Change | What it touches | Before | After |
+|---|---|---|---|
+| The ledger keeps targets in pages, and their states in blocks of bytes | Applying the ledger's entries | 7.3% | 2.2% |
+| A mark changes the record in memory, until the checkpoint | Applying commits | 8.3% | 4.6% |
+| Both | Staging keys in the store | 4.0% | 1.1% |
+| A lot's end shares a sync with the next start, and listing runs one page ahead | Waits | | Not measured apart |
+| A connection that has changed its schema becomes a spare | Opening and closing, in a job that adds a column | 8.7% | 8.8% |
+
+The last failed, and was dropped. The sandbox's guard has a connection closed after any change of the schema, before the pool is asked.
+
+The quiet machine ran the two versions alternately on 80,000 databases. A mistake in the command lost each step's time and its check. What is left is each whole run:
+a start, two scripts, two jobs that add a column, and a read of all. Those took 50.0, 49.0 and 50.7 s before, and 45.8, 42.7 and 44.6 s after.
+
+## Beside the usual load
+
+On the quiet machine, `bin/load usual` offered 7,400 queries a second in steps of 12 s. In every other step `jobs.mjs … beside:column` made a job of 80,000 databases,
+and then cancelled it. Each pace had one cluster. The first pair of steps is left out, since its step without a job had a p99 of over 100 ms while the generator started.
+
+| Queries a second that halve the pace | Read p99 in ms, without and then with a job | Ratios | Databases a second |
+|---|---|---|---|
+| 50, as built | 9.7, 24.9; 9.1, 15.1; 6.4, 10.0; 5.5, 10.1 | 2.6, 1.7, 1.6, 1.8 | 134 |
+| 20 | 7.5, 13.1; 7.7, 20.8; 8.3, 11.0; 4.4, 8.8 | 1.7, 2.7, 1.3, 2.0 | 58 |
+
+The bound of 2 held in three pairs of four. A slower pace gained nothing. The guess is that the waits come from listing the targets, which each step did anew, in pages of 1,000 and with no pace.
+
 ## What remains
 
-- A restore of a shard, or an override, has no test with jobs.
-- A `reduce` that sorts much may write pinned rows to a temporary file on the ledger's leader, for as long as it runs.
+- Pace the listing, and measure one job to its end.
+- The leader builds a database's whole record on its loop at each look at the marks.
+- An `ALTER TABLE` opens a connection, loads the schema and closes the connection on the loop. That is a fifth of such a job.

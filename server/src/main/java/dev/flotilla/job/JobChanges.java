@@ -1,9 +1,8 @@
 package dev.flotilla.job;
 
-import com.google.common.collect.Iterables;
-
 import static dev.flotilla.storage.Space.STATE;
 
+import com.google.common.collect.Iterables;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -22,8 +21,10 @@ import java.util.List;
  * changes nothing, so a leader need not know what is ahead of its own entries in the log.
  */
 public record JobChanges(StoredJobs jobs) {
-  private static final List<Character> OF_JOB = List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT);
-  private static final List<Character> OF_TARGETS = List.of(StoredJobs.TARGET, StoredJobs.STATES, StoredJobs.NOTE);
+  private static final List<Character> OF_JOB =
+      List.of(StoredJobs.ACTIVE, StoredJobs.JOB, StoredJobs.SCRIPT);
+  private static final List<Character> OF_TARGETS =
+      List.of(StoredJobs.TARGET, StoredJobs.STATES, StoredJobs.NOTE);
 
   public void apply(JobCommand command, Batch batch) {
     JobRef ref = command.getRef();
@@ -44,7 +45,8 @@ public record JobChanges(StoredJobs jobs) {
     JobRecord.Builder after = job.toBuilder();
     TargetStates states = new TargetStates(jobs, ref);
     switch (command.getKindCase()) {
-      case START -> command.getStart().getTargetsList().forEach(it -> start(after, states, it, batch));
+      case START ->
+          command.getStart().getTargetsList().forEach(it -> start(after, states, it, batch));
       case SETTLE -> {
         JobTargets outcomes = command.getSettle();
         outcomes.getTargetsList().forEach(it -> settle(after, states, it, outcomes, batch));
@@ -72,8 +74,7 @@ public record JobChanges(StoredJobs jobs) {
 
   /** Drops every job of a deleted account, even those that are under way. */
   public void forget(long account, Batch batch) {
-    for (char kind :
-        Iterables.concat(OF_JOB, OF_TARGETS)) {
+    for (char kind : Iterables.concat(OF_JOB, OF_TARGETS)) {
       Records.deleteAll(jobs.store(), STATE, jobs.prefix(kind).int64(account).bytes(), batch);
     }
   }
@@ -119,14 +120,17 @@ public record JobChanges(StoredJobs jobs) {
     }
   }
 
-  private static void start(JobRecord.Builder job, TargetStates states, JobTarget target, Batch batch) {
-    if (JobRules.failuresToStop(job) > 0 && JobRules.inRoundOf(job, states.current(target)).getState() == TargetState.WAITING) {
+  private static void start(
+      JobRecord.Builder job, TargetStates states, JobTarget target, Batch batch) {
+    if (JobRules.failuresToStop(job) > 0
+        && JobRules.inRoundOf(job, states.current(target)).getState() == TargetState.WAITING) {
       job.setStarted(job.getStarted() + 1);
       states.put(target.toBuilder().setState(TargetState.STARTED), batch);
     }
   }
 
-  private static void settle(JobRecord.Builder job, TargetStates states, JobTarget outcome, JobTargets lot, Batch batch) {
+  private static void settle(
+      JobRecord.Builder job, TargetStates states, JobTarget outcome, JobTargets lot, Batch batch) {
     if (states.current(outcome).getState() != TargetState.STARTED) {
       return;
     }
@@ -142,7 +146,8 @@ public record JobChanges(StoredJobs jobs) {
     states.put(outcome.toBuilder().setRound(job.getRound()), batch);
   }
 
-  private static void lose(JobRecord.Builder job, TargetStates states, JobCommand.Lose lose, Batch batch) {
+  private static void lose(
+      JobRecord.Builder job, TargetStates states, JobCommand.Lose lose, Batch batch) {
     for (JobTarget lost : lose.getTargetsList()) {
       if (states.current(lost).getState() == TargetState.DONE) {
         countDone(job, lose.getShard(), -1, Integer.MAX_VALUE);

@@ -84,7 +84,9 @@ public final class JobRules {
   static JobTarget inRoundOf(JobRecordOrBuilder job, JobTarget target) {
     boolean isRetried =
         target.getState() == TargetState.FAILED && target.getRound() < job.getRound();
-    return isRetried ? target.toBuilder().setState(TargetState.WAITING).clearError().clearKept().build() : target;
+    return isRetried
+        ? target.toBuilder().setState(TargetState.WAITING).clearError().clearKept().build()
+        : target;
   }
 
   /** Why the account, whose jobs are given newest first, may not have a new one. */

@@ -1,14 +1,15 @@
 package dev.flotilla.job;
 
+import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargetOrBuilder;
 import java.util.Map;
-import dev.flotilla.storage.Records;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNullElse;
-import static dev.flotilla.storage.Space.STATE;
 
 /**
  * The states of one job's targets, for the time of one log entry or one scan. Most targets of a
@@ -38,17 +39,23 @@ public final class TargetStates {
   }
 
   private static boolean needsNote(JobTargetOrBuilder target) {
-    return target.getMoved() || target.hasError() || target.hasKept() || !target.getRows().isEmpty();
+    return target.getMoved()
+        || target.hasError()
+        || target.hasKept()
+        || !target.getRows().isEmpty();
   }
 
   /** The target's note, or else the target in its stored state. */
   JobTarget current(JobTarget target) {
     byte state = blockOf(target)[target.getIndex() % BLOCK];
     if (state != SEE_NOTE) {
-      return state == target.getStateValue() ? target : target.toBuilder().setStateValue(state).build();
+      return state == target.getStateValue()
+          ? target
+          : target.toBuilder().setStateValue(state).build();
     }
     // A scan can meet the dropping of its job.
-    return requireNonNullElse(Records.get(jobs.store(), STATE, noteKey(target), JobTarget.parser()), target);
+    return requireNonNullElse(
+        Records.get(jobs.store(), STATE, noteKey(target), JobTarget.parser()), target);
   }
 
   /** Call {@link #store} after the last one. */
@@ -66,10 +73,12 @@ public final class TargetStates {
   }
 
   private byte[] blockOf(JobTargetOrBuilder target) {
-    return blocks.computeIfAbsent(target.getIndex() / BLOCK, number -> {
-      byte[] stored = jobs.store().get(STATE, blockKey(number));
-      return stored == null ? new byte[BLOCK] : stored.clone();
-    });
+    return blocks.computeIfAbsent(
+        target.getIndex() / BLOCK,
+        number -> {
+          byte[] stored = jobs.store().get(STATE, blockKey(number));
+          return stored == null ? new byte[BLOCK] : stored.clone();
+        });
   }
 
   private byte[] blockKey(int number) {

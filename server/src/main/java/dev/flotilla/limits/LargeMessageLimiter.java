@@ -1,14 +1,15 @@
 package dev.flotilla.limits;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.function.LongSupplier;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Spaces out the large messages of each account and each database. A collection stops the whole
- * node, and only such messages make it long, so no sharing of the core can protect their neighbours.
+ * node, and only such messages make it long, so no sharing of the core can protect their
+ * neighbours.
  *
  * <p>A message that has begun goes on at full speed. Its bytes become a debt, which time pays off,
  * and the next large message waits for that. An account runs up debts only beside other accounts,

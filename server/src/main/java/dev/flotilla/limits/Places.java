@@ -3,8 +3,8 @@ package dev.flotilla.limits;
 import dev.flotilla.runtime.Failure.Code;
 
 /**
- * The places for one kind of work, of which each tenant may hold its {@link FairShare}. One
- * that asks for more is refused with 429. Use it on one thread.
+ * The places for one kind of work, of which each tenant may hold its {@link FairShare}. One that
+ * asks for more is refused with 429. Use it on one thread.
  */
 public final class Places {
   private final FairPool pool;

@@ -1,7 +1,5 @@
 package dev.flotilla.node;
 
-import dev.flotilla.object.Turn;
-
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.limits.LargeMessageLimiter;

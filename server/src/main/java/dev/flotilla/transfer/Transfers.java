@@ -1,11 +1,10 @@
 package dev.flotilla.transfer;
 
-import dev.flotilla.limits.Tenant;
-
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

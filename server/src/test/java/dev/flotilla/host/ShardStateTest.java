@@ -99,7 +99,8 @@ class ShardStateTest {
     Copy copy = new Copy(DATABASES, 1_000);
     long account = Format1Log.database(1).getAccount();
     long room = 60 << 20;
-    Receipt.Builder receipt = Receipt.newBuilder().setAnswer(ByteString.copyFrom(new byte[64 << 10]));
+    Receipt.Builder receipt =
+        Receipt.newBuilder().setAnswer(ByteString.copyFrom(new byte[64 << 10]));
     for (int version = 1; copy.state.receipts.hasRoomFor(account, 1, room); version++) {
       copy.commit(1, version, receipt.setKey("key-" + version).build());
     }

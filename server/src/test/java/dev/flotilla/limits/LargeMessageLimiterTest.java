@@ -1,8 +1,5 @@
 package dev.flotilla.limits;
 
-import dev.flotilla.limits.LargeMessageLimiter;
-import dev.flotilla.limits.Tenant;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 

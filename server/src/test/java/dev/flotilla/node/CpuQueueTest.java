@@ -1,8 +1,5 @@
 package dev.flotilla.node;
 
-import dev.flotilla.node.CpuQueue;
-import dev.flotilla.node.TimeSlicer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.limits.LargeMessageLimiter;

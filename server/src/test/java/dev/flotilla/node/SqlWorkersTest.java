@@ -1,7 +1,5 @@
 package dev.flotilla.node;
 
-import dev.flotilla.node.SqlWorkers;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;

@@ -1,10 +1,9 @@
 package dev.flotilla.control.sequencer;
 
-import dev.flotilla.limits.Tenant;
-
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

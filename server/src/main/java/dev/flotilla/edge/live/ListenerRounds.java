@@ -1,13 +1,12 @@
 package dev.flotilla.edge.live;
 
-import dev.flotilla.limits.Tenant;
-
 import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,12 +1,11 @@
 package dev.flotilla.host.copy;
 
-import dev.flotilla.limits.Tenant;
-
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;

@@ -1,7 +1,5 @@
 package dev.flotilla.host.copy;
 
-import dev.flotilla.limits.Tenant;
-
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,6 +7,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;

@@ -41,12 +41,13 @@ record JobCatalog(RoutingClient routing) {
         .thenApply(unpinned -> new Walk(selection, unpinned))
         .thenCompose(walk ->
             Futures.whileTrue(
-                () -> walk.from != null,
-                () ->
-                    list(account, requireNonNull(walk.from), PAGE)
-                        .thenApply(walk::take)
-                        .thenCompose(page -> walk.logged.thenRun(() -> walk.logged = sink.apply(page))))
-.thenCompose(_ -> walk.logged));
+                    () -> walk.from != null,
+                    () ->
+                        list(account, requireNonNull(walk.from), PAGE)
+                            .thenApply(walk::take)
+                            .thenCompose(
+                                page -> walk.logged.thenRun(() -> walk.logged = sink.apply(page))))
+                .thenCompose(_ -> walk.logged));
   }
 
   /** Their ids. A group that is made just after this therefore counts as pinned, which is safe. */
@@ -130,7 +131,8 @@ record JobCatalog(RoutingClient routing) {
         if (isSelected(database)) {
           found
               .addTargetsBuilder()
-              .setIndex(count++).setName(last)
+              .setIndex(count++)
+              .setName(last)
               .setRoute(database.getRoute())
               .setPinned(!unpinnedGroups.contains(database.getGroupId()));
         }

@@ -1,7 +1,5 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.job.TargetStates;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +7,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.job.JobRules;
 import dev.flotilla.job.StoredJobs;
+import dev.flotilla.job.TargetStates;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.job.JobCommand;
@@ -183,7 +182,11 @@ final class JobDriver {
     CompletableFuture<Void> logged =
         known.isEmpty()
             ? Futures.delay(context.loop(), PAUSE)
-            : append(known, it -> JobCommand.newBuilder().setSettle(it.setShard(run.getShard()).setEra(run.getEra())));
+            : append(
+                known,
+                it ->
+                    JobCommand.newBuilder()
+                        .setSettle(it.setShard(run.getShard()).setEra(run.getEra())));
     if (outcomes.stream().allMatch(it -> it.getState() == TargetState.DONE)) {
       // The next lot's start then shares a sync with this one's end.
       free(lane, outcomes);
@@ -205,7 +208,11 @@ final class JobDriver {
       List<JobTarget> targets, Function<JobTargets.Builder, JobCommand.Builder> command) {
     return targets.isEmpty()
         ? completedFuture(null)
-        : log.append(first.getRef(), command.apply(JobTargets.newBuilder().addAllTargets(targets.stream().map(TargetStates::logged).toList())));
+        : log.append(
+            first.getRef(),
+            command.apply(
+                JobTargets.newBuilder()
+                    .addAllTargets(targets.stream().map(TargetStates::logged).toList())));
   }
 
   private <T> void then(CompletableFuture<T> step, Consumer<T> next) {

@@ -1,15 +1,13 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.wire.hrana.BatchRan;
-import dev.flotilla.wire.hrana.StreamResponse;
-import dev.flotilla.runtime.WireReader;
-
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.BatchRan;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Nothing;
@@ -21,6 +19,7 @@ import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResponse;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.job.JobScript;
 import dev.flotilla.wire.job.JobTarget;
@@ -40,7 +39,10 @@ final class JobPipeline {
   private static final int MAX_MESSAGE_CHARS = 500;
 
   private static final int[] PATH_TO_BATCH = {
-    Answer.RESULTS_FIELD_NUMBER, StreamResult.OK_FIELD_NUMBER, StreamResponse.BATCH_FIELD_NUMBER, BatchRan.RESULT_FIELD_NUMBER
+    Answer.RESULTS_FIELD_NUMBER,
+    StreamResult.OK_FIELD_NUMBER,
+    StreamResponse.BATCH_FIELD_NUMBER,
+    BatchRan.RESULT_FIELD_NUMBER
   };
 
   private static final String BROKEN_KEY =

@@ -18,7 +18,6 @@ import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.Marked;
 import dev.flotilla.wire.job.MarksQuery;
 import dev.flotilla.wire.job.TargetState;
@@ -131,7 +130,9 @@ final class Rechecks {
                           lost -> {
                             found.setCount(found.getCount() - lost.size());
                             var targets =
-                                JobCommand.Lose.newBuilder().setShard(check.shard).addAllTargets(lost);
+                                JobCommand.Lose.newBuilder()
+                                    .setShard(check.shard)
+                                    .addAllTargets(lost);
                             return log.append(check.job, JobCommand.newBuilder().setLose(targets));
                           },
                           context.loop()));

@@ -57,7 +57,10 @@ public final class TargetLookup {
   /** A started target, in the state that a failure to reach it gives it. */
   static JobTarget unreached(JobTarget target, Failure failure) {
     if (failure.code() == Code.MOVED) {
-      return target.toBuilder().setRoute(Forwarding.follow(target.getRoute(), failure)).setMoved(true).build();
+      return target.toBuilder()
+          .setRoute(Forwarding.follow(target.getRoute(), failure))
+          .setMoved(true)
+          .build();
     }
     if (failure.code() == Code.NOT_FOUND) {
       return Forwarding.mayBeElsewhere(failure)

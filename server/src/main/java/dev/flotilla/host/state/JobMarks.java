@@ -1,13 +1,11 @@
 package dev.flotilla.host.state;
 
-import dev.flotilla.wire.pages.Volume;
-
 import dev.flotilla.job.JobRules;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.job.JobMark;
+import dev.flotilla.wire.pages.Volume;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;

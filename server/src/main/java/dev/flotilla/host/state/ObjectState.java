@@ -1,8 +1,7 @@
 package dev.flotilla.host.state;
 
-import static java.util.Objects.requireNonNull;
-
 import static dev.flotilla.storage.Space.STATE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import dev.flotilla.limits.Served;

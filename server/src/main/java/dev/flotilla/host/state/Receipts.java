@@ -1,13 +1,12 @@
 package dev.flotilla.host.state;
 
-import dev.flotilla.limits.FairPool;
-import dev.flotilla.limits.FairShare;
-import dev.flotilla.limits.Holdings;
-
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.Holdings;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;

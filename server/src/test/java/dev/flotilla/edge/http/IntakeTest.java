@@ -1,7 +1,5 @@
 package dev.flotilla.edge.http;
 
-import dev.flotilla.edge.http.Intake;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
