@@ -51,12 +51,12 @@ record Aftermath(List<List<Sample>> seconds) {
         .toList();
   }
 
-  /** The p99 of each ten seconds, in ms. */
-  List<Long> p99sOfTens(Duration timeout) {
+  /** The p99 of each {@code length} seconds, in ms. */
+  List<Long> p99sOfEach(int length, Duration timeout) {
     List<Long> p99s = new ArrayList<>();
-    for (List<List<Sample>> ten : Lists.partition(seconds, 10)) {
+    for (List<List<Sample>> part : Lists.partition(seconds, length)) {
       Waits waits = new Waits();
-      ten.stream().flatMap(List::stream).forEach(sample -> waits.add(sample.chargedNanos(timeout)));
+      part.stream().flatMap(List::stream).forEach(sample -> waits.add(sample.chargedNanos(timeout)));
       p99s.add(Math.round(waits.summary().p99Ms()));
     }
     return p99s;

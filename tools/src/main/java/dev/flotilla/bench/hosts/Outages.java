@@ -1,5 +1,8 @@
 package dev.flotilla.bench.hosts;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.util.function.IntSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Doors;
@@ -25,6 +28,7 @@ import java.util.random.RandomGenerator;
 /** Kills nodes under the load, and says how the queries fared. */
 record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population population) {
   private static final Duration LEAD_IN = Duration.ofSeconds(3);
+  private static final Duration ABSENCE = Duration.ofSeconds(15);
 
   /** Says from which second on 99% of each second's queries were answered. */
   String killAll(double rate, int seconds) throws IOException, InterruptedException {
@@ -49,7 +53,7 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
         aftermath.secondsUntil(isRight),
         aftermath.secondsUntil(sample -> !driver.isLate(sample)),
         creates.secondsUntil(isRight),
-        aftermath.p99sOfTens(driver.timeout()),
+        aftermath.p99sOfEach(10, driver.timeout()),
         aftermath.percentagesOfFives(isRight));
   }
 
@@ -62,7 +66,7 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
     Waits ledElsewhere = new Waits();
     Load load =
         driver.start(
-            new WithoutFirstEdge(driver.doors()),
+            new FromEdge(driver.doors(), () -> 1),
             rate,
             sample -> {
               if (sample.kind().isQuery()) {
@@ -88,20 +92,52 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
         ledThere.summary().maxMs());
   }
 
-  private record WithoutFirstEdge(Doors doors) implements Doors {
+  /** The host's clients come back all at once, as soon as its edge says that it is ready. */
+  String bringBackOneHost(double rate, int seconds) throws IOException, InterruptedException {
+    List<Node> victim = List.of(fleet.withRole("host").getFirst());
+    Queue<Sample> samples = new ConcurrentLinkedQueue<>();
+    AtomicInteger firstEdge = new AtomicInteger(1);
+    Load load = driver.start(new FromEdge(driver.doors(), firstEdge::get), rate, samples::add);
+    Thread.sleep(LEAD_IN);
+    fleet.kill(victim);
+    Thread.sleep(ABSENCE);
+    long startedNanos = System.nanoTime();
+    fleet.start(victim);
+    fleet.awaitReadiness(cluster.edges().getFirst());
+    long readySeconds = NANOSECONDS.toSeconds(System.nanoTime() - startedNanos);
+    firstEdge.set(0);
+    fleet.awaitHealth();
+    long healthySeconds = NANOSECONDS.toSeconds(System.nanoTime() - startedNanos);
+    Thread.sleep(Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - startedNanos));
+    load.stop();
+    Aftermath aftermath = Aftermath.of(samples, startedNanos, seconds);
+    return String.format(
+        Locale.ROOT,
+        "return %.0f/s for %s s: clients back in second %s, and all shards in %s; p99 ms %s, and of"
+            + " each 5 s: %s",
+        rate,
+        seconds,
+        readySeconds,
+        healthySeconds,
+        aftermath.p99sOfEach(seconds, driver.timeout()).getFirst(),
+        aftermath.p99sOfEach(5, driver.timeout()));
+  }
+
+  /** The clients of earlier edges use the edge {@code first}. */
+  private record FromEdge(Doors doors, IntSupplier first) implements Doors {
     @Override
     public int home(int index) {
-      return Math.max(1, doors.home(index));
+      return Math.max(first.getAsInt(), doors.home(index));
     }
 
     @Override
     public int homeOrElsewhere(int home, RandomGenerator random) {
-      return Math.max(1, doors.homeOrElsewhere(home, random));
+      return Math.max(first.getAsInt(), doors.homeOrElsewhere(home, random));
     }
 
     @Override
     public int entry(int index, RandomGenerator random) {
-      return Math.max(1, doors.entry(index, random));
+      return Math.max(first.getAsInt(), doors.entry(index, random));
     }
 
     @Override

@@ -50,7 +50,8 @@ public final class SmallHosts implements Callable<Integer> {
         "peak: find the highest rate with 99.99%% answered within a second.",
         "N%%: that share of the peak. lifecycles: 200 a second, and no query.",
         "memory: at the last rate, print each host's memory after each minute.",
-        "crash: at the last rate, kill and start every node. kill: kill one host."
+        "crash: at the last rate, kill and start every node. kill: kill one host.",
+        "return: at the last rate, start a host that was killed."
       })
   List<Step> steps = List.of(Step.CUSTOMER, Step.CUSTOMER);
 

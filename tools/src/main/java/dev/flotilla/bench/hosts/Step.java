@@ -20,13 +20,14 @@ record Step(Kind kind, int number, int seconds) {
     LIFECYCLES,
     MEMORY,
     CRASH,
-    KILL
+    KILL,
+    RETURN
   }
 
   static final class Parser implements ITypeConverter<Step> {
     private static final Pattern STEP =
         Pattern.compile(
-            "(?:(?<word>peak|lifecycles|memory|crash|kill)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
+            "(?:(?<word>peak|lifecycles|memory|crash|kill|return)|(?<number>[1-9]\\d{0,6})(?<share>%)?)(?::(?<seconds>[1-9]\\d{0,5}))?");
 
     @Override
     public Step convert(String text) {

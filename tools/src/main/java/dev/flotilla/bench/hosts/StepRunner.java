@@ -44,6 +44,7 @@ final class StepRunner {
       case MEMORY -> watchMemory(step.seconds());
       case CRASH -> out.println(outages.killAll(lastRate, step.seconds()));
       case KILL -> out.println(outages.killOneHost(lastRate, step.seconds()));
+      case RETURN -> out.println(outages.bringBackOneHost(lastRate, step.seconds()));
     }
   }
 

@@ -157,6 +157,10 @@ public final class LocalFleet implements AutoCloseable {
     }
   }
 
+  public void awaitReadiness(ClusterFile.Edge edge) throws InterruptedException {
+    await("an edge to be ready", () -> http.getText(edge.url().resolve("/ready"), CALL).join().ok());
+  }
+
   /** Waits until every shard has all its replicas, and is led from its home site. */
   void awaitShards() throws InterruptedException {
     awaitStatus("every shard to be led from its home", this::shardsAreSettled);
