@@ -36,6 +36,8 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long MEMTABLE_BYTES = 48 * MIB;
 
+  private static final int MAX_COMPACTIONS = 3;
+
   private final List<RocksObject> owned = new ArrayList<>();
 
   /** Half is kept for indexes, filters and blocks read twice, which pages that miss would evict. */
@@ -65,6 +67,11 @@ final class RocksOptions implements AutoCloseable {
     Properties withoutSetters = new Properties();
     // A log file that has gone missing is then corruption, and not a silent hole in the history.
     withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
+    // Each further thread would take another share of a busy core, mostly to merge level 0 into
+    // itself while the first has the levels below.
+    int compactions = Math.min(MAX_COMPACTIONS, Runtime.getRuntime().availableProcessors());
+    withoutSetters.setProperty("max_background_compactions", Integer.toString(compactions));
+    withoutSetters.setProperty("max_background_flushes", "1");
     return own(DBOptions.getDBOptionsFromProps(withoutSetters))
         .setCreateMissingColumnFamilies(true)
         // The tables have no log of their own, so every flush must be one moment of all spaces.
@@ -73,7 +80,6 @@ final class RocksOptions implements AutoCloseable {
         .setDbWriteBufferSize(MemoryBudget.STORE_MEMTABLES.bytes())
         .setAllowConcurrentMemtableWrite(false)
         .setAvoidUnnecessaryBlockingIO(true)
-        .setMaxBackgroundJobs(4)
         // Tables trickle to the disk, so that the log's fsync never queues behind a whole one.
         .setBytesPerSync(MIB)
         .setMaxOpenFiles(1024)
@@ -91,6 +97,9 @@ final class RocksOptions implements AutoCloseable {
       case STATE ->
           withMemtableBloom(ofShards(inOrderAfter(Integer.BYTES + 1)))
               .useFixedLengthPrefixExtractor(PREFIX_BYTES)
+              // Small writes touch keys all over, so merging their few megabytes rewrites a whole
+              // level. Large flushes are merged sooner, by their size.
+              .setLevel0FileNumCompactionTrigger(8)
               // Each read after a new range tombstone sorts all of those in the memtable again.
               .setMemtableMaxRangeDeletions(1_000);
     };
