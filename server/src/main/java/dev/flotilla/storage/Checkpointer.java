@@ -21,6 +21,9 @@ final class Checkpointer {
   /** The owner gets this many turns of the loop to stage its state in slices. */
   private static final int MAX_SLICES = 256;
 
+  /** Slices that followed each other would leave a busy loop some 20 ms behind with its queries. */
+  private static final Duration BETWEEN_SLICES = Duration.ofMillis(4);
+
   private final LoggedStore.Parts parts;
   private final Overlay overlay;
   private final LogWriter log;
@@ -89,7 +92,8 @@ final class Checkpointer {
     if (owner.stageSomeState() || slicesLeft == 0) {
       freeze();
     } else {
-      parts.loop().schedule(Duration.ZERO, () -> prepare(slicesLeft - 1));
+      boolean isOverdue = overlay.isFull(parts.sizes().checkpointBytes() * 3 / 2);
+      parts.loop().schedule(isOverdue ? Duration.ZERO : BETWEEN_SLICES, () -> prepare(slicesLeft - 1));
     }
   }
 
