@@ -1,5 +1,6 @@
 package dev.flotilla.cli;
 
+import dev.flotilla.node.HeapPrimer;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.core.joran.spi.JoranException;
@@ -52,6 +53,7 @@ final class NodeCommand implements Callable<Integer> {
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
     BulkThreads.giveWay();
+    HeapPrimer.start();
     if (AotCache.ofThisJvm().isPresent() && !AotCache.isInUse()) {
       LoggerFactory.getLogger(Node.class)
           .info("No AOT cache fits, so this start is slow; `flotilla warm` makes one");

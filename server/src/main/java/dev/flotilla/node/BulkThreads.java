@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import java.util.concurrent.ThreadFactory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -32,6 +33,11 @@ public final class BulkThreads {
     for (int threadId : threadIds()) {
       new Niceness(threadId).shareWith(WEIGHT_DIVISOR);
     }
+  }
+
+  /** Makes further threads of their priority. */
+  static ThreadFactory among(ThreadFactory threads) {
+    return Niceness.sharing(WEIGHT_DIVISOR, threads);
   }
 
   static List<Integer> threadIds() throws IOException {

@@ -5,14 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a {@link Layer}'s changes, which are numbered from 1. They lie in a few large
- * arrays, which the collector need not copy. One thread adds, and any may read a change that it has
+ * arrays, which cost the collector little. One thread adds, and any may read a change that it has
  * been told of.
  */
 final class ChangeList {
   private static final int FIRST_CHUNK_BYTES = 512;
   private static final int USUAL_CHUNKS = 32;
 
-  /** With its header, such an array fills one of the collector's smallest regions. */
+  /** With their headers, four such arrays fill one of the collector's regions. */
   private static final int CHUNK_BYTES = (1 << 20) - 64;
 
   // A change's fields.
