@@ -188,6 +188,9 @@ public final class Node {
     } catch (IOException e) {
       throw cannotListen(metricsAddress, e);
     }
+    if (self.has(Role.HOST)) {
+      SqlDrill.start(new Sessions(sqlite.get(), context.limits(), loop::nanoTime, tempDir));
+    }
     LOG.info("Node {} is listening", self.name());
   }
 

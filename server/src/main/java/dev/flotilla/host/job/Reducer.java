@@ -1,5 +1,6 @@
 package dev.flotilla.host.job;
 
+import dev.flotilla.object.ScratchDatabase;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;

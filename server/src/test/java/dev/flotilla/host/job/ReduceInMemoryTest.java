@@ -1,5 +1,6 @@
 package dev.flotilla.host.job;
 
+import dev.flotilla.object.ScratchDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,8 +1,7 @@
-package dev.flotilla.host.job;
+package dev.flotilla.object;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.flotilla.object.TurnRunners;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
@@ -15,7 +14,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A database on the heap, which one session uses and nothing stores. */
-final class ScratchDatabase implements Backing {
+public final class ScratchDatabase implements Backing {
   private static final long MAX_BYTES = 96 << 20;
   private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
@@ -29,7 +28,7 @@ final class ScratchDatabase implements Backing {
   private int pageCount;
 
   /** {@code contentIds} gives ids that no content on this node has had. */
-  ScratchDatabase(long account, LongSupplier contentIds, TurnRunners.Pace pace) {
+  public ScratchDatabase(long account, LongSupplier contentIds, TurnRunners.Pace pace) {
     this.account = account;
     this.contentIds = contentIds;
     this.pace = pace;

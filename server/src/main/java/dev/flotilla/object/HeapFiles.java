@@ -1,4 +1,4 @@
-package dev.flotilla.host.job;
+package dev.flotilla.object;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 
