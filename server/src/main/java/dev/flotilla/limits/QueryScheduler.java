@@ -86,6 +86,7 @@ public final class QueryScheduler {
 
   private final FairQueue<Waiting> waiting = new FairQueue<>(QUANTUM_NANOS);
   private final WarmUp warmUp;
+  private final Strain strain = new Strain();
   private int longest;
   private boolean inTurn;
   private boolean isServingBacklog;
@@ -130,6 +131,11 @@ public final class QueryScheduler {
     if (warmUp.isShortOfTime(loop.nanoTime())) {
       throw Code.OVERLOADED.because("the node has just started, and queries are waiting for it");
     }
+  }
+
+  /** See {@link Strain}. */
+  public long strainNanos() {
+    return strain.nanos(loop.nanoTime());
   }
 
   /** Never call it from within an entry. */
@@ -209,6 +215,7 @@ public final class QueryScheduler {
   private void startNext(long nowNanos) {
     boolean isCrowded = waiting.size() >= CROWD;
     Waiting next = requireNonNull(waiting.poll(_ -> true));
+    strain.onWaited(nowNanos - next.sinceNanos, nowNanos);
     boolean isStale = isCrowded && nowNanos - next.sinceNanos >= MAX_WAIT_NANOS;
     if (isStale && !next.entry.continuesStream()) {
       next.entry.refuse(OVERLOADED);

@@ -170,11 +170,14 @@ public final class Roles {
               reporter,
               quotas);
       host.replicas().watchDisk(disk::isHung);
+      host.replicas()
+          .watchStrain(() -> Math.max(port.scheduler().strainNanos(), services.sqlWorkers().strainNanos()));
       host.start();
       quotas.onNewEra(host::recount);
       this.host = host;
       port.serve(host.queries());
       port.inquiries().answerFor(host.jobRunner().sender());
+      port.watchCatchUp(host.replicas()::isCatchingUp);
       port.testifyWith(host.replicas()::testify);
 
       port.serveReads(host.readers()::newEngine);

@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import dev.flotilla.limits.Strain;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.limits.FairQueue;
@@ -65,6 +66,7 @@ final class SqlWorkers implements TurnRunners {
   private final FairQueue<Queued> tasks = new FairQueue<>(/* quantum= */ 1);
   private final Deque<Condition> sleepers = new ArrayDeque<>();
   private final List<Worker> workers = new ArrayList<>();
+  private final Strain strain = new Strain();
   private final Holdings busy = new Holdings();
   private final Predicate<Tenant> hasRoom = this::hasRoomFor;
 
@@ -101,6 +103,16 @@ final class SqlWorkers implements TurnRunners {
   @Override
   public int cores() {
     return CORES;
+  }
+
+  @Override
+  public long strainNanos() {
+    lock.lock();
+    try {
+      return strain.nanos(loop.nanoTime());
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
@@ -279,6 +291,7 @@ final class SqlWorkers implements TurnRunners {
         current = awaitTask();
         busy.add(current.tenant(), 1);
         progressNanos = loop.nanoTime();
+        strain.onWaited(progressNanos - current.nanos(), progressNanos);
         return current;
       } finally {
         lock.unlock();

@@ -44,6 +44,11 @@ public interface TurnRunners {
     return 1_000;
   }
 
+  /** The longest that a turn has lately waited for a worker. */
+  default long strainNanos() {
+    return 0;
+  }
+
   /** Tells of a query that needs no worker. It makes its account a neighbour. For any thread. */
   default void onBriefQuery(long account, String database) {}
 

@@ -1,5 +1,7 @@
 package dev.flotilla.raft;
 
+import java.util.function.LongSupplier;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -89,6 +91,7 @@ import org.slf4j.LoggerFactory;
 public final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
   private static final Duration HANDOVER_WAIT = Duration.ofMillis(1_500);
+  private static final int MAX_CATCH_UP_TICKS = 100;
 
   private final NodeContext context;
   private final StateMachine.Factory factory;
@@ -103,6 +106,8 @@ public final class Replicas {
   private final Map<Integer, Restoration> restorations = new HashMap<>();
   private boolean keepsLogs;
   private BooleanSupplier isDiskHung = () -> false;
+  private LongSupplier strainNanos = () -> 0;
+  private int catchUpTicksLeft = MAX_CATCH_UP_TICKS;
 
   /** Gauges are read on other threads, so each tick publishes them. */
   private final AtomicLong logEntries = new AtomicLong();
@@ -244,6 +249,16 @@ public final class Replicas {
   /** While the disk hangs, the replicas hand over what they lead, and count as absent. */
   public void watchDisk(BooleanSupplier isHung) {
     isDiskHung = isHung;
+  }
+
+  /** While queries wait longer here than at a shard's leader, that is slow to give the shard back. */
+  public void watchStrain(LongSupplier waitNanos) {
+    strainNanos = waitNanos;
+  }
+
+  /** Whether the node has just started, and is still applying what it had lost or missed. */
+  public boolean isCatchingUp() {
+    return catchUpTicksLeft > 0;
   }
 
   public boolean isDiskHung() {
@@ -461,17 +476,25 @@ public final class Replicas {
   private void tick() {
     long now = driver.now();
     long entries = 0;
+    long strainMillis = NANOSECONDS.toMillis(strainNanos.getAsLong());
     for (Member member : members.values()) {
       member.raft.noteDisk(isDiskHung());
+      member.raft.noteStrain(strainMillis);
       member.raft.tick(now);
       member.settle();
       sender.serve(member);
 
       entries += member.logEntries();
     }
+    catchUpTicksLeft = isCatchingUp() && hasLateFollower() ? catchUpTicksLeft - 1 : 0;
     scrubber.tick(members.values(), now);
     logEntries.set(entries);
     cacheBytes.set(cache.usedBytes());
+  }
+
+  private boolean hasLateFollower() {
+    return members.values().stream()
+        .anyMatch(it -> it.raft.role() instanceof Follower follower && !follower.hasCaughtUp());
   }
 
   private void receive(String from, Envelope envelope) {

@@ -1,5 +1,6 @@
 package dev.flotilla.shard;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
@@ -41,6 +42,7 @@ public final class QueryPort {
   private Followers followers = (_, _) -> Testimony.getDefaultInstance();
   private BiFunction<Loop, QueryScheduler, QueryCall.Reader> readers =
       (_, _) -> QueryCall.Reader.NONE;
+  private BooleanSupplier isCatchingUp = () -> false;
   private QueryCall.Reader reader = QueryCall.Reader.NONE;
 
   public QueryPort(NodeContext context) {
@@ -64,6 +66,17 @@ public final class QueryPort {
     readers = source;
     reader = source.apply(context.loop(), scheduler);
     context.network().serveFlat(ReadCalls.READ, remote(this::spread));
+  }
+
+  public void watchCatchUp(BooleanSupplier isUnderWay) {
+    isCatchingUp = isUnderWay;
+  }
+
+  /** Throws {@code UNAVAILABLE} while new clients would be served better by another edge. */
+  public void checkRoomForClients() {
+    if (isCatchingUp.getAsBoolean()) {
+      throw Code.UNAVAILABLE.because("the node has just started, and its replicas are catching up");
+    }
   }
 
   public void testifyWith(Followers replicas) {

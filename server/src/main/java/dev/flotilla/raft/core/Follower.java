@@ -46,6 +46,11 @@ public final class Follower implements RaftRole {
   /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
   private long earlierCommit;
 
+  /** The leader's commit index at the last heartbeat, which this log may not have reached. */
+  private long leadersCommit = Long.MAX_VALUE;
+
+  private boolean hasCaughtUp;
+
   /** How often this role has deleted the state, which ends any snapshot that was arriving. */
   private int discards;
 
@@ -135,6 +140,11 @@ public final class Follower implements RaftRole {
   boolean expectsLateHeartbeat() {
     int ticks = Math.min(Timing.ticksOf(5L * raft.roundTripMillis), Timing.ELECTION_TICKS);
     return hasHeardLeader && !isLeaderDoubted && silentTicks < ticks;
+  }
+
+  /** Whether it has once applied, by a heartbeat, all that was committed at the one before. */
+  public boolean hasCaughtUp() {
+    return hasCaughtUp;
   }
 
   /** The leader's process has very likely died. */
@@ -341,6 +351,7 @@ public final class Follower implements RaftRole {
             .setBaseIndex(log.base().getIndex())
             .setWantsSnapshot(!hasWholeState())
             .addAllSources(raft.sources())
+            .setStrainMillis(raft.strainMillis)
             .setFit(isReady && raft.wantsToLead())
             .setReluctant(isReady && !raft.wantsToLead());
     Store.Room room = log.room();
@@ -351,6 +362,8 @@ public final class Follower implements RaftRole {
               .setReserveBytes(room.reserveBytes()));
     }
     earlierCommit = log.commit();
+    hasCaughtUp |= log.applied() >= leadersCommit;
+    leadersCommit = heartbeat.getCommit().getIndex();
     raft.send(leader, raft.message().setHeartbeatReply(reply));
   }
 }

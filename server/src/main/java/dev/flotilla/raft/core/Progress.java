@@ -79,6 +79,8 @@ public final class Progress {
   /** For how many heartbeats it has been fit to lead, since its last long lapse. */
   private int steadyTicks;
 
+  private int strainedTicks;
+
   /** Since it was last fit to lead. */
   private int lapseTicks;
 
@@ -368,13 +370,20 @@ public final class Progress {
     pastBackupTicks = reply.getBaseIndex() > backupEnd ? pastBackupTicks + 1 : 0;
     boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
     fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
-    steadyTicks += isFitToLead() ? 1 : 0;
+    steadyTicks += isFitToLead() && !isSpared(reply) ? 1 : 0;
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
     }
     if (quietTicks >= QUIET_TICKS && Math.min(match, reply.getLastIndex()) < log.lastIndex()) {
       ask();
     }
+  }
+
+  /** A cold leader has nothing to spare it, and one that must go needs only its first tick. */
+  private boolean isSpared(HeartbeatReply reply) {
+    return steadyTicks >= Timing.COLD_STABLE_TICKS
+        && reply.getStrainMillis() > raft.strainMillis
+        && ++strainedTicks % Timing.STRAINED_TICKS != 0;
   }
 
   /** Forgets what the follower has acknowledged, and finds out anew. */

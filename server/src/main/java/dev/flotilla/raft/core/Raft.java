@@ -98,6 +98,9 @@ public final class Raft {
   private int reluctantTicks;
   private int hungTicks;
 
+  /** How long queries have lately waited on this node. Zero unless that is worth sparing it. */
+  long strainMillis;
+
   /** Nanoseconds since the node started, at the input that is being handled. */
   private long now;
 
@@ -140,6 +143,10 @@ public final class Raft {
   /** Call it before each tick. */
   public void noteDisk(boolean isHung) {
     hungTicks = isHung ? hungTicks + 1 : 0;
+  }
+
+  public void noteStrain(long waitMillis) {
+    strainMillis = waitMillis < Timing.STRAIN_MILLIS ? 0 : waitMillis;
   }
 
   public void tick(long now) {

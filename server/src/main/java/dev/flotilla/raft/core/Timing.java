@@ -39,6 +39,16 @@ public final class Timing {
   /** Shards wait up to this much longer, so that a cold node is given its work by degrees. */
   static final int SPREAD_TICKS = 50;
 
+  /** A node whose queries wait this long for it has all the work that it can carry for now. */
+  static final int STRAIN_MILLIS = 10;
+
+  /**
+   * While the preferred leader is more strained than the leader, only one tick in this many counts
+   * toward its return. So a cold node gets its next shard once it has woken the last one's
+   * databases, and one that stays busy still gets them all.
+   */
+  static final int STRAINED_TICKS = 8;
+
   /** For this long after a restart, a node's code and caches are no warmer than any other's. */
   static final long COLD_NANOS = Duration.ofSeconds(20).toNanos();
 

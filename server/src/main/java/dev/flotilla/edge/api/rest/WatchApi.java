@@ -1,5 +1,6 @@
 package dev.flotilla.edge.api.rest;
 
+import dev.flotilla.shard.QueryPort;
 import static dev.flotilla.edge.api.route.Routes.ADMIN;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -29,8 +30,10 @@ public final class WatchApi {
   private final NodeContext context;
   private final Management management;
   private final ShardClient shards;
+  private final QueryPort port;
 
-  public WatchApi(NodeContext context, Management management, ShardClient shards) {
+  public WatchApi(NodeContext context, Management management, ShardClient shards, QueryPort port) {
+    this.port = port;
     this.shards = shards;
     this.context = context;
     this.management = management;
@@ -39,7 +42,7 @@ public final class WatchApi {
   public void addTo(Routes routes) {
     ObjectNode ok = ApiJson.object("ok", true);
     routes.forAnyone("/health", _ -> completedFuture(ok));
-    routes.forAnyone("/ready", _ -> management.fleet().reachRouting().thenApply(_ -> ok));
+    routes.forAnyone("/ready", _ -> management.fleet().reachRouting().thenRun(port::checkRoomForClients).thenApply(_ -> ok));
     routes.forOperator(Endpoint.get(ADMIN + "/status"), this::status);
     routes.forOperator(
         Endpoint.get(ADMIN + "/audit")
