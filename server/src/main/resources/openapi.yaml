@@ -23,7 +23,7 @@ paths:
   /ready:
     get:
       operationId: ready
-      summary: Whether the edge can route; if not, 503
+      summary: Whether the edge should be sent clients; if not, 503
       tags: [Edge]
       security: []
       responses:

@@ -1,11 +1,11 @@
 package dev.flotilla.cli;
 
-import dev.flotilla.node.HeapPrimer;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.core.joran.spi.JoranException;
 import dev.flotilla.node.BulkThreads;
 import dev.flotilla.node.Crashes;
+import dev.flotilla.node.HeapPrimer;
 import dev.flotilla.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;

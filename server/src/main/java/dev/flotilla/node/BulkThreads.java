@@ -1,12 +1,12 @@
 package dev.flotilla.node;
 
-import java.util.concurrent.ThreadFactory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.regex.Pattern;
 
 /**

@@ -35,7 +35,9 @@ public final class HeapPrimer {
 
   private final MemoryPoolMXBean oldGeneration;
 
-  /** The node's JVM options put the heap there, and G1 fills it with old objects from the bottom. */
+  /**
+   * The node's JVM options put the heap there, and G1 fills it with old objects from the bottom.
+   */
   private final long heapAddress =
       Long.parseLong(
           ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
@@ -67,7 +69,8 @@ public final class HeapPrimer {
 
   private boolean tryPrimePage() {
     if (primedBytes >= oldGeneration.getUsage().getUsed() + AHEAD_BYTES
-        || Libc.call(ADVISE, heapAddress + primedBytes, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE) != 0) {
+        || Libc.call(ADVISE, heapAddress + primedBytes, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE)
+            != 0) {
       return false;
     }
     primedBytes += HUGE_PAGE_BYTES;

@@ -171,7 +171,8 @@ public final class Roles {
               quotas);
       host.replicas().watchDisk(disk::isHung);
       host.replicas()
-          .watchStrain(() -> Math.max(port.scheduler().strainNanos(), services.sqlWorkers().strainNanos()));
+          .watchStrain(
+              () -> Math.max(port.scheduler().strainNanos(), services.sqlWorkers().strainNanos()));
       host.start();
       quotas.onNewEra(host::recount);
       this.host = host;

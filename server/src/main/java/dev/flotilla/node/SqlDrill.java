@@ -56,7 +56,8 @@ final class SqlDrill {
     AtomicLong contentIds = new AtomicLong();
     for (int number = 0; number < DATABASES; number++) {
       ScratchDatabase database =
-          new ScratchDatabase(number % ACCOUNTS, contentIds::incrementAndGet, TurnRunners.Pace.FREE);
+          new ScratchDatabase(
+              number % ACCOUNTS, contentIds::incrementAndGet, TurnRunners.Pace.FREE);
       answers.accept(answer(sessions, database, pipeline(SCHEMA, number)));
       for (int round = 0; round < ROUNDS_IN_EACH; round++) {
         answers.accept(answer(sessions, database, pipeline(ROUND, round)));

@@ -1,12 +1,12 @@
 package dev.flotilla.node;
 
-import dev.flotilla.limits.Strain;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.limits.FairQueue;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Strain;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.NettyLoop;

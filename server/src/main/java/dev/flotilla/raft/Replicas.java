@@ -1,10 +1,9 @@
 package dev.flotilla.raft;
 
-import java.util.function.LongSupplier;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
@@ -83,6 +82,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -251,7 +251,9 @@ public final class Replicas {
     isDiskHung = isHung;
   }
 
-  /** While queries wait longer here than at a shard's leader, that is slow to give the shard back. */
+  /**
+   * While queries wait longer here than at a shard's leader, that is slow to give the shard back.
+   */
   public void watchStrain(LongSupplier waitNanos) {
     strainNanos = waitNanos;
   }

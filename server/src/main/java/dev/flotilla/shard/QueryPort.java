@@ -1,6 +1,5 @@
 package dev.flotilla.shard;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
@@ -20,6 +19,7 @@ import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

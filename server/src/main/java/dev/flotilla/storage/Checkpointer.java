@@ -93,7 +93,9 @@ final class Checkpointer {
       freeze();
     } else {
       boolean isOverdue = overlay.isFull(parts.sizes().checkpointBytes() * 3 / 2);
-      parts.loop().schedule(isOverdue ? Duration.ZERO : BETWEEN_SLICES, () -> prepare(slicesLeft - 1));
+      parts
+          .loop()
+          .schedule(isOverdue ? Duration.ZERO : BETWEEN_SLICES, () -> prepare(slicesLeft - 1));
     }
   }
 

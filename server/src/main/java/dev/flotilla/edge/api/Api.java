@@ -46,7 +46,8 @@ public final class Api {
     this.urls = new Urls(edge.settings());
     this.routes = new Routes(new Callers(edge.management()), new Auditor(edge));
     new ConsoleFiles(context).addTo(routes);
-    new WatchApi(context, edge.management(), edge.shards(), edge.queries().deliveries.port).addTo(routes);
+    new WatchApi(context, edge.management(), edge.shards(), edge.queries().deliveries.port)
+        .addTo(routes);
     new SearchApi(edge.management()).addTo(routes);
     new OperatorApi(edge.management()).addTo(routes);
     new MoveApi(edge.management()).addTo(routes);

@@ -1,11 +1,11 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.object.ScratchDatabase;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.object.ScratchDatabase;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;

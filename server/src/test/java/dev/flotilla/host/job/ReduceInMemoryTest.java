@@ -1,12 +1,12 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.object.ScratchDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.object.ScratchDatabase;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.pipeline.Session;

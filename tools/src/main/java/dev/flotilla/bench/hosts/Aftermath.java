@@ -56,7 +56,9 @@ record Aftermath(List<List<Sample>> seconds) {
     List<Long> p99s = new ArrayList<>();
     for (List<List<Sample>> part : Lists.partition(seconds, length)) {
       Waits waits = new Waits();
-      part.stream().flatMap(List::stream).forEach(sample -> waits.add(sample.chargedNanos(timeout)));
+      part.stream()
+          .flatMap(List::stream)
+          .forEach(sample -> waits.add(sample.chargedNanos(timeout)));
       p99s.add(Math.round(waits.summary().p99Ms()));
     }
     return p99s;

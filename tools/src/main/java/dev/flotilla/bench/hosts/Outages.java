@@ -1,8 +1,7 @@
 package dev.flotilla.bench.hosts;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.util.function.IntSupplier;
-import java.util.concurrent.atomic.AtomicInteger;
+
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Doors;
@@ -22,6 +21,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 

@@ -158,7 +158,8 @@ public final class LocalFleet implements AutoCloseable {
   }
 
   public void awaitReadiness(ClusterFile.Edge edge) throws InterruptedException {
-    await("an edge to be ready", () -> http.getText(edge.url().resolve("/ready"), CALL).join().ok());
+    await(
+        "an edge to be ready", () -> http.getText(edge.url().resolve("/ready"), CALL).join().ok());
   }
 
   /** Waits until every shard has all its replicas, and is led from its home site. */

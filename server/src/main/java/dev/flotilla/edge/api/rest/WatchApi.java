@@ -1,6 +1,5 @@
 package dev.flotilla.edge.api.rest;
 
-import dev.flotilla.shard.QueryPort;
 import static dev.flotilla.edge.api.route.Routes.ADMIN;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +16,7 @@ import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.audit.AuditEntry;
 import dev.flotilla.wire.audit.AuditQuery;
@@ -42,7 +42,14 @@ public final class WatchApi {
   public void addTo(Routes routes) {
     ObjectNode ok = ApiJson.object("ok", true);
     routes.forAnyone("/health", _ -> completedFuture(ok));
-    routes.forAnyone("/ready", _ -> management.fleet().reachRouting().thenRun(port::checkRoomForClients).thenApply(_ -> ok));
+    routes.forAnyone(
+        "/ready",
+        _ ->
+            management
+                .fleet()
+                .reachRouting()
+                .thenRun(port::checkRoomForClients)
+                .thenApply(_ -> ok));
     routes.forOperator(Endpoint.get(ADMIN + "/status"), this::status);
     routes.forOperator(
         Endpoint.get(ADMIN + "/audit")
