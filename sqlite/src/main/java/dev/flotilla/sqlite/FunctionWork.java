@@ -1,5 +1,8 @@
 package dev.flotilla.sqlite;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,22 @@ public final class FunctionWork {
     if (uncheckedBytes > BRIEF_BYTES) {
       uncheckedBytes = 0;
       supervisor.checkProgress();
+    }
+  }
+
+  /**
+   * Reads a page of the main database, past SQLite's cache. So the connection must hold a read lock
+   * and no write lock. It fails as SQLite's own read would.
+   */
+  public void readPage(int number, byte[] page) {
+    before(page.length);
+    try {
+      if (supervisor.database().read(MemorySegment.ofArray(page), (number - 1L) * page.length)
+          < page.length) {
+        throw new EOFException("page " + number);
+      }
+    } catch (IOException | RuntimeException e) {
+      throw new SqliteException(ResultCode.IOERR, "disk I/O error", e);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.flotilla.sql.connection;
 
-import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
+import static dev.flotilla.sql.schema.BTreeReader.lengthOf;
+import static dev.flotilla.sql.schema.BTreeReader.varint;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +13,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sql.sandbox.AddedFunctions;
+import dev.flotilla.sql.schema.BTreeReader;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.Schema;
@@ -31,10 +33,6 @@ import java.util.regex.Pattern;
 
 /** Reads a {@link Schema} straight from the b-trees of SQLite's file format, with no connection. */
 final class SchemaReader {
-  private static final byte INDEX_INTERIOR = 2;
-  private static final byte TABLE_INTERIOR = 5;
-  private static final byte TABLE_LEAF = 13;
-  private static final int MAX_DEPTH = 20;
   private static final int MAX_PAGES = 4096;
   private static final Pattern PATTERN_OPERATOR = Pattern.compile("(?:LIKE|GLOB)\\b");
 
@@ -48,7 +46,6 @@ final class SchemaReader {
   private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
   private final List<String> withStored = new ArrayList<>();
   private final ImmutableSet.Builder<SqlFunction> functions = ImmutableSet.builder();
-  private int usableBytes;
   private boolean mayHavePartialIndex;
   private boolean mayJoinByName;
   private boolean mayStorePatterns;
@@ -78,7 +75,6 @@ final class SchemaReader {
   private void walkSchema(Consumer<Definition> definitions) {
     if (backing.pageCount() > 0) {
       byte[] header = backing.header();
-      usableBytes = Header.usableBytes(header);
       hasher.putBytes(Header.settings(header).asReadOnlyByteBuffer());
       Charset charset =
           switch (Header.textEncoding(header)) {
@@ -86,7 +82,7 @@ final class SchemaReader {
             case 3 -> UTF_16BE;
             default -> UTF_8;
           };
-      walk(1, 0, row -> definitions.accept(readSchemaRow(row, charset)));
+      walk(1, row -> definitions.accept(readSchemaRow(row, charset)));
     }
   }
 
@@ -98,7 +94,7 @@ final class SchemaReader {
       if (root == 0) {
         found.add(name);
       } else if (isRemembered(name)) {
-        walk(root, 0, _ -> {});
+        walk(root, _ -> {});
       }
     });
     ImmutableSet<String> virtualTables = found.build();
@@ -128,21 +124,16 @@ final class SchemaReader {
   private Definition readSchemaRow(ByteBuffer row, Charset charset) {
     hasher.putInt(row.remaining()).putBytes(row.duplicate());
     int type = (int) varint(row);
-    int name = type + textBytes(varint(row));
-    int table = name + textBytes(varint(row));
-    int root = table + textBytes(varint(row));
-    long rootBytes = varint(row);
-    int sql = root + (rootBytes <= Integer.BYTES ? (int) rootBytes : 0);
-    int rootPage = 0;
-    // Serial types 1 to 4 are integers of that many bytes, and 0 and 8 stand for NULL and zero.
-    for (int at = root; at < sql; at++) {
-      rootPage = rootPage << 8 | (row.get(at) & 0xff);
-    }
+    int name = type + lengthOf(varint(row));
+    int table = name + lengthOf(varint(row));
+    int root = table + lengthOf(varint(row));
+    long rootType = varint(row);
+    int sql = root + BTreeReader.integerBytes(rootType);
     return new Definition(
         charset.decode(row.slice(type, name - type)).toString(),
         charset.decode(row.slice(name, table - name)).toString(),
         charset.decode(row.slice(table, root - table)).toString(),
-        rootPage,
+        (int) BTreeReader.integer(row, root, rootType),
         charset.decode(row.slice(sql, row.limit() - sql)).toString());
   }
 
@@ -171,51 +162,8 @@ final class SchemaReader {
     return (sql.contains("LIKE") || sql.contains("GLOB")) && PATTERN_OPERATOR.matcher(sql).find();
   }
 
-  private void walk(int number, int depth, Consumer<ByteBuffer> rows) {
-    if (depth > MAX_DEPTH) {
-      throw new IndexOutOfBoundsException(depth);
-    }
-    ByteBuffer page = page(number);
-    int start = number == 1 ? Header.END : 0;
-    byte kind = page.get(start);
-    boolean interior = kind == INDEX_INTERIOR || kind == TABLE_INTERIOR;
-    for (int cell = 0, cells = page.getChar(start + 3); cell < cells; cell++) {
-      page.position(page.getChar(start + (interior ? 12 : 8) + 2 * cell));
-      if (interior) {
-        walk(page.getInt(), depth + 1, rows);
-      }
-      if (kind != TABLE_INTERIOR) {
-        rows.accept(row(page, kind == TABLE_LEAF));
-      }
-    }
-    if (interior) {
-      walk(page.getInt(start + 8), depth + 1, rows);
-    }
-  }
-
-  private ByteBuffer row(ByteBuffer cell, boolean hasRowid) {
-    long length = varint(cell);
-    if (hasRowid) {
-      varint(cell);
-    }
-    // How a long row is divided between its cell and overflow pages.
-    int maxLocal = hasRowid ? usableBytes - 35 : (usableBytes - 12) * 64 / 255 - 23;
-    int minLocal = (usableBytes - 12) * 32 / 255 - 23;
-    if (length <= maxLocal) {
-      return cell.slice(cell.position(), (int) length);
-    }
-    if (length > (long) MAX_PAGES * PAGE_BYTES) {
-      throw new IndexOutOfBoundsException(length);
-    }
-    int local = minLocal + (int) ((length - minLocal) % (usableBytes - Integer.BYTES));
-    local = local <= maxLocal ? local : minLocal;
-    ByteBuffer row = ByteBuffer.allocate((int) length).put(cell.slice(cell.position(), local));
-    for (int next = cell.getInt(cell.position() + local); row.hasRemaining(); ) {
-      ByteBuffer overflow = page(next);
-      next = overflow.getInt();
-      row.put(overflow.limit(Math.min(usableBytes, Integer.BYTES + row.remaining())));
-    }
-    return row.flip();
+  private void walk(int rootPage, Consumer<ByteBuffer> rows) {
+    new BTreeReader((number, _) -> page(number), backing.header()).forEach(rootPage, rows);
   }
 
   private ByteBuffer page(int number) {
@@ -227,21 +175,5 @@ final class SchemaReader {
     }
     backing.onProgress();
     return ByteBuffer.wrap(backing.read(number));
-  }
-
-  private static int textBytes(long serialType) {
-    return (int) (serialType - 12) / 2;
-  }
-
-  private static long varint(ByteBuffer in) {
-    long value = 0;
-    for (int index = 0; index < 8; index++) {
-      byte next = in.get();
-      value = value << 7 | (next & 0x7f);
-      if (next >= 0) {
-        return value;
-      }
-    }
-    return value << 8 | (in.get() & 0xff);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.schema.RowKey;
 import dev.flotilla.sql.schema.VectorIndex;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.FunctionArguments;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call of {@code vector_top_k(index, vector, k)}. It is a query of the index's table, on the
  * caller's connection. So it is exact, sees the caller's transaction, and has the caller's limits
- * on time and memory.
+ * on time and memory. Where it can, a quicker {@link PageSearch} stands in for that query, once the
+ * query has been found to be allowed.
  */
 final class VectorSearch implements TableFunction.Rows {
   /** In rows. It is so high that SQLite searches once, and then joins the other tables. */
@@ -37,7 +39,10 @@ final class VectorSearch implements TableFunction.Rows {
   private static final int VECTOR = 1;
   private static final int COUNT = 2;
 
+  private record Name(String schema, String index) {}
+
   private final Connection connection;
+  private final String key;
   private final Statement nearest;
   private final @Nullable SketchFilter filter;
   private long position = -1;
@@ -45,39 +50,78 @@ final class VectorSearch implements TableFunction.Rows {
   private VectorSearch(VectorIndex index, long count, @Nullable SketchFilter filter) {
     String rows = filter == null ? index.rows() : index.rowsThatMayBeNear();
     this.connection = index.connection();
+    this.key = index.key();
     this.filter = filter;
     this.nearest =
         connection.prepare(
-            "SELECT %s %s ORDER BY %s(%s, ?) NULLS LAST, 1 LIMIT %s"
-                .formatted(index.key(), rows, index.metric().function(), index.vector(), count));
+            "SELECT %s %s ORDER BY %s NULLS LAST, 1 LIMIT %s"
+                .formatted(key, rows, distance(index), count));
   }
 
-  private static VectorSearch start(Connection connection, FunctionArguments arguments) {
+  private static TableFunction.Rows start(Connection connection, FunctionArguments arguments) {
     if (arguments.count() <= COUNT) {
       throw error("got " + arguments.count() + " parameters, expected 3");
     }
     VectorBlob vector = VectorFunctions.argument(arguments, VECTOR);
     long count = count(arguments);
-    VectorIndex index = find(connection, arguments);
-    index.shape().require(vector.shape(), "search");
-    VectorSearch search =
-        SketchFilter.of(vector, index.metric(), count)
-            .flatMap(filter -> withFilter(index, count, filter))
-            .orElseGet(() -> new VectorSearch(index, count, null));
-    try {
-      arguments.bind(VECTOR, search.nearest, 1);
-      connection.functionWork().checkPlan(search.nearest);
-    } catch (SqlFailure refusal) {
+    Name name = name(arguments);
+    // While it is open, the connection keeps its read lock.
+    try (Statement definition =
+        connection.prepare(
+            "SELECT sql, rootpage FROM %s.sqlite_schema WHERE type = 'index' AND name = ? COLLATE NOCASE"
+                .formatted(name.schema()))) {
+      definition.bindText(1, UTF_8.encode(name.index()));
+      String sql = definition.step() == Step.ROW ? new String(definition.getText(0), UTF_8) : "";
+      VectorIndex index =
+          VectorIndex.stored(connection, name.schema(), sql)
+              .orElseThrow(() -> error("failed to parse vector index parameters"));
+      index.shape().require(vector.shape(), "search");
+      VectorSearch search =
+          SketchFilter.of(vector, index.metric(), count)
+              .flatMap(filter -> withFilter(index, count, filter))
+              .orElseGet(() -> new VectorSearch(index, count, null));
+      search.bindAndCheck(arguments);
+      if (search.filter == null || !search.mayReadPages(index)) {
+        return search;
+      }
       search.close();
+      try (Statement distance =
+          connection.prepare(
+              "SELECT %s %s AND %s = ?".formatted(distance(index), index.rows(), search.key))) {
+        arguments.bind(VECTOR, distance, 1);
+        return new PageSearch(
+            connection.functionWork(), (int) definition.getLong(1), search.filter, distance);
+      }
+    }
+  }
+
+  private static String distance(VectorIndex index) {
+    return "%s(%s, ?)".formatted(index.metric().function(), index.vector());
+  }
+
+  /** A search that fails here is closed. */
+  private void bindAndCheck(FunctionArguments arguments) {
+    try {
+      arguments.bind(VECTOR, nearest, 1);
+      connection.functionWork().checkPlan(nearest);
+    } catch (SqlFailure refusal) {
+      close();
       // Any other exception would interrupt the caller, and so end its transaction.
       throw refusal.isAboutRights()
           ? SqlFunction.refusal(refusal.getMessage())
           : error(refusal.getMessage());
     } catch (RuntimeException e) {
-      search.close();
+      close();
       throw e;
     }
-    return search;
+  }
+
+  /** A transaction's writes may be in SQLite's cache alone, and temporary tables are elsewhere. */
+  private boolean mayReadPages(VectorIndex index) {
+    return !connection.isWriting()
+        && index.text().schema().equals("main")
+        && index.text().shape().isPresent()
+        && RowKey.isRowid(key);
   }
 
   /** Empty if SQLite cannot tell that a partial index serves its own condition. */
@@ -108,7 +152,7 @@ final class VectorSearch implements TableFunction.Rows {
     return arguments.getLong(COUNT);
   }
 
-  private static VectorIndex find(Connection connection, FunctionArguments arguments) {
+  private static Name name(FunctionArguments arguments) {
     if (arguments.type(INDEX) != Statement.Type.TEXT) {
       throw error("first parameter (index) must be a string");
     }
@@ -118,15 +162,7 @@ final class VectorSearch implements TableFunction.Rows {
     if (!List.of("main", "temp").contains(Ascii.toLowerCase(schema))) {
       throw error("unknown schema '" + schema + "'");
     }
-    try (Statement definition =
-        connection.prepare(
-            "SELECT sql FROM %s.sqlite_schema WHERE type = 'index' AND name = ? COLLATE NOCASE"
-                .formatted(schema))) {
-      definition.bindText(1, UTF_8.encode(name.substring(dot + 1)));
-      String sql = definition.step() == Step.ROW ? new String(definition.getText(0), UTF_8) : "";
-      return VectorIndex.stored(connection, schema, sql)
-          .orElseThrow(() -> error("failed to parse vector index parameters"));
-    }
+    return new Name(Ascii.toLowerCase(schema), name.substring(dot + 1));
   }
 
   private static SqliteException badCount(String wanted) {

@@ -1,17 +1,25 @@
 package dev.flotilla.sql.schema;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DeclaredColumn;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What tells a table's rows apart. */
 public final class RowKey {
+  private static final ImmutableList<String> ROWID_NAMES =
+      ImmutableList.of("rowid", "_rowid_", "oid");
+
   private RowKey() {}
+
+  /** For a part of a key. A column that has such a name is quoted there. */
+  public static boolean isRowid(String part) {
+    return ROWID_NAMES.contains(part);
+  }
 
   /**
    * A name of its rowid, or else the columns of its primary key, as SQL. A view has neither. It
@@ -28,7 +36,7 @@ public final class RowKey {
               .mapToObj(column -> Ascii.toLowerCase(all.columnName(column)))
               .toList();
     }
-    return Stream.of("rowid", "_rowid_", "oid")
+    return ROWID_NAMES.stream()
         .filter(rowid -> !columns.contains(rowid))
         .filter(rowid -> DeclaredColumn.find(connection, schema, table, rowid).isPresent())
         .findFirst()

@@ -207,6 +207,43 @@ class VectorSearchTest extends SessionFixture {
     assertThat(client.query("SELECT id FROM vector_top_k('always', ?, 3)", query)).isEqualTo(found);
   }
 
+  /** The rowids have every width and sign, and most vectors have copies or are nearly alike. */
+  @Test
+  void searchOfThePagesAgreesWithAScanAndWithTheSearchOfAWriter() {
+    Client client =
+        connect(
+            """
+            CREATE TABLE t (id INTEGER PRIMARY KEY, e F32_BLOB(3));
+            CREATE INDEX cos ON t (libsql_vector_idx(e));
+            CREATE INDEX l2 ON t (libsql_vector_idx(e, 'metric=l2') DESC);
+            INSERT OR IGNORE INTO t SELECT (value - 6000) << (value % 51),
+              CASE value % 100 WHEN 1 THEN NULL WHEN 2 THEN '[0,0,0]' WHEN 3 THEN '[1e20,1,1]'
+              ELSE json_array(900 + value % 7, value % 11, value % 13) END
+              FROM generate_series(1, 12000);
+            REPLACE INTO t VALUES (0, '[1,2,3]'), (1, '[1,2,3]'), (9223372036854775807, '[1,2,3]');
+            """);
+    Client writer = connect();
+    writer.run("BEGIN IMMEDIATE");
+    for (String metric : List.of("cos", "l2")) {
+      for (String vector : List.of("[903,5,5]", "[1,2,3]", "[-1,0,0]")) {
+        for (int count : List.of(1, 30, 4096)) {
+          String search =
+              "SELECT group_concat(id) FROM vector_top_k('%s', ?, %s)".formatted(metric, count);
+          String scan =
+              """
+              SELECT group_concat(id) FROM (SELECT id FROM t WHERE e NOTNULL
+                ORDER BY vector_distance_%s(e, ?) NULLS LAST, id LIMIT %s)
+              """
+                  .formatted(metric, count);
+          assertThat(client.query(search, vector))
+              .as("%s of %s", search, vector)
+              .isEqualTo(client.query(scan, vector))
+              .isEqualTo(writer.query(search, vector));
+        }
+      }
+    }
+  }
+
   @Test
   void searchStopsAtTheDeadline() {
     Client client = connect(SCHEMA + fill(20_000));

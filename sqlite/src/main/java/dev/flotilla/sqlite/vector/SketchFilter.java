@@ -52,6 +52,9 @@ public final class SketchFilter {
   /** As many rows as are wanted are surely no farther than this. */
   private double cutOff = Double.POSITIVE_INFINITY;
 
+  /** The least distance of the row that passed last. */
+  private double least;
+
   private SketchFilter(Sketch query, Shape shape, Metric metric, long wanted) {
     this.query = query;
     this.metric = metric;
@@ -90,6 +93,7 @@ public final class SketchFilter {
 
   boolean mayBeNear(MemorySegment stored) {
     if (stored.byteSize() != (words.length + 3L) * Integer.BYTES) {
+      least = Double.NEGATIVE_INFINITY;
       return true;
     }
     double step = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length);
@@ -99,11 +103,21 @@ public final class SketchFilter {
     // By the Cauchy-Schwarz inequality, the true dot product differs by no more than this.
     double doubt = query.length() * error + query.error() * (length + error);
     double rounding = ROUNDING * distance(-length * query.length(), length);
-    if (distance(product + doubt, length) - rounding > cutOff) {
+    least = distance(product + doubt, length) - rounding;
+    if (least > cutOff) {
       return false;
     }
     onRowWithin(distance(product - doubt, length) + rounding);
     return true;
+  }
+
+  long wanted() {
+    return wanted;
+  }
+
+  /** The row that has just passed is no nearer than this, by its metric's function. */
+  double leastOfLast() {
+    return metric == Metric.L2 ? Math.sqrt(Math.max(0, least)) : least;
   }
 
   /** From a dot product with the query. A Euclidean distance stays squared. */
