@@ -103,6 +103,14 @@ final class PageCache {
     ringOf(owner, number).put(owner, number, page);
   }
 
+  boolean has(long owner, int number) {
+    return ringOf(owner, number).has(owner, number);
+  }
+
+  void remove(long owner, int number) {
+    ringOf(owner, number).remove(owner, number);
+  }
+
   void onLoaded() {
     loads.incrementAndGet();
   }

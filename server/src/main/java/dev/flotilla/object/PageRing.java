@@ -87,6 +87,18 @@ final class PageRing {
     slabOf(place).write(offsetOf(place), page, gap);
   }
 
+  synchronized boolean has(long owner, int number) {
+    return find(owner, number, Long.MAX_VALUE) != MISSING;
+  }
+
+  /** It may remove another page in its place, if that has the same hash. */
+  synchronized void remove(long owner, int number) {
+    int slot = index.find(PageIndex.hash(owner, number));
+    if (slot != MISSING) {
+      index.remove(slot);
+    }
+  }
+
   private int find(long owner, int number, long version) {
     int slot = index.find(PageIndex.hash(owner, number));
     if (slot == MISSING) {

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * A commit enters the cache before it leaves its version, so a reader never falls between the two.
  */
 final class WorkingCopy {
-  /** A larger commit empties the database's cache, since copying it there would hold the loop. */
+  /** A commit's further pages only leave the cache, since copying them would hold the loop. */
   private static final int MAX_CACHED_CHANGES = 256;
+
+  /** Even that would take too long for a larger commit, so it empties the database's cache. */
+  private static final int MAX_REMOVED_CHANGES = 4096;
 
   final PageReader reader;
   private final PageCache cache;
@@ -100,17 +103,29 @@ final class WorkingCopy {
   synchronized void markStored(Version next) {
     Version.Changes changes = requireNonNull(next.changes);
     checkState(changes.previous() == stored, "commits are stored out of order");
-    if (isUncached || changes.count() > MAX_CACHED_CHANGES || changes.spill() != null) {
+    if (isUncached || changes.count() > MAX_REMOVED_CHANGES || changes.spill() != null) {
       cacheOwner = cache.newName();
     } else {
-      for (int i = 0; i < changes.count(); i++) {
-        cache.put(cacheOwner, changes.numbers()[i], changes.pages()[i]);
-      }
+      updateCache(changes);
     }
     stored = next;
     next.changes = null;
     if (next.spill != null) {
       next.spill.markStored();
+    }
+  }
+
+  /** A large commit adds no page, since it would push many others out. */
+  private void updateCache(Version.Changes changes) {
+    boolean isLarge = changes.count() > MAX_CACHED_CHANGES;
+    for (int i = 0, copied = 0; i < changes.count(); i++) {
+      int number = changes.numbers()[i];
+      if (!isLarge || (copied < MAX_CACHED_CHANGES && cache.has(cacheOwner, number))) {
+        cache.put(cacheOwner, number, changes.pages()[i]);
+        copied++;
+      } else {
+        cache.remove(cacheOwner, number);
+      }
     }
   }
 
