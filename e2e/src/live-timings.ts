@@ -4,11 +4,13 @@
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, realpath, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import type { Database } from "./support/account.js";
 import { Cluster } from "./support/cluster.js";
@@ -18,6 +20,7 @@ import { eventually, times } from "./support/wait.js";
 /** One account's share of an edge that may open 20,000 files. Raise it where the limit is higher. */
 const CROWD = Number(process.env["LISTENERS"] ?? 9_000);
 const CROWD_THREADS = 4;
+const KEEP_ALIVE_SECONDS = 15;
 const CROWD_SOURCE = `
   const { workerData: urls, parentPort } = require("node:worker_threads");
   const open = (url) => new Promise((done) =>
@@ -43,6 +46,23 @@ async function millisOf(work: () => Promise<unknown>): Promise<number> {
   const start = performance.now();
   await work();
   return performance.now() - start;
+}
+
+/** The edge's live heap, and the share of a core that it takes while nothing is written. */
+async function idleCost(): Promise<string> {
+  const jcmd = join(dirname(await realpath(`/proc/${edge.pid}/exe`)), "jcmd");
+  const objects = execFileSync(jcmd, [String(edge.pid), "GC.class_histogram"], {
+    maxBuffer: Infinity,
+  });
+  const megabytes = Number(/^Total +\d+ +(\d+)/m.exec(objects.toString())?.[1]) / 1e6;
+  const ticks = async () => {
+    const fields = (await readFile(`/proc/${edge.pid}/stat`, "utf8")).split(" ");
+    return Number(fields[13]) + Number(fields[14]);
+  };
+  const before = await ticks();
+  await sleep(1000 * KEEP_ALIVE_SECONDS);
+  const percent = ((await ticks()) - before) / KEEP_ALIVE_SECONDS;
+  return `${megabytes.toFixed(1)} MB of heap, ${percent.toFixed(1)}% of a core`;
 }
 
 function awaitListeners(count: number): Promise<void> {
@@ -110,7 +130,8 @@ it("times events, from the write's answer, as p50 / p99", async () => {
   const shapes = [
     [1, 1, 1_000],
     [100, 1, 500],
-    [1_000, 1, 100],
+    [1_000, 1, 500],
+    [2_000, 1, 100],
     [CROWD, 1, 20],
     [CROWD, 900, 500],
   ] as const;
@@ -125,6 +146,12 @@ it("times events, from the write's answer, as p50 / p99", async () => {
     await dismiss();
     await awaitListeners(0);
   }
+
+  const quiet = await create("");
+  console.log(`no listeners: ${await idleCost()}`);
+  const dismiss = await gather(CROWD, [quiet]);
+  console.log(`${CROWD} idle listeners: ${await idleCost()}`);
+  await dismiss();
 
   // The long name fills the kernel's buffers within the warm-up.
   const table = "t".repeat(20_000);

@@ -2,6 +2,8 @@ import { createClient, type Client } from "@libsql/client";
 import { openHttp, openWs } from "@libsql/hrana-client";
 import { connect } from "@tursodatabase/serverless";
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { it } from "node:test";
 import type { Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
@@ -132,6 +134,43 @@ it("times queries", async () => {
     const connection = connect({ url: database.url(), authToken: database.token });
     assert.equal((await connection.all(rows(size))).length, size);
     await connection.close();
+  });
+});
+
+const overSeries = (call: string) => `SELECT count(${call}) FROM generate_series(1, ?)`;
+
+/** Each statement takes the size as its argument. */
+const TURSO_JOBS: [string, number, string][] = [
+  ["calls of uuid7", 20_000, overSeries("uuid7()")],
+  ["calls of sha256", 20_000, overSeries("sha256('row ' || value)")],
+  ["calls of REGEXP", 20_000, overSeries("'row ' || value REGEXP '^r.* [0-9]+$'")],
+  ["calls of levenshtein", 20_000, overSeries("levenshtein('row ' || value, 'raw 123')")],
+  ["calls of split_part", 20_000, overSeries("split_part('row ' || value, ' ', 2)")],
+  ["rows in stddev", 20_000, "SELECT stddev(value) FROM generate_series(1, ?)"],
+  ["letters for ^(a+)+$", 100_000, "SELECT printf('%.*cb', ?, 'a') REGEXP '^(a+)+$'"],
+];
+
+it("times Turso's SQL, tokens for tables and CSV", async () => {
+  for (const [name, size, sql] of TURSO_JOBS) {
+    await measure(name, size, (input, database) => database.client().execute(sql, [input]));
+  }
+  await measure("rows inserted, and deleted with LIMIT", 20_000, (size, database) =>
+    database.client().executeMultiple(`INSERT INTO t SELECT * FROM generate_series(1, ${size});
+      DELETE FROM t ORDER BY x DESC LIMIT ${size}`),
+  );
+  const forTable = { fine_grained_permissions: [{ t: ["t"], a: ["data_read"] }] };
+  for (const [kind, body] of Object.entries({ "a database": {}, "a table": forTable })) {
+    await measure(`different reads, with a token for ${kind}`, 500, async (size, database) => {
+      const path = `/databases/${database.name}/auth/tokens`;
+      const { jwt } = ok(await database.account.call<{ jwt: string }>(path, { body }));
+      const reads = Array.from({ length: size }, (_, x) => `SELECT x FROM t WHERE rowid = ${x}`);
+      await database.withToken(jwt).client().batch(reads, "read");
+    });
+  }
+  await measure("rows of CSV, imported by the command", 50_000, async (size, { account }) => {
+    const file = join(cluster.dir, "rows.csv");
+    await writeFile(file, "id,name,price\n" + '1234,"Doe, Jane",12.5\n'.repeat(size));
+    await flotilla("db", "import", "csv", file, "--dir", cluster.dir, "--org", account.slug);
   });
 });
 
