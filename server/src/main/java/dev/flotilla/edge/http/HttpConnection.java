@@ -242,13 +242,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   }
 
   /** The same, for a response that may follow bytes which still wait, such as a 100 Continue. */
-  int sendAtOnce(byte[] head, byte[] body) {
+  int sendAtOnce(byte[]... parts) {
     ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
     if (plain == null || backlog == null || !backlog.isEmpty()) {
       return 0;
     }
-    ByteBuffer bytes = server.outbox().spare(head.length + body.length);
-    return bytes == null ? 0 : sendAtOnce(bytes.put(head).put(body), 0, bytes.position());
+    int length = 0;
+    for (byte[] part : parts) {
+      length += part.length;
+    }
+    ByteBuffer bytes = server.outbox().spare(length);
+    if (bytes == null) {
+      return 0;
+    }
+    for (byte[] part : parts) {
+      bytes.put(part);
+    }
+    return sendAtOnce(bytes, 0, length);
   }
 
   /** Writes the first bytes of a response, which the caller flushes. */

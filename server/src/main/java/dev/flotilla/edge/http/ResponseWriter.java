@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one response to a connection, no faster than the client takes it. */
 final class ResponseWriter {
   private static final byte[] NOTHING = {};
+  private static final byte[] LINE_END = {'\r', '\n'};
   private static final int SMALL_BYTES = 4 << 10;
 
   private final Budget budget;
@@ -119,13 +120,19 @@ final class ResponseWriter {
   }
 
   private void write(byte[] piece) {
+    write(piece, 0);
+  }
+
+  /** The kernel has taken the first bytes of the piece's chunk already. */
+  private void write(byte[] piece, int taken) {
     Pieces more = rest != null && rest.hasNext() ? rest : null;
     int length = piece.length;
     budget.hold(length);
     connection.patience().awaitTaking();
     connection
         .channel()
-        .writeAndFlush(chunked ? chunk(piece, more == null) : Unpooled.wrappedBuffer(piece))
+        .writeAndFlush(
+            chunked ? chunk(piece, more == null).skipBytes(taken) : Unpooled.wrappedBuffer(piece))
         .addListener(write -> {
           budget.release(length);
           if (!write.isSuccess()) {
@@ -138,11 +145,30 @@ final class ResponseWriter {
         });
   }
 
+  /** As {@link #writeSmall}, for the events that thousands of listeners may get at once. */
+  private void writeLater(byte[] piece, Pieces source) {
+    if (!chunked || !source.hasNext() || piece.length == 0 || piece.length > SMALL_BYTES) {
+      write(piece);
+      return;
+    }
+    byte[] size = sizeLine(piece);
+    int taken = connection.sendAtOnce(size, piece, LINE_END);
+    if (taken == size.length + piece.length + LINE_END.length) {
+      writeNext(source);
+    } else {
+      write(piece, taken);
+    }
+  }
+
+  private static byte[] sizeLine(byte[] piece) {
+    return (Integer.toHexString(piece.length) + "\r\n").getBytes(ISO_8859_1);
+  }
+
   /** An empty piece makes no chunk, since that would end the body. */
   private static ByteBuf chunk(byte[] piece, boolean isLast) {
-    String before = piece.length == 0 ? "" : Integer.toHexString(piece.length) + "\r\n";
+    byte[] before = piece.length == 0 ? NOTHING : sizeLine(piece);
     String after = (piece.length == 0 ? "" : "\r\n") + (isLast ? "0\r\n\r\n" : "");
-    return Unpooled.wrappedBuffer(before.getBytes(ISO_8859_1), piece, after.getBytes(ISO_8859_1));
+    return Unpooled.wrappedBuffer(before, piece, after.getBytes(ISO_8859_1));
   }
 
   private void writeNext(Pieces more) {
@@ -152,7 +178,7 @@ final class ResponseWriter {
         .whenCompleteAsync(
             (piece, thrown) -> {
               if (thrown == null) {
-                write(piece);
+                writeLater(piece, more);
               } else {
                 sent.completeExceptionally(Failure.of(thrown));
               }
