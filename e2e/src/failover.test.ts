@@ -150,6 +150,27 @@ describe("a leader that was paused", () => {
   });
 });
 
+describe("Turso's SQL", () => {
+  it("works at a new leader, in defaults, checks and indexes too", async () => {
+    await cluster.settled();
+    const database = await cluster.newDatabase(`
+      CREATE TABLE t (id DEFAULT (uuid7()), mail CHECK (mail REGEXP '@')) RANDOM ROWID;
+      CREATE UNIQUE INDEX once ON t (sha256(text_lower(mail)));
+      INSERT INTO t (mail) SELECT 'É@' || value FROM generate_series(1, 3)`);
+    const leader = await cluster.leaderOf(database);
+    const edge = cluster.edgeAt(leader) + 1;
+    const run = (sql: string) => database.column(sql, edge);
+    await leader.kill();
+
+    assert.deepEqual(await eventually(() => run("PRAGMA integrity_check")), ["ok"]);
+    await assert.rejects(run("INSERT INTO t (mail) VALUES ('é@1')"), /UNIQUE/);
+    await assert.rejects(run("INSERT INTO t (mail) VALUES ('none')"), /CHECK/);
+    assert.deepEqual(await run("DELETE FROM t RETURNING mail ORDER BY mail DESC LIMIT 1"), ["É@3"]);
+    await leader.start();
+    await cluster.healthy();
+  });
+});
+
 describe("with two sites of three down", () => {
   it("nothing is acknowledged, no 404 is guessed, and a refused write stays unwritten", async () => {
     const database = await cluster.newDatabase(LOG_TABLE);

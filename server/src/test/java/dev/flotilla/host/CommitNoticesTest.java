@@ -117,6 +117,19 @@ class CommitNoticesTest extends OneDatabase {
   }
 
   @Test
+  void listeningWakesNoDatabase() {
+    world.await(rig.handOver("a"));
+    CompletableFuture<NewCommits> waiting = next();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(waiting).isNotDone();
+    for (String host : HostRig.HOSTS) {
+      assertThat(world.context(host).metrics().get("flotilla.objects.awake").gauge().value())
+          .isZero();
+    }
+  }
+
+  @Test
   void commitsThatNobodyKeptAreAGap() {
     world.runFor(NoticeLog.KEPT.plusSeconds(2));
     rig.run(database, INSERT);
