@@ -39,6 +39,9 @@ const cluster = await Cluster.start("vector-timings");
 /** The same vectors each time: first those to store, and then those to search for. */
 const newEmbedder = () => new Random(1).embedder(DIMENSIONS);
 
+/** For after libSQL has blocked this process. */
+const noticeClosedConnections = () => sleep(100);
+
 async function load(name: string, client: Client, query: string, size: number): Promise<Contender> {
   await client.executeMultiple(query === SEARCH ? TABLE + INDEX : TABLE);
   const embed = newEmbedder();
@@ -102,17 +105,18 @@ it("warms the cluster up", async () => {
 
 for (const size of SIZES) {
   it(`${size} vectors`, async () => {
-    const ours = await load("Flotilla", (await cluster.newDatabase()).client(), SEARCH, size);
-    const scan = await load("libSQL's scan", await openLibsql(`scan-${size}.db`), SCAN, size);
-    const all = [ours, scan];
+    const all: Contender[] = [];
     if (size === SIZES[0] && !values["skip-graph"]) {
       all.push(await load("libSQL's index", await openLibsql("graph.db"), SEARCH, size));
+      await noticeClosedConnections();
     }
+    const ours = await load("Flotilla", (await cluster.newDatabase()).client(), SEARCH, size);
+    const scan = await load("libSQL's scan", await openLibsql(`scan-${size}.db`), SCAN, size);
+    all.push(scan, ours);
     const queries = queriesFor(size);
     for (let round = 0; round < ROUNDS; round++) {
       for (const contender of all) {
-        // libSQL blocks this process, which must notice the connections that were closed meanwhile.
-        await sleep(100);
+        await noticeClosedConnections();
         await search(contender, queries);
       }
     }
