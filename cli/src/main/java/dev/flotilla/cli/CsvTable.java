@@ -84,7 +84,9 @@ final class CsvTable {
 
   void writeTo(Path database, String table) throws IOException {
     String marks = String.join(", ", Collections.nCopies(names.size(), "?"));
-    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database.toUri());
+    // The driver would otherwise compile a query for the new rowid after each insert.
+    String url = "jdbc:sqlite:" + database.toUri() + "?jdbc.get_generated_keys=false";
+    try (Connection connection = DriverManager.getConnection(url);
         Statement create = connection.createStatement()) {
       connection.setAutoCommit(false);
       create.execute("CREATE TABLE %s (%s)".formatted(Quote.name(table), columns()));
