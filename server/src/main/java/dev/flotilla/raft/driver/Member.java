@@ -61,9 +61,6 @@ public final class Member implements Replica {
 
   boolean isInRound;
 
-  /** Until its backlog is gone, {@link FollowerBatches} does not make it wait again. */
-  boolean isCatchingUp;
-
   /** The note of {@link TestimonyCalls} that it has this member waiting. */
   boolean awaitsTestimony;
 

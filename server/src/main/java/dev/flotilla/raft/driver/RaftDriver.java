@@ -37,7 +37,6 @@ public final class RaftDriver {
   final TestimonyCalls testimonies;
 
   private final NodeContext context;
-  private final FollowerBatches followerBatches;
   private final int applyBytes;
   private final long startNanos;
   private final Runnable turn = this::run;
@@ -58,7 +57,6 @@ public final class RaftDriver {
   public RaftDriver(NodeContext context, Tuning tuning) {
     this.context = context;
     this.testimonies = new TestimonyCalls(context);
-    this.followerBatches = new FollowerBatches(context.loop(), this::wake);
     this.applyBytes = tuning.applyBytes();
     this.startNanos = context.loop().nanoTime();
   }
@@ -218,16 +216,12 @@ public final class RaftDriver {
     int shares = Math.max(1, busy);
     int bytes = Math.max(1, applyBytes / shares);
     for (Member member : members) {
-      if (!member.raft.log.shouldSpill() && followerBatches.defers(member)) {
-        continue;
-      }
       boolean hadBacklog = member.hasBacklog();
       int more = slicesInNextTurn - 1;
       if (busyLeaders > 0) {
         more = member.raft.role() instanceof Leader ? more * shares / busyLeaders : 0;
       }
       member.apply(bytes, SLICE_NANOS / shares, 1 + more);
-      member.isCatchingUp = member.hasBacklog();
       if (member.hasBacklog()
           || member.raft.log.shouldSpill()
           || (member.raft.role() instanceof Leader leader
