@@ -92,7 +92,7 @@ public final class Tokens {
   private final LongSupplier wallMillis;
   private final Cache<String, Verified> verified = Caches.bounded(CACHED_TOKENS).build();
 
-  /** A new database's token usually comes back at once, and then need not be parsed. */
+  /** The token that a create gives usually comes back at once, and then need not be parsed. */
   private final BytesCache<Verified> justMinted = new BytesCache<>(JUST_MINTED);
 
   /** The first secret signs. Tokens that the others signed are still accepted. */
@@ -130,12 +130,16 @@ public final class Tokens {
               .withClaim("ro", group.readOnly());
     }
     // Rounded up, so that a token lasts at least as long as was asked.
-    Optional<Long> expiry =
-        lifetime.map(time -> Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds());
-    expiry.ifPresent(seconds -> jwt.withClaim("exp", seconds));
+    lifetime.ifPresent(time ->
+        jwt.withClaim("exp", Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds()));
     Key key = requireNonNull(keys.get(signingKeyId));
     String token = jwt.sign(key.algorithm);
-    justMinted.put(bytesOf(token), new Verified(claims, expiry.orElse(Long.MAX_VALUE), key));
+    if (lifetime.isEmpty()
+        && claims instanceof Claims.ForDatabase database
+        && !database.readOnly()
+        && database.tableRules() == null) {
+      justMinted.put(bytesOf(token), new Verified(claims, Long.MAX_VALUE, key));
+    }
     return token;
   }
 

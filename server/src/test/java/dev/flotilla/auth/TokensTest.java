@@ -48,6 +48,16 @@ class TokensTest {
   }
 
   @Test
+  void aCreatesTokenMeansTheSameToItsOwnEdgeAndToAnother() {
+    Claims full = new Claims.ForDatabase(7, "acme", "app", ROUTE, 0, false, null);
+    String minted = tokens.mint(full, Optional.empty());
+
+    assertThat(tokens.verify(minted)).isEqualTo(full);
+    assertThat(signedWith("secret").verify(minted)).isEqualTo(full);
+    assertRefused(tokens, minted + "=", "not signed");
+  }
+
+  @Test
   void aCachedTokenStillExpires() {
     String brief = tokens.mint(DATABASE, Optional.of(Duration.ofSeconds(10)));
     nowMillis += 10_000;
