@@ -11,3 +11,8 @@ That run's records show a read's median at 5.8 ms and its p99 at 71 even at site
 3. Why does a distant routing replica lag for 4 s when changes begin at once? That needs real TCP over a long round trip, which our imitation of distance does not have.
 
 One region of five sites and a distant centre is the smallest fleet with the customer's pattern of messages. Layouts take turns on the same machines, since machines differ twofold.
+
+Those five sites showed a gain from a new layout, which leaves two questions for the customer's 40:
+
+4. What are the waits of this release's code at the full load, and does it get through the four faults in time? Five sites have neither the regions nor the feed's tree.
+5. How does the load that a fleet carries grow with its sites? The same machines can run fleets of 3, 5, 10 and 20 sites side by side afterwards.
