@@ -38,13 +38,13 @@ final class SpreadRead extends QueryCall implements Call {
   void send(Route destination, String node) {
     host = node;
     route = destination;
+    era = deliveries.shards.directory().era(route.getShard());
     grant = toLeader.grant;
     requests = toLeader.requests;
     toLeader.route = destination;
     if (node.equals(edgeNode)) {
       deliveries.port.spread(this);
     } else {
-      era = deliveries.shards.directory().era(route.getShard());
       deadlineNanos = deliveries.context.loop().nanoTime() + TIMEOUT_NANOS;
       deliveries.context.network().call(node, this);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Failure.Code;
@@ -14,6 +15,8 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.LimitsChange;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,6 +89,35 @@ class HotReadsTest extends ReadRig {
 
     assertThat(ask(near, COUNT).value().servedBy()).isEqualTo(near.name());
     assertThat(describe().getReadsByCopyMap().values()).hasSize(2).allMatch(rate -> rate > 50);
+  }
+
+  /** The far edge uses one call again and again, first for other hosts and then for its own. */
+  @Test
+  void aReadNeverGivesOneShardTheEraOfAnother() {
+    var api = fleet.edge(home).management();
+    world.network().dropIf(it -> it.body() instanceof Envelope);
+    world.runFor(ofSeconds(3));
+    api.fleet().override(database.getRoute().getShard(), deadline());
+    world.runFor(ofSeconds(1));
+    world.network().dropIf(_ -> false);
+    world.runFor(ofSeconds(10));
+    List<StreamRequest> read = List.of(chain(COUNT), Sql.CLOSE);
+    Queries queries = fleet.edge(far).queries();
+    new KeptConnection(far.context().loop(), queries, accessAt(far), () -> Typed.encode(read))
+        .start();
+    heat();
+    int farShard =
+        fleet.edge(far).shards().directory().known().stream()
+            .filter(it -> !Shards.isLedger(it.getShard()) && it.getHomeSite().equals("site-4"))
+            .findFirst()
+            .orElseThrow()
+            .getShard();
+
+    world.await(api.databases().move(account, "app", farShard, deadline()));
+    world.runFor(ofSeconds(10));
+
+    ask(far, "INSERT INTO t VALUES (2)");
+    assertThat(integerIn(ask(far, COUNT).value())).isEqualTo(2);
   }
 
   @Test

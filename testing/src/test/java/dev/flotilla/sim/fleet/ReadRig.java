@@ -120,15 +120,18 @@ abstract class ReadRig {
 
   CompletableFuture<Reply<Queries.Result>> send(
       Machine edge, List<StreamRequest> requests, Queries.Caller caller) {
-    Grant grant = Grant.newBuilder().setAccount(account.account()).setTokenGeneration(0).build();
-    DatabaseName name = new DatabaseName(account.account(), "app");
-    Access access =
-        accesses.computeIfAbsent(edge, _ -> new Access(name, grant, database.getRoute(), 0));
+    Access access = accessAt(edge);
     return client.call(
         edge,
         "query",
         Client.OTHER_DEADLINE,
         it -> it.queries().run(access, "", Typed.encode(requests), caller));
+  }
+
+  Access accessAt(Machine edge) {
+    Grant grant = Grant.newBuilder().setAccount(account.account()).setTokenGeneration(0).build();
+    DatabaseName name = new DatabaseName(account.account(), "app");
+    return accesses.computeIfAbsent(edge, _ -> new Access(name, grant, database.getRoute(), 0));
   }
 
   static StreamRequest chain(String... statements) {
