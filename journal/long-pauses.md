@@ -1,0 +1,76 @@
+# Why the wide and full loads failed erratically
+
+**Problem.** The wide load held 15,000 queries a second for six seconds, and then failed longer tries at 11,000. One run of the full load had [collapsed](borrowed-memory.md#the-full-loads-peak) for no known cause.
+
+We ran both again at 4b860bc0 on a quiet machine, beside other clusters, and noted each host's CPU by thread, pauses, syncs and compaction debt for every try. Other figures here are from a busy machine, and are single runs.
+
+## What the failed tries had in common
+
+| Wide load's try | What one host did | Cause |
+|---|---|---|
+| 13,252 and 12,183 a second | Compactions took 20 and 27% of its core, while another host was 14 and 24% idle. Two of the usual load's four failures had 17 and 20%. | Each of three threads weighs a ninth of the loop. |
+| 11,200 and 10,275 | It marked its heap, and paused for 30 to 45 ms every 3 or 4 s. | [The collector](#the-collector) |
+| 9,427 | Six pauses took 1.3 s together, and it lost all of its shards. | The collector |
+| 8,648, 7,934 and 7,279 | It was idle, while the other two woke its databases. | That loss |
+
+So the search ended at 6,678, against 3,967 for 702dbc66.
+
+## The collector
+
+**The long pause.** That run kept no log of collections, and the pause did not come again, so its cause is inferred. G1 gives the young generation all free regions but a tenth. An array of half a region or more is taken from that tenth,
+and the [overlay](flat-overlay.md) makes 7 MB of them a second. Logs of the wide load showed heaps of 1,443 MiB of 1,536 at the start of a pause. With no free region, a pause cannot copy, and a full collection may follow. One that we forced took 0.9 s.
+A small program with 600 MB live and the same kind of garbage showed the first step:
+
+| Options, over three mixes of large and small arrays | Young pauses | Those that had nowhere to copy to |
+|---|---|---|
+| As they were, with a goal of 200 ms | 492 | 17 |
+| A reserve of a fifth | 426 | 0 |
+| Regions of 4 MiB, in which those arrays are ordinary | 124 | 0 |
+
+Both were kept, since users' large messages can do the same. Our first program had too little old garbage, and never failed. We also suspected a `System.gc()` for direct memory, but a host held only 14 MB of that.
+
+**Marking without end.** G1 starts to mark when the old generation and a whole young one would fill the heap, which on the wide load was always. A cycle took 9 to 16 s at its low priority.
+Then the pauses that clean old regions overran their goal, so G1 shrank the young generation to 80 MB: eight pauses of 50 to 60 ms in ten seconds. Now marking starts at a fixed 52%, a pause cleans few regions, and the goal is 120 ms.
+
+**Most of a growing heap's pause was the kernel's.** With larger regions the usual load paused more, not less: 0.3 to 0.7% of the time. Pauses took either 11 to 17 ms, or 30 to 107 ms of which 20 to 70 were system time.
+Those promoted into memory that had never been touched, which costs this virtual machine 3 ms a megabyte. G1 took that for the cost of copying, and collected three times as often.
+
+| Option | Verdict |
+|---|---|
+| A floor under the young generation | Tried. G1 sat on the floor, with a pause every 4 s. |
+| The whole heap, touched at the start | Reasoned about. Every idle node would hold 1.5 GiB, and a restart could take seconds longer. |
+| `AlwaysPreTouch` alone | Reasoned about. The heap grows by 500 MB within a pause. |
+| **A thread that keeps 64 MiB beyond the old generation touched** | Chosen. After its first second, no pause of 21 had over 10 ms of system time, and at 8,000 a second they took 0.3% of the time. It needs the heap's address, which is known only for heaps under 32 GiB. |
+
+## Compaction
+
+There is now a thread for each core, up to three. On the wide load, every fourth flush also had a level of 250 MB rewritten, so that 0.5 MB of new records a second became 10 MB of writes. Small flushes are now merged eight at a time.
+
+## The full load's collapse
+
+The suspect was reading ahead. Two clusters ran side by side on the quiet machine with no AOT cache, one with it and one without. For 50 s after their fills, three other writers kept the disk busy, so that a sync took 50 to 130 ms.
+
+| Queries with no answer within a second, in each 20 s | With reading ahead | Without |
+|---|---|---|
+| 5,000 a second, busy disk | 70,289 | 95,165 |
+| The same | 25,278 | 30,637 |
+| 7,000, as the disk became free | 45,928 | 48,266 |
+| 7,000, and then 9,000 | 0 | 0 |
+
+So reading ahead is cleared. So are huge pages: the kernel never stalled to compact memory. No host read from its disk at all. The hosts were simply out of CPU, at 830 to 1,080 µs a query in the first step.
+Their code for reads was cold, and the fill had left 7 to 8 GB of compaction, which made a page's load dear: workers took up to 37% of the core. Both clusters recovered within 20 s of the disk.
+The first run's failure at 4,200 a second was not reproduced. It looks like the wide load's last row, where three tries failed in ten seconds because a host had lost its shards, but that run recorded no leaders.
+
+## What lost
+
+Priorities were changed from outside in one warm cluster at 10,000 a second, eleven times 2 s each, in random order.
+
+| Priorities | Reads over 10 ms | p99 in ms |
+|---|---|---|
+| As they are | 7.4% | 25 |
+| SQL workers and background threads at nice 5 | 7.1% | 23 |
+| That, with the bulk threads at nice 15 | 7.8% | 25 |
+| Workers at nice 5, with short turns for the loop in place of the bulk threads | 12.6% | 27 |
+
+A profile of the moments in which reads waited over 20 ms, set against the other moments, showed no one cause. Only two things stood out: pauses, and the staging of a checkpoint, which had twice its usual share.
+Its slices are now 4 ms apart; that was not timed alone. The rest is a queue, since at 70% of the peak a core is nearly 90% busy.
