@@ -36,7 +36,12 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long MEMTABLE_BYTES = 48 * MIB;
 
-  private static final int MAX_COMPACTIONS = 3;
+  // So RocksDB divides four jobs. With fewer, it is the compactions that go.
+  static final int MAX_COMPACTIONS = 3;
+  static final int FLUSHES = 1;
+
+  /** With this many in level 0, writes are slowed down. */
+  static final int SLOWDOWN_FILES = 48;
 
   private final List<RocksObject> owned = new ArrayList<>();
 
@@ -67,11 +72,6 @@ final class RocksOptions implements AutoCloseable {
     Properties withoutSetters = new Properties();
     // A log file that has gone missing is then corruption, and not a silent hole in the history.
     withoutSetters.setProperty("track_and_verify_wals_in_manifest", "true");
-    // Each further thread would take another share of a busy core, mostly to merge level 0 into
-    // itself while the first has the levels below.
-    int compactions = Math.min(MAX_COMPACTIONS, Runtime.getRuntime().availableProcessors());
-    withoutSetters.setProperty("max_background_compactions", Integer.toString(compactions));
-    withoutSetters.setProperty("max_background_flushes", "1");
     return own(DBOptions.getDBOptionsFromProps(withoutSetters))
         .setCreateMissingColumnFamilies(true)
         // The tables have no log of their own, so every flush must be one moment of all spaces.
@@ -80,6 +80,7 @@ final class RocksOptions implements AutoCloseable {
         .setDbWriteBufferSize(MemoryBudget.STORE_MEMTABLES.bytes())
         .setAllowConcurrentMemtableWrite(false)
         .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxBackgroundJobs(MAX_COMPACTIONS + FLUSHES)
         // Tables trickle to the disk, so that the log's fsync never queues behind a whole one.
         .setBytesPerSync(MIB)
         .setMaxOpenFiles(1024)
@@ -161,7 +162,7 @@ final class RocksOptions implements AutoCloseable {
         .setMaxCompactionBytes(12 * tableBytes)
         // A stall soon holds back the log, so bursts are given room.
         .setMaxWriteBufferNumber(MEMTABLES)
-        .setLevel0SlowdownWritesTrigger(48)
+        .setLevel0SlowdownWritesTrigger(SLOWDOWN_FILES)
         .setLevel0StopWritesTrigger(64)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(

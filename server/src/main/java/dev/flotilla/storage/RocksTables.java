@@ -27,12 +27,14 @@ final class RocksTables implements Tables {
 
   private final Rocks rocks;
   private final Compactor compactor;
+  private final CompactionThreads compactionThreads;
   private final DiskReserve reserve;
   private final Faults faults;
 
   RocksTables(Rocks rocks, Compactor compactor, DiskReserve reserve, Faults faults) {
     this.rocks = rocks;
     this.compactor = compactor;
+    this.compactionThreads = new CompactionThreads(rocks);
     this.reserve = reserve;
     this.faults = faults;
   }
@@ -59,6 +61,7 @@ final class RocksTables implements Tables {
       waitingForRoom(() -> rocks.db().write(options, changes));
       countGarbage.run();
       waitingForRoom(compactor::save);
+      compactionThreads.adjust();
     } catch (IOException | RocksDBException e) {
       throw faults.fail("write to", e);
     }
