@@ -7,7 +7,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps compactions to one for each core, unless writes would soon have to wait for them. RocksDB
- * starts more far sooner, and each takes its own share of a busy core. One thread uses it at a time.
+ * starts more far sooner, and each takes its own share of a busy core. One thread uses it at a
+ * time.
  */
 final class CompactionThreads {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionThreads.class);
@@ -45,7 +46,12 @@ final class CompactionThreads {
   private void allow(int count) throws RocksDBException {
     if (count != allowed) {
       allowed = count;
-      rocks.db().setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(count + RocksOptions.FLUSHES).build());
+      rocks
+          .db()
+          .setDBOptions(
+              MutableDBOptions.builder()
+                  .setMaxBackgroundJobs(count + RocksOptions.FLUSHES)
+                  .build());
     }
   }
 }

@@ -169,6 +169,10 @@ public final class Handover {
         .max(
             Comparator.comparing(
                     (Progress each) -> each.follower().equals(membership.getPreferredLeader()))
-                .thenComparingLong(Progress::match));
+                .thenComparingLong(Progress::match)
+                // So that the followers share the shards of a node that gives up all of them.
+                .thenComparing(each ->
+                    Memberships.isFirstSuccessor(
+                        membership, raft.shard, raft.node.name(), each.follower())));
   }
 }

@@ -223,7 +223,7 @@ public final class Leader implements RaftRole {
     sendHeartbeats();
     backedUpTicks = isBackedUp() ? backedUpTicks + 1 : 0;
     if (backedUpTicks > Timing.SILENCE_TICKS) {
-      raft.avoidLeading();
+      raft.restFromLeading();
     }
     awaitsScrub = false;
     // A step that leaves a hung disk in every quorum would stop the group.

@@ -96,6 +96,8 @@ public final class Raft {
   private String statelessLeader = "";
 
   private int reluctantTicks;
+  private int lastRestTicks;
+  private long lastRestAt;
   private int hungTicks;
 
   /** How long queries have lately waited on this node. Zero unless that is worth sparing it. */
@@ -295,6 +297,17 @@ public final class Raft {
   /** See {@code Replica.avoidLeading}. Unlike one that leaves, it still stands for election. */
   public void avoidLeading() {
     reluctantTicks = Timing.RELUCTANT_TICKS;
+  }
+
+  /** The same for a few seconds, and four times as long each time that it soon happens again. */
+  void restFromLeading() {
+    if (reluctantTicks == 0) {
+      long ticksSince = (now - lastRestAt) / Timing.TICK.toNanos();
+      long ticks = ticksSince < 2 * Timing.RELUCTANT_TICKS ? 4L * lastRestTicks : 0;
+      lastRestTicks = Math.clamp(ticks, Timing.FIRST_REST_TICKS, Timing.RELUCTANT_TICKS);
+    }
+    lastRestAt = now;
+    reluctantTicks = Math.max(reluctantTicks, lastRestTicks);
   }
 
   // Outputs.

@@ -59,6 +59,12 @@ public final class Timing {
   static final int RELUCTANT_TICKS = 3_000;
 
   /**
+   * A leader whose disk has fallen behind rests only this long the first time, since a burst of
+   * writes can do that to a sound one, and the others may not be able to carry its queries.
+   */
+  static final int FIRST_REST_TICKS = 50;
+
+  /**
    * A leader whose disk hangs waits this long before it hands over. By then a follower whose disk
    * stalled at the same moment knows it, and is not chosen.
    */
