@@ -2,6 +2,7 @@ package dev.flotilla.runtime;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +57,12 @@ public final class BytesCache<V> {
     hashes[at] = hash;
   }
 
-  /** Removes a value that was put under a key with this {@link #hash}, if it is still here. */
-  public void remove(int hash, V value) {
+  /** Removes the unwanted values whose keys have this {@link #hash}. */
+  public void remove(int hash, Predicate<V> unwanted) {
     int first = firstPlace(hash);
     for (int at = first; at < first + WAYS; at++) {
       Entry<V> entry = hashes[at] == hash ? entries.get(at) : null;
-      if (entry != null && entry.value.equals(value)) {
+      if (entry != null && unwanted.test(entry.value)) {
         entries.set(at, null);
       }
     }

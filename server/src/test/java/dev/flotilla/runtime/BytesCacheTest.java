@@ -14,7 +14,7 @@ class BytesCacheTest {
 
     for (int i = 1; i < 100; i++) {
       cache.put(key(i), "brief");
-      cache.remove(BytesCache.hash(key(i)), "brief");
+      cache.remove(BytesCache.hash(key(i)), "brief"::equals);
       assertThat(cache.get(key(i))).isNull();
     }
 

@@ -3,7 +3,7 @@ package dev.flotilla.edge.api;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.hrana.HranaEndpoints;
-import dev.flotilla.edge.api.hrana.QueryEndpoint;
+import dev.flotilla.edge.api.hrana.KnownEndpoints;
 import dev.flotilla.edge.api.rest.AccountApi;
 import dev.flotilla.edge.api.rest.ApiTokenApi;
 import dev.flotilla.edge.api.rest.CacheApi;
@@ -27,16 +27,12 @@ import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.transport.Network.Handler;
 import org.jspecify.annotations.Nullable;
 
 /** Every URL that an edge serves. */
 public final class Api {
-  /** The pairs of a URL and a token that an edge remembers. Each takes about 800 bytes. */
-  private static final int KNOWN_ENDPOINTS = 1 << 17;
-
-  private final BytesCache<QueryEndpoint> known = new BytesCache<>(KNOWN_ENDPOINTS);
+  private final KnownEndpoints known = new KnownEndpoints();
   private final Urls urls;
   private final Routes routes;
 
@@ -52,13 +48,14 @@ public final class Api {
     new OperatorApi(edge.management()).addTo(routes);
     new MoveApi(edge.management()).addTo(routes);
     new NodeApi(edge.management()).addTo(routes);
-    new CacheApi(edge, known).addTo(routes);
+    new CacheApi(edge, known::clear).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new UsageApi(edge.management()).addTo(routes);
     new MintApi(edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new JobApi(context, edge.management(), edge.shards()).addTo(routes);
-    new DatabaseApi(edge.management(), urls, edge.queries().deliveries.port.scheduler())
+    new DatabaseApi(
+            edge.management(), urls, edge.queries().deliveries.port.scheduler(), known::onGone)
         .addTo(routes);
   }
 

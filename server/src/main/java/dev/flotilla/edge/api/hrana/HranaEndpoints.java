@@ -22,7 +22,6 @@ import dev.flotilla.hrana.ProtobufEncoding;
 import dev.flotilla.hrana.StatementList;
 import dev.flotilla.hrana.VersionOne;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Release;
 import java.util.List;
@@ -71,11 +70,11 @@ public final class HranaEndpoints {
   private final int maxBodyBytes;
 
   /** By {@link Head#identify}. */
-  private final BytesCache<QueryEndpoint> known;
+  private final KnownEndpoints known;
 
   private final Buffer key = new Buffer();
 
-  public HranaEndpoints(ClientLoop clientLoop, Urls urls, BytesCache<QueryEndpoint> known) {
+  public HranaEndpoints(ClientLoop clientLoop, Urls urls, KnownEndpoints known) {
     this.clientLoop = clientLoop;
     this.urls = urls;
     this.known = known;
@@ -102,7 +101,7 @@ public final class HranaEndpoints {
       return null;
     }
     try {
-      QueryEndpoint endpoint = authorize(request, target, BytesCache.hash(key));
+      QueryEndpoint endpoint = authorize(request, target);
       known.put(key, endpoint);
       return shortcut.to(endpoint);
     } catch (Failure refusal) {
@@ -161,16 +160,16 @@ public final class HranaEndpoints {
     return Optional.empty();
   }
 
-  private QueryEndpoint authorize(RequestHead request, Target target, int keyHash) {
+  private QueryEndpoint authorize(RequestHead request, Target target) {
     return new QueryEndpoint(
-        clientLoop.authorize(request.bearerToken(), target.address), target.format, keyHash);
+        clientLoop.authorize(request.bearerToken(), target.address), target.format);
   }
 
   private Service.Handler query(RequestHead request, Target target) {
     if (!request.method().equals("POST")) {
       return Routes.wrongMethod(request, "POST");
     }
-    QueryEndpoint endpoint = authorize(request, target, /* keyHash= */ 0);
+    QueryEndpoint endpoint = authorize(request, target);
     Queries.Caller caller =
         new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
     return Service.Handler.decoded(

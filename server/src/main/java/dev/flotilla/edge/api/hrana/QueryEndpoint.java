@@ -4,12 +4,8 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.limits.Tenant;
 
-/**
- * What the URL and the token of a query come to.
- *
- * @param keyHash where the edge's cache has it, if at all
- */
-public record QueryEndpoint(Access access, BodyFormat format, int keyHash) {
+/** What the URL and the token of a query come to. */
+public record QueryEndpoint(Access access, BodyFormat format) {
   Tenant tenant() {
     return access.tenant();
   }

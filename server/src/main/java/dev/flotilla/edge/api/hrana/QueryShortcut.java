@@ -15,7 +15,6 @@ import dev.flotilla.edge.query.QueryListener;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.Output;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Pool;
 import dev.flotilla.wire.catalog.Route;
@@ -34,14 +33,14 @@ final class QueryShortcut implements Shortcut {
 
   private final ClientLoop clientLoop;
   private final QueryBodies bodies;
-  private final BytesCache<QueryEndpoint> known;
+  private final KnownEndpoints known;
   private final Pool<Query> pool = new Pool<>(Query::new);
   private final Buffer fields = new Buffer();
   private final Buffer spelled = new Buffer();
   private final Output output = new Output(spelled);
   private @Nullable QueryEndpoint next;
 
-  QueryShortcut(ClientLoop clientLoop, QueryBodies bodies, BytesCache<QueryEndpoint> known) {
+  QueryShortcut(ClientLoop clientLoop, QueryBodies bodies, KnownEndpoints known) {
     this.clientLoop = clientLoop;
     this.bodies = bodies;
     this.known = known;
@@ -141,9 +140,7 @@ final class QueryShortcut implements Shortcut {
     @Override
     public void onFailure(Failure failure) {
       if (failure.code() == Failure.Code.NOT_FOUND) {
-        // Deleted and missing databases would otherwise fill the cache, and push live ones out.
-        QueryEndpoint gone = requireNonNull(endpoint);
-        known.remove(gone.keyHash(), gone);
+        known.onGone(requireNonNull(endpoint).access().name());
       }
       requireNonNull(responder).send(failure);
       end();

@@ -7,17 +7,16 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
-import dev.flotilla.runtime.BytesCache;
 import java.util.concurrent.CompletableFuture;
 
 /** Lets an operator rehearse cold caches, without restarting an edge that may also be a host. */
 public final class CacheApi {
   private final Edge edge;
-  private final BytesCache<?> endpoints;
+  private final Runnable forgetEndpoints;
 
-  public CacheApi(Edge edge, BytesCache<?> endpoints) {
+  public CacheApi(Edge edge, Runnable forgetEndpoints) {
     this.edge = edge;
-    this.endpoints = endpoints;
+    this.forgetEndpoints = forgetEndpoints;
   }
 
   public void addTo(Routes routes) {
@@ -26,7 +25,7 @@ public final class CacheApi {
 
   private CompletableFuture<?> empty() {
     edge.forgetRoutesAndTokens();
-    endpoints.clear();
+    forgetEndpoints.run();
     return completedFuture(ApiJson.object());
   }
 }

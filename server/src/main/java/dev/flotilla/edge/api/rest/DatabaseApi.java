@@ -20,6 +20,7 @@ import dev.flotilla.edge.api.route.Urls;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -96,8 +98,14 @@ public final class DatabaseApi {
   private final Groups groups;
   private final Urls urls;
   private final QueryScheduler scheduler;
+  private final Consumer<DatabaseName> onDeleted;
 
-  public DatabaseApi(Management management, Urls urls, QueryScheduler scheduler) {
+  public DatabaseApi(
+      Management management,
+      Urls urls,
+      QueryScheduler scheduler,
+      Consumer<DatabaseName> onDeleted) {
+    this.onDeleted = onDeleted;
     this.scheduler = scheduler;
     this.databases = management.databases();
     this.restores = management.restores();
@@ -254,6 +262,7 @@ public final class DatabaseApi {
     return databases
         .delete(account, call.get("name"), call.request().idempotencyKey(), call.deadline())
         .thenApply(deleted -> {
+          onDeleted.accept(new DatabaseName(account.account(), call.get("name")));
           if (deleted.getReplayed()) {
             call.audit().putDetails("replayed", "true");
           }
