@@ -43,7 +43,7 @@ On the usual load the larger pool [took about 3% off the loop](flat-overlay.md#w
 The wide load ran once in the same way, at 4c841cf9. Its peak was 11,108, with at most 2,992 MiB. It held 15,680 for six seconds, and then failed four longer tries, down to 12,108, with a read's median under 45 ms. Those stalls were not traced.
 
 **One run said the opposite.** The second and third builds ran side by side on a quiet machine, beside five other clusters that saturated its disk. Both were overloaded at 5,000 a second after their fills.
-The second recovered and held 7,000. The third never did, and failed even at 4,200. The cause was not found. The suspects are reading ahead from a saturated disk, and faults on huge pages while the kernel's cache filled the memory.
+The second recovered and held 7,000. The third never did, and failed even at 4,200. We suspected reading ahead from a saturated disk, and faults on huge pages. [Both were wrong.](long-pauses.md#the-full-loads-collapse)
 
 ## What has headroom
 

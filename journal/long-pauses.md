@@ -44,7 +44,8 @@ Those promoted into memory that had never been touched, which costs this virtual
 
 ## Compaction
 
-There is now a thread for each core, up to three. On the wide load, every fourth flush also had a level of 250 MB rewritten, so that 0.5 MB of new records a second became 10 MB of writes. Small flushes are now merged eight at a time.
+One thread for each core (e426d8a0) let the full load's fill pile up 48 to 51 files in level 0, where RocksDB slows writes down. So a host now has one for each core until there are 24 files, and then three. The next fill reached 29 to 42.
+On the wide load, every fourth flush also had a level of 250 MB rewritten, so that 0.5 MB of new records a second became 10 MB of writes. Small flushes are now merged eight at a time.
 
 ## The full load's collapse
 
@@ -59,7 +60,16 @@ The suspect was reading ahead. Two clusters ran side by side on the quiet machin
 
 So reading ahead is cleared. So are huge pages: the kernel never stalled to compact memory. No host read from its disk at all. The hosts were simply out of CPU, at 830 to 1,080 µs a query in the first step.
 Their code for reads was cold, and the fill had left 7 to 8 GB of compaction, which made a page's load dear: workers took up to 37% of the core. Both clusters recovered within 20 s of the disk.
-The first run's failure at 4,200 a second was not reproduced. It looks like the wide load's last row, where three tries failed in ten seconds because a host had lost its shards, but that run recorded no leaders.
+
+**The lasting collapse came by chance, in a later run at 99a16a67.** One host was overloaded while another was half idle and led nothing. During the fill, that one's store had fallen behind for 1.5 s.
+A leader then hands its shards over, and it declined to lead for five minutes. All five shards had also gone to the same follower. The first run recorded no leaders, but a saturated disk is just what brings this on.
+
+Now the rest lasts 5 s, and grows fourfold only if the stall comes again. Followers that are equally far share the shards, as they do after a death.
+
+| One run each | Hosts that handed over during the fill | Late queries in the next 40 s, at 5,000 a second | Peak, held for 30 s |
+|---|---|---|---|
+| 99a16a67 | 1 | 51,585 | 5,405 |
+| 194885a3, which also has the three threads above | 2 | 0 | 11,572 |
 
 ## What lost
 
