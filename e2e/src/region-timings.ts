@@ -64,6 +64,8 @@ async function run(what: string, far: Client, write: string, readsPerWrite = 100
     await sleep(2);
   }
   console.log(`${what}: reads ${await spread(reads)}, writes ${await spread(writes)}`);
+  // A written page stays hidden for half a round trip after the answer, and so into the next run.
+  await sleep(500);
 }
 
 function signal(region: string, name: NodeJS.Signals, from = 0): void {

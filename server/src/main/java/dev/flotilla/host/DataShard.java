@@ -1,5 +1,7 @@
 package dev.flotilla.host;
 
+import dev.flotilla.host.region.LastLeases;
+import dev.flotilla.wire.host.OutpostRecord;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -43,6 +45,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   final ShardState state;
   private final RecentWrites recentWrites;
+private final LastLeases lastLeases;
 
   private final Services services;
   private @Nullable Leadership leadership;
@@ -65,7 +68,8 @@ final class DataShard extends Shard implements ShardState.Listener {
 
     this.state = new ShardState(context.store(), replica.shard(), services.cachedRecords(), this);
     this.recentWrites = new RecentWrites(context.loop(), state.receipts.highestAttempts());
-    this.agedNanos = context.loop().nanoTime();
+    this.lastLeases = new LastLeases(context, replica::members, () -> state.summary().getOutpostsList());
+this.agedNanos = context.loop().nanoTime();
     this.markedNanos = agedNanos;
   }
 
@@ -243,7 +247,7 @@ final class DataShard extends Shard implements ShardState.Listener {
       return;
     }
     resumeFeed();
-    leadership = new Leadership(services, this, state, recentWrites, agedNanos, markedNanos);
+    leadership = new Leadership(services, this, state, recentWrites, lastLeases, agedNanos, markedNanos);
     leadership.farReads.start();
     followLevel();
     if (cursor() > 0) {
@@ -292,7 +296,10 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public void close() {}
+  public void close() { lastLeases.close(); }
+
+@Override
+public void onSilent(OutpostRecord outpost) { var _ = lastLeases.outwait(outpost); }
 
   @Override
   public void onTotal(AccountTotals.Running total) {

@@ -1,5 +1,6 @@
 package dev.flotilla.host.query;
 
+import dev.flotilla.host.region.LastLeases;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -121,7 +122,7 @@ public final class Leadership implements ShardPort, ShardLeader {
       Services services,
       Shard shard,
       ShardState state,
-      RecentWrites recentWrites,
+      RecentWrites recentWrites, LastLeases lastLeases,
       long agedNanos,
       long markedNanos) {
     this.services = services;
@@ -158,7 +159,7 @@ public final class Leadership implements ShardPort, ShardLeader {
         new FarReads(
             new RegionTerm(
                 services.context(),
-                this,
+                this, lastLeases,
                 this::openObject,
                 hot::lineage,
                 Math.toIntExact(shard.replica().era())));

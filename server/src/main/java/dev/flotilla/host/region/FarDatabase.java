@@ -223,13 +223,13 @@ final class FarDatabase implements Outpost.Listener {
   private void open(String region) {
     List<String> chosen = hosts.choose(context.topology(), region);
     if (!chosen.isEmpty()) {
-      add(OutpostRecord.newBuilder().setRoute(route).setRegion(region).addAllHosts(chosen).build())
+      add(OutpostRecord.newBuilder().setRoute(route).setRegion(region).addAllHosts(chosen).setId(context.random().nextLong()).build())
           .tick();
     }
   }
 
   private Outpost add(OutpostRecord record) {
-    Outpost outpost = new Outpost(context, term.leader(), record, this);
+    Outpost outpost = new Outpost(term, record, this);
     outposts.put(record.getRegion(), outpost);
     return outpost;
   }

@@ -83,18 +83,17 @@ final class Outpost {
   private final NodeContext context;
   private final ShardLeader leader;
   private final Listener listener;
-  private final long id;
+  private final LastLeases lastLeases;
   private final List<Host> hosts;
   private State state = State.CALLING;
   private boolean wasDropped;
 
-  Outpost(NodeContext context, ShardLeader leader, OutpostRecord record, Listener listener) {
-    this.context = context;
-    this.leader = leader;
+  Outpost(RegionTerm term, OutpostRecord record, Listener listener) {
+    this.context = term.context(); this.leader = term.leader();
     this.record = record;
     this.listener = listener;
     this.plans = new RegionalPlans(context, record);
-    this.id = context.random().nextLong();
+    this.lastLeases = term.lastLeases();
     this.hosts = record.getHostsList().stream().map(Host::new).toList();
   }
 
@@ -128,7 +127,7 @@ final class Outpost {
     for (Host host : hosts) {
       Notice notice =
           common.toBuilder()
-              .setOutpost(id)
+              .setOutpost(record.getId())
               .addAllHosts(record.getHostsList())
               .setLeaseStart(host.leaseStart)
               .build();
@@ -160,7 +159,7 @@ final class Outpost {
         plans.end();
         askToWithdraw();
         after(
-            LeaseWait.outwait(context, leader::replicas, () -> !hasEnded() && !leader.hasEnded()),
+            lastLeases.outwait(record),
             _ -> drop());
       }
       case CLOSING, ENDED -> {}
@@ -191,6 +190,7 @@ final class Outpost {
     host.hasFailed = true;
     if (state == State.SERVING && !leader.hasEnded() && isTrueOfTwo(it -> it.hasFailed)) {
       close();
+leader.propose(DataCommand.newBuilder().setSilentOutpost(record));
     }
   }
 

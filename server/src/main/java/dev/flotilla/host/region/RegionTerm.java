@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  */
 public record RegionTerm(
     NodeContext context,
-    ShardLeader leader,
+    ShardLeader leader, LastLeases lastLeases,
     Function<Route, DatabaseObject> openObject,
     LongSupplier lineage,
     int era) {}

@@ -1,5 +1,6 @@
 package dev.flotilla.host.state;
 
+import dev.flotilla.wire.host.OutpostRecord;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.catalog.Changes;
@@ -73,6 +74,8 @@ public final class ShardState {
     default void onOlder() {}
 
     default void onDateMark() {}
+
+default void onSilent(OutpostRecord outpost) {}
   }
 
   /** About a fifth of a millisecond. */
@@ -320,7 +323,8 @@ public final class ShardState {
       case UNSTAGE -> unstage(command.getUnstage(), batch);
       case ADD_SYNC_STEP -> syncSteps.add(command.getAddSyncStep(), batch);
       case ADD_OUTPOST -> sums.addOutpost(command.getAddOutpost());
-      case REMOVE_OUTPOST -> sums.removeOutpost(command.getRemoveOutpost());
+      case SILENT_OUTPOST -> listener.onSilent(command.getSilentOutpost());
+case REMOVE_OUTPOST -> sums.removeOutpost(command.getRemoveOutpost());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }
