@@ -13,7 +13,7 @@ Only the chosen design was built. The others were set aside by reasoning, and ha
 |---|---|---|
 | Announce a commit before the log, or after? | Before. The leader's state then has nothing that a region lacks, so the rule stands in one place. | After, as first planned. A write takes as long either way. But a stored version is then hidden for a while, and the leader's own reads, exports, branches, sync, events, repeats of a key, settlements and every new leader must each know that. |
 | Announce and log at once? | No | It would save a write the few milliseconds of the log, and needs the same hidden versions. |
-| A read of a page that is changing | It goes to the leader | Waiting for the commit's notice. That halves the mean wait and leaves the longest as it is, and needs a loop of reruns. |
+| A read of a page that is changing | It goes to the leader | Waiting for the commit's notice. That halves the mean wait only in the farthest region, and only if writes are sparse. Nearer regions could wait longer than their trip takes. |
 | What does a notice carry? | All the pages that are hidden now | Each commit's pages once. A lost notice would need to be sent again, and a restarted host would need a second kind of message. |
 | A delete or a change of the rules | The outposts are closed first | Announcing it like a write. Closing is needed anyway, and covers moves and new leaders too. It costs the region a second or two of far reads. |
 | How does a new leader find the outposts? | They are in the shard's summary | Waiting out a lease in each term. Every hand-over would stop the writes for 3 s. |
@@ -27,11 +27,27 @@ Only the chosen design was built. The others were set aside by reasoning, and ha
 
 | A far read's p99, in ms | Runs |
 |---|---|
-| As a host of the reader's region dies, with 10% writes | 9.7; 207.5; 17.0. In the last two, some reads went to the leader, and why is not known. |
+| As a host of the reader's region dies, with 10% writes | 9.7; 207.5; 17.0. The last two were [the script's fault](#three-slow-answers). |
 | As the other region falls silent | 10.5; 11.9; 8.3 |
 
 With four writes a second to the same page, that page is nearly always hidden, and the median read took 207 ms. That is where waiting for the notice would gain.
 On a busy machine, one run of two had writes of up to 1 s. Its shared disk is the guess; the idle machine showed none.
+
+## Three slow answers
+
+**Reads of 207 ms as a host died.** The death had no part in it. We logged why each read left its outpost. The slow ones came in the first 30 ms of the measure, and met a hidden page.
+The measure before had written that page, which stays hidden for half a round trip after the write's answer. The script now pauses between its measures.
+
+**A write of 6.3 s with two hosts of a read region paused.** Four more such pauses under the tester's load gave at most 4,061 ms. But the tester's pause had followed a restart of the leaders' home host,
+so its shards may have been on their way back. A new leader began the wait for the leases anew. In the simulator, a hand-over 2.5 s into the pause made the write take 6,724 ms.
+The old run's logs are gone, so that is the likely cause and not a proven one.
+
+The leader now logs that an outpost is silent, and each follower times the leases from that entry, again by two clocks. `ReadRegionsTest` holds the write to 5 s.
+Putting off hand-overs would not have covered a crash or a stop. A leader that goes in the first second of the silence has logged nothing, so that second and the election are still added.
+
+**A delete of 3,054 ms in a soak.** It was a 504 from the edge's own timer, which was due after 2,400 ms. The record shows that two other calls' timers at that edge were 260 and 520 ms late just then.
+All of its answers came in clumps, 200 ms to 1 s apart, while another edge's came evenly. Calls that it refuses by itself took 6 ms at the median, and up to 1.6 s.
+So that edge's loop was short of time, 4 s after a host lost power, with eight nodes and the checker on four cores. Nothing points to read regions. What took the time is not known.
 
 ## What it costs the others
 
