@@ -44,6 +44,12 @@ final class Version {
   /** What its commit has on disk, if that was too large for memory. */
   final @Nullable Spill spill;
 
+  /**
+   * The last version up to this one that changed page 1, as far as is known. Every commit looks for
+   * that page and few change it, so each would otherwise search all that are not stored yet.
+   */
+  private final Version ofFirstPage;
+
   /** The start of page 1, once somebody has read it. */
   volatile byte @Nullable [] header;
 
@@ -60,6 +66,7 @@ final class Version {
     this.contentId = contentId;
     this.schema = schema;
     this.changes = changes;
+this.ofFirstPage = changes == null || (changes.count > 0 && changes.numbers[0] == 1) ? this : changes.previous.ofFirstPage;
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
     this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
@@ -85,7 +92,7 @@ final class Version {
   }
 
   private @Nullable Page unstored(int page, boolean fetches) {
-    for (Changes at = changes; at != null; at = at.previous.changes) {
+    for (Changes at = (page == 1 ? ofFirstPage : this).changes; at != null; at = at.previous.changes) {
       int index = Arrays.binarySearch(at.numbers, 0, at.count, page);
       if (index >= 0) {
         Page found = at.pages[index];
