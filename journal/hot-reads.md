@@ -90,6 +90,44 @@ other work on the query's path, so they are no gain of any one change.
 - **Copies idle while their question waits for the leader's turn.** In a profile on a busy machine, a full leader answered each copy about 500 times a second. Answering questions ahead of clients' sockets is the next thing to try.
 - **With writes the leader is the limit,** as before. On 4 shared cores, 80% of the queries enter at one edge, which has one loop; the CPU of a read equals PostgreSQL's.
 
+## Quick questions
+
+**The twelve hosts above were not in one region.** `flotilla up` makes a region for every five sites, and copies stay in their leader's. So most hosts only forwarded their reads.
+A profile showed it: a copy was serving other edges. `bin/compare --one-region` mends that. It gained less than we expected, from 179,537 to 211,464 reads a second in one run of each.
+
+**The limit was the question's round trip,** and not the generator or anyone's CPU. Copies were 54% busy, and got 80 answers a second, or 43 beside writes.
+The leader's own clients fill its core, so its turns take milliseconds. A question waited for two of them and for one of a follower, and a read first waited for the question before its own.
+
+020ace6b changed three things together, once 20 reads wait. The copy asks the leader and a follower at the same time. Both answer ahead of their turn's queries. And two such questions may be under way.
+Fewer reads keep the plain question, whose round is shared, so they cost no more packets than before.
+
+The two builds ran in turn on an idle machine, with the [manual's command](../docs/reference/performance.md#one-hot-database). The second also has the head start below, which plays no part in a steady load.
+
+| On 12 hosts | 4060ebc4 | 6ffe917a |
+|---|---|---|
+| Reads a second | 213,619; 208,216; 193,987 | 330,011; 340,941; 329,614 |
+| A copy's core in use, if it is no follower | 54% | 87% |
+| Their p99 in ms, at 70% of each one's peak | 38; 89; 24 | 11; 14; 82 |
+| A neighbour's p99 meanwhile | 28; 54; 15 | 12; 20; 73 |
+| Queries a second with 10% writes | 58,543; 60,740; 71,413 | 56,146; 65,253; 55,309 |
+| Their p50 and p99 in that closed loop | 54, 94; 52, 90; 44, 74 | 15, 705; 15, 608; 14, 575 |
+| Reads' p99 at 70% of that | 72; 22; 29 | 15; 15; 16 |
+| Writes' p99 | 48; 15; 21 | 16; 22; 19 |
+
+A read costs 34 µs there, and 22 on a lone leader. In a copy's profile half of that is the kernel's, and sending the answer is the largest part.
+
+**With writes it gained nothing at the peak, and the closed loop's p99 is far worse.** Reads no longer hold the clients back, so nearly all 3,072 wait for a write.
+It was a mistake to measure the writes first: the compilers still had 20 to 33% of the CPU, and a warmer build without quick questions had reached 99,980.
+
+We then profiled such a leader on a busy machine, with 7 hosts, 3,000 clients and 30% writes.
+
+- It refused about a quarter of the other edges' writes. `bin/compare` sends a refused query again at once, which probably cost the run above too.
+- Each commit searched all unstored ones for page 1, which took 7.6% of the loop. A version now knows which one has it. That gain was not timed.
+- Questions took about 8%. Answers that overlap repeat their commits, so sending each commit once to each copy is the next thing to try.
+- With 900 clients, no quick questions, one at a time, and a fifth of the pace all gave the same rate as the default, within a noise of 10%.
+
+**Reusing answers was not built.** The SQL is a tenth of a copy's time for these reads, and under writes the page changes between any two questions. It would pay only for dear queries on quiet tables.
+
 ## A database that turns hot at once
 
 In the customer's load, a cold database becomes the hottest every 5 s. Its leader needed 500 answers and then a whole window to notice, about 230 ms at twice what it can serve.
@@ -109,6 +147,12 @@ Four changes were made together, by reasoning:
 
 That run could not show one: after 20 s of warm-up the compilers still had 20 to 31% of the CPU, and one of these hosts serves 17,000 a second alone.
 On a busy machine, with three hosts at 12,000 a second, the mean wait in the 50 ms after a shift was 2.0 ms, no higher than at other times.
+
+On five sites' real machines, a starved leader had turns of 50 ms, and refused a new hot database for about a second. Each step of a copy's start took a turn.
+cbaf5614 removes most of them. Its gain was not timed.
+
+- The leader sends the first pages with the plan, in place of a question and a fetch. Reads wait for the schema, and do not go back to the leader. In `HotReadsTest`, a new copy now passes no read on.
+- A leader that is behind counts only the reads that it gets to, so it might never have called the database hot. Now 64 waiting queries start the count at once, and each read counts as four.
 
 ## What it costs the others
 

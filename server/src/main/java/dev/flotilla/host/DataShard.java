@@ -1,13 +1,12 @@
 package dev.flotilla.host;
 
-import dev.flotilla.host.region.LastLeases;
-import dev.flotilla.wire.host.OutpostRecord;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.dedup.RecentWrites;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.StreamHandoff;
+import dev.flotilla.host.region.LastLeases;
 import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.AccountTotals;
@@ -28,6 +27,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.OutpostRecord;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.Recalled;
@@ -45,7 +45,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   final ShardState state;
   private final RecentWrites recentWrites;
-private final LastLeases lastLeases;
+  private final LastLeases lastLeases;
 
   private final Services services;
   private @Nullable Leadership leadership;
@@ -68,8 +68,9 @@ private final LastLeases lastLeases;
 
     this.state = new ShardState(context.store(), replica.shard(), services.cachedRecords(), this);
     this.recentWrites = new RecentWrites(context.loop(), state.receipts.highestAttempts());
-    this.lastLeases = new LastLeases(context, replica::members, () -> state.summary().getOutpostsList());
-this.agedNanos = context.loop().nanoTime();
+    this.lastLeases =
+        new LastLeases(context, replica::members, () -> state.summary().getOutpostsList());
+    this.agedNanos = context.loop().nanoTime();
     this.markedNanos = agedNanos;
   }
 
@@ -247,7 +248,8 @@ this.agedNanos = context.loop().nanoTime();
       return;
     }
     resumeFeed();
-    leadership = new Leadership(services, this, state, recentWrites, lastLeases, agedNanos, markedNanos);
+    leadership =
+        new Leadership(services, this, state, recentWrites, lastLeases, agedNanos, markedNanos);
     leadership.farReads.start();
     followLevel();
     if (cursor() > 0) {
@@ -296,10 +298,14 @@ this.agedNanos = context.loop().nanoTime();
   }
 
   @Override
-  public void close() { lastLeases.close(); }
+  public void close() {
+    lastLeases.close();
+  }
 
-@Override
-public void onSilent(OutpostRecord outpost) { var _ = lastLeases.outwait(outpost); }
+  @Override
+  public void onSilent(OutpostRecord outpost) {
+    var _ = lastLeases.outwait(outpost);
+  }
 
   @Override
   public void onTotal(AccountTotals.Running total) {

@@ -66,7 +66,10 @@ final class Version {
     this.contentId = contentId;
     this.schema = schema;
     this.changes = changes;
-this.ofFirstPage = changes == null || (changes.count > 0 && changes.numbers[0] == 1) ? this : changes.previous.ofFirstPage;
+    this.ofFirstPage =
+        changes == null || (changes.count > 0 && changes.numbers[0] == 1)
+            ? this
+            : changes.previous.ofFirstPage;
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
     this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
@@ -92,7 +95,9 @@ this.ofFirstPage = changes == null || (changes.count > 0 && changes.numbers[0] =
   }
 
   private @Nullable Page unstored(int page, boolean fetches) {
-    for (Changes at = (page == 1 ? ofFirstPage : this).changes; at != null; at = at.previous.changes) {
+    for (Changes at = (page == 1 ? ofFirstPage : this).changes;
+        at != null;
+        at = at.previous.changes) {
       int index = Arrays.binarySearch(at.numbers, 0, at.count, page);
       if (index >= 0) {
         Page found = at.pages[index];

@@ -1,6 +1,5 @@
 package dev.flotilla.host.query;
 
-import dev.flotilla.host.region.LastLeases;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,6 +19,7 @@ import dev.flotilla.host.live.CommitFeeds;
 import dev.flotilla.host.move.Moves;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.region.FarReads;
+import dev.flotilla.host.region.LastLeases;
 import dev.flotilla.host.region.RegionTerm;
 import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
@@ -122,7 +122,8 @@ public final class Leadership implements ShardPort, ShardLeader {
       Services services,
       Shard shard,
       ShardState state,
-      RecentWrites recentWrites, LastLeases lastLeases,
+      RecentWrites recentWrites,
+      LastLeases lastLeases,
       long agedNanos,
       long markedNanos) {
     this.services = services;
@@ -159,7 +160,8 @@ public final class Leadership implements ShardPort, ShardLeader {
         new FarReads(
             new RegionTerm(
                 services.context(),
-                this, lastLeases,
+                this,
+                lastLeases,
                 this::openObject,
                 hot::lineage,
                 Math.toIntExact(shard.replica().era())));

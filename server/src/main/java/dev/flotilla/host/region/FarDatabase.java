@@ -223,7 +223,12 @@ final class FarDatabase implements Outpost.Listener {
   private void open(String region) {
     List<String> chosen = hosts.choose(context.topology(), region);
     if (!chosen.isEmpty()) {
-      add(OutpostRecord.newBuilder().setRoute(route).setRegion(region).addAllHosts(chosen).setId(context.random().nextLong()).build())
+      add(OutpostRecord.newBuilder()
+              .setRoute(route)
+              .setRegion(region)
+              .addAllHosts(chosen)
+              .setId(context.random().nextLong())
+              .build())
           .tick();
     }
   }

@@ -1,13 +1,14 @@
 package dev.flotilla.host.region;
 
-import java.util.concurrent.CompletableFuture;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.wire.host.OutpostRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.wire.host.OutpostRecord;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+
 /**
  * Times the last leases of one shard's outposts. Followers do so too, once the log says that an
  * outpost is silent. So a change of leader does not make the writes wait all over again.

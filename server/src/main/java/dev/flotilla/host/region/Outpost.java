@@ -89,7 +89,8 @@ final class Outpost {
   private boolean wasDropped;
 
   Outpost(RegionTerm term, OutpostRecord record, Listener listener) {
-    this.context = term.context(); this.leader = term.leader();
+    this.context = term.context();
+    this.leader = term.leader();
     this.record = record;
     this.listener = listener;
     this.plans = new RegionalPlans(context, record);
@@ -158,9 +159,7 @@ final class Outpost {
         state = State.CLOSING;
         plans.end();
         askToWithdraw();
-        after(
-            lastLeases.outwait(record),
-            _ -> drop());
+        after(lastLeases.outwait(record), _ -> drop());
       }
       case CLOSING, ENDED -> {}
     }
@@ -190,7 +189,7 @@ final class Outpost {
     host.hasFailed = true;
     if (state == State.SERVING && !leader.hasEnded() && isTrueOfTwo(it -> it.hasFailed)) {
       close();
-leader.propose(DataCommand.newBuilder().setSilentOutpost(record));
+      leader.propose(DataCommand.newBuilder().setSilentOutpost(record));
     }
   }
 

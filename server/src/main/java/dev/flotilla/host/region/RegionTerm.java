@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  */
 public record RegionTerm(
     NodeContext context,
-    ShardLeader leader, LastLeases lastLeases,
+    ShardLeader leader,
+    LastLeases lastLeases,
     Function<Route, DatabaseObject> openObject,
     LongSupplier lineage,
     int era) {}

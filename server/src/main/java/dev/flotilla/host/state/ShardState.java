@@ -1,6 +1,5 @@
 package dev.flotilla.host.state;
 
-import dev.flotilla.wire.host.OutpostRecord;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.catalog.Changes;
@@ -23,6 +22,7 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Expiry;
 import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.OutpostRecord;
 import dev.flotilla.wire.host.Recount;
 import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
@@ -75,7 +75,7 @@ public final class ShardState {
 
     default void onDateMark() {}
 
-default void onSilent(OutpostRecord outpost) {}
+    default void onSilent(OutpostRecord outpost) {}
   }
 
   /** About a fifth of a millisecond. */
@@ -324,7 +324,7 @@ default void onSilent(OutpostRecord outpost) {}
       case ADD_SYNC_STEP -> syncSteps.add(command.getAddSyncStep(), batch);
       case ADD_OUTPOST -> sums.addOutpost(command.getAddOutpost());
       case SILENT_OUTPOST -> listener.onSilent(command.getSilentOutpost());
-case REMOVE_OUTPOST -> sums.removeOutpost(command.getRemoveOutpost());
+      case REMOVE_OUTPOST -> sums.removeOutpost(command.getRemoveOutpost());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
   }

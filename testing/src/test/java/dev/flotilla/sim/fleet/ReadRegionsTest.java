@@ -223,19 +223,19 @@ class ReadRegionsTest extends ReadRig {
   }
 
   @Test
-void aChangeOfLeaderDoesNotProlongTheWaitForASilentRegion() {
-serveEverywhere();
-world.network().partition(SECOND_REGION);
+  void aChangeOfLeaderDoesNotProlongTheWaitForASilentRegion() {
+    serveEverywhere();
+    world.network().partition(SECOND_REGION);
 
-var write = send(world.machine("site-2-a"), INSERT);
-world.runFor(Duration.ofMillis(2_500));
-world.await(fleet.handOver(home));
+    var write = send(world.machine("site-2-a"), INSERT);
+    world.runFor(Duration.ofMillis(2_500));
+    world.await(fleet.handOver(home));
 
-assertThat(took(world.await(write))).isBetween(ReadCalls.LEASE, Duration.ofSeconds(5));
-assertThat(ask(far, COUNT).ok()).isFalse();
-}
+    assertThat(took(world.await(write))).isBetween(ReadCalls.LEASE, Duration.ofSeconds(5));
+    assertThat(ask(far, COUNT).ok()).isFalse();
+  }
 
-@Test
+  @Test
   void anOverrideEndsThoughItWaitsForTheLeases() {
     serveEverywhere();
     OneShard.restartEmpty(home);
