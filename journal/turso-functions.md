@@ -37,5 +37,19 @@ So a statement that fails with a syntax error is translated, and the translation
 
 - The clauses move into a subquery on the row's key. That puts `LIMIT ?` before `RETURNING ?`, which would swap two arguments. The subquery therefore mentions `RETURNING`'s parameters first, in a condition that is always true.
 - The subquery names the table with its schema. Otherwise a `WITH` clause of the same name would choose the rows.
-- `RANDOM ROWID` is dropped. A trigger that renumbers the row, or a key with a random default, would give a `last_insert_rowid()` that is not the row's id, which is a wrong answer.
 - A file in Turso's MVCC mode is refused. Nothing in the file says whether its log has been checkpointed.
+
+## Why `RANDOM ROWID` counts up
+
+The option is accepted and dropped, so an app that takes such ids for secrets is exposed. We looked for a way to make them random, and stock SQLite has no clean one.
+It picks a random rowid only while the table has a row with the greatest possible one. The first three ways were tried on SQLite 3.40, and the others were only reasoned about.
+
+| Way | What goes wrong |
+|---|---|
+| `INTEGER PRIMARY KEY DEFAULT (random())` | SQLite ignores the default, and gives 1. |
+| A trigger that renumbers each new row | `RETURNING` and `last_insert_rowid()` give 1, which is no longer the row's id. |
+| Triggers that add the greatest row before an insert, and delete it afterward | The id is random, and is reported rightly. But the extra row breaks `NOT NULL`, and stays behind after `ON CONFLICT DO NOTHING`. |
+| Keep that row for good | Every query sees it. Behind a view, upserts and `ALTER TABLE` fail. |
+| Set the flag in SQLite's cursor, as libSQL does | It is in a private structure, which differs among the libraries that an operator may choose. |
+| Mark the table with a comment, and rewrite each `INSERT` to give an id | This came nearest. But a trigger's inserts, a dump's and a replica's do not pass through the rewriting. SQLite also draws again if an id is taken, where a rewritten `REPLACE` would delete that row. Each needs a rule of its own, and libSQL would still not know the comment after an export. |
+| Refuse the option | Nobody is exposed, but such a database could not be imported without editing its schema. |
