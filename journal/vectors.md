@@ -6,6 +6,7 @@ libSQL's index, with 100 times its inserts and a tenth of its size.
 
 **The size is met, the inserts about are, and the time is missed.** In the one run beside libSQL's index on an idle machine, a search took
 9.4 ms against 14.4, which is 0.65 of it. Inserts were 81 times its, and two more runs gave 111 and 97 times. The size was a 32nd.
+[Two later changes](#reading-the-indexs-pages-in-java) speed up searches and inserts, but have not been timed on an idle machine.
 [The manual](../docs/use/vectors.md#cost-and-speed) has every figure. Those below are from four cores of a busy machine, and only compare designs.
 
 ## Vector instructions
@@ -17,7 +18,7 @@ libSQL's index, with 100 times its inserts and a tenth of its size.
 | A running sum that is stored 32 places ahead: `s[i + 32] = s[i] + a[i] * b[i]` | Chosen. The order is fixed by the language, and the JIT may still compute 16 steps at once. By the profile, a pass over 768 components takes about 110 ns. |
 
 `DistancesTest` pins a hash of 48,000 distances, and gets it from C1 and from C2 at two vector widths. No Arm machine was at hand.
-The machine code was not read: that the loops use vector instructions is inferred from their time.
+The machine code was not read: that the loops use vector instructions is inferred from their time. A copy of the sketches' loop took 82 ns, and 347 with `-XX:-UseSuperWord`.
 
 ## The search
 
@@ -44,8 +45,37 @@ end it, and most of millions of databases would be cold.
   for this benchmark, and was rejected as tuning to it.
 - The index is ordered by the sketches' bytes, so a batch of inserts changes pages all over it. That is the likely cause of the slower inserts.
   An index's expression cannot name the rowid, and libSQL refuses a collation there.
-- A search's time is now about 30% copying pages, 10% products of codes, and mostly otherwise SQLite's steps and its calls into Java.
-  Reading the index's leaves in place, in the cache of pages, is the next lever.
+
+## Reading the index's pages in Java
+
+The sketches of 10,000 vectors fill about 10 MB of pages. A core that reads 10 GB a second needs 1 ms for them, and the 7.7 million products need about 0.2 ms.
+An empty request over HTTP took at least 1.3 ms. So the roofline of this design is about 2.5 ms, and the target is 7.2.
+
+Through SQLite, each page cost an allocation and a call into Java, and each entry another call. `PageSearch` now walks the b-tree itself, with the reader that schemas already had.
+It also measures the likeliest rows first, so the others are held against a true distance, which halves the margin of doubt.
+SQLite's query remains for a transaction that writes, whose pages may be in SQLite's cache alone, and for temporary and `WITHOUT ROWID` tables.
+
+The guess above about the slower inserts was only half right. A batch of 100 changes over 256 pages, and such a commit emptied the database's cache of pages, so 29% of the leader's CPU went to loading the index again.
+A commit of up to 4,096 pages now replaces or removes only its own. A first version also added its new pages, as a small commit does. `PageLoadsTest` showed that a bulk load then fills the cache, so it adds none.
+
+These are single runs on five cores of a busy machine, in young JVMs.
+
+| | Before | After |
+|---|---|---|
+| A search's CPU by the profile, in ms | about 7.8 | 5.9, and 8.3 when the machine was busier |
+| The quickest of 1,400 searches, in ms | 9.3 | 6.7, and 7.3 |
+| Inserts a second, of the first version | 813 | 1,655 |
+
+Beside libSQL's index on that machine, the finished code made 2,539 inserts a second against 18, but a search's median was 16.2 ms against 24.0.
+That says little, since our median was twice our quickest: a request waits for a core in several processes, and libSQL's call in none.
+
+Of a search's CPU, about 45% is now finding and copying pages, which mostly waits for memory. A fifth is products, and a tenth is compiling its statements and sketching the query.
+
+| Next lever | Trial |
+|---|---|
+| Multiply within the page, with no copy of the sketch | 78 ns a row against 109, in a small program. Not built. |
+| A loop for each width of code, with constant shifts | 63 ns against 82. Not built. |
+| A pass for each of a word's four codes | 114 ns against 82. |
 
 ## How the index knows its column
 
