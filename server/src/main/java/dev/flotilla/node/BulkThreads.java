@@ -1,6 +1,10 @@
 package dev.flotilla.node;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.regex.Pattern;
@@ -15,6 +19,7 @@ public final class BulkThreads {
   /** They still get some of a busy core, since a pause of the JVM, or a flush, may wait for one. */
   private static final int WEIGHT_DIVISOR = 9;
 
+  /** Linux keeps 15 bytes of a thread's name. */
   private static final Pattern NAMES =
       Pattern.compile("C2 CompilerThre|G1 (Conc|Refine)#\\d+|checkpoint|rocksdb:(low|high)");
 
@@ -36,6 +41,22 @@ public final class BulkThreads {
   }
 
   static List<Integer> threadIds() throws IOException {
-    return NamedThreads.ids(NAMES.asMatchPredicate());
+    List<Integer> ids = new ArrayList<>();
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (isBulk(thread)) {
+          ids.add(Integer.parseInt(thread.getFileName().toString()));
+        }
+      }
+    }
+    return ids;
+  }
+
+  private static boolean isBulk(Path thread) {
+    try {
+      return NAMES.matcher(Files.readString(thread.resolve("comm")).strip()).matches();
+    } catch (IOException ended) {
+      return false;
+    }
   }
 }

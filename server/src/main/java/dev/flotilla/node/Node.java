@@ -174,7 +174,6 @@ public final class Node {
     }
     MemoryCeilings.publish(fleet, metrics);
     HomeCore.keepNodeLoop(loop);
-    LoopFirst.arrange(loop);
     probeLag(metrics.timer("flotilla.loop.lag"));
     NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
