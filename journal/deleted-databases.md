@@ -33,7 +33,31 @@ The time of the call no longer follows the number of deletes. The heap and the t
 - The tables also hold the audit list, which has two entries for each lifecycle and stops at 128 MiB for each ledger shard.
 
 A count of one host's keys after about 13,000 lifecycles agrees. The audit list had 4.7 MB of the shards' 5.7 MB before compression, and four shards had kept 4,540 deleted databases.
-Of 26,586 writes, 17,346 were folded, and the group's sum equalled the organization's. No run has yet been long enough to show the heap or the tables level: that takes over half a million lifecycles on three sites.
+Of 26,586 writes, 17,346 were folded, and the group's sum equalled the organization's.
+
+## Levelling the heap
+
+The edge's cache of URLs and tokens kept deleted databases until it was full, and they then pushed live ones out.
+Each build ran once, as three sites on five cores of a busy machine, under `flotilla bench --rate 20 --databases 300 --own-schemas 0.5 --lifecycles 550`. The first had 500 a second.
+
+| A host's live heap in MiB, after about this many lifecycles | 45,000 | 95,000 | 145,000 | 195,000 | 245,000 |
+|---|---|---|---|---|---|
+| Before | 87 | 106 | 127 | | |
+| An entry goes when it gets 404 | 81 | 89 | 93 | 103 | |
+| **And when its edge deletes the database** | 79 | 95 | 99 | 102 | 98 |
+
+The second row still gained 7,000 entries for every 100,000 lifecycles, where the 404 went to another edge. In the third, the count of database tokens stayed at about 2,000.
+An edge that sees neither the delete nor a 404 still keeps its entry, within the cache's 100 MiB.
+
+| In the last run | 45,000 | 95,000 | 145,000 | 195,000 | 245,000 |
+|---|---|---|---|---|---|
+| A control node's live heap, MiB | 18 | 18 | 18 | 19 | 19 |
+| Its tables, MiB | 4 | 19 | 33 | 6 | 21 |
+| A host's tables, MiB | 25 | 33 | 43 | 50 | 53 |
+| A group's usage under that load, the best of three calls, ms | 46 | 54 | 37 | 38 | 48 |
+
+**A host's tables have not been seen to level.** The audit list grows until each ledger shard has 128 MiB of it, and no run was that long.
+The last two runs were stopped before their check of the answers. In the first, all 302,374 writes were in usage.
 
 ## A run that measured the wrong thing
 
