@@ -1,5 +1,7 @@
 package dev.flotilla.job;
 
+import dev.flotilla.wire.job.TargetPage;
+
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.collect.Iterables;
@@ -80,11 +82,11 @@ public record JobChanges(StoredJobs jobs) {
   }
 
   private void applyToDraft(JobRecord draft, JobCommand command, Batch batch) {
-    if (command.getAdd().getTargetsCount() > 0) {
-      List<JobTarget> page = command.getAdd().getTargetsList();
-      Key key = jobs.key(StoredJobs.TARGET, draft.getRef()).text(page.getLast().getName());
-      batch.put(STATE, key.bytes(), command.getAdd().toByteArray());
-      store(draft.toBuilder().setTotal(draft.getTotal() + page.size()), batch);
+    if (command.getAdd().getCount() > 0) {
+      TargetPage page = command.getAdd();
+      Key key = jobs.key(StoredJobs.TARGET, draft.getRef()).text(page.getLastName());
+      batch.put(STATE, key.bytes(), page.getTargets().toByteArray());
+      store(draft.toBuilder().setTotal(draft.getTotal() + page.getCount()), batch);
     } else if (command.hasOpen()) {
       open(draft, batch);
     } else if (command.hasDropDraft()) {

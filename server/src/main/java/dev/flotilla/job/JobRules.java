@@ -36,7 +36,7 @@ public final class JobRules {
   }
 
   /** Whether the job has work for a driver. A cancelled one may still have to learn outcomes. */
-  static boolean isUnderWay(JobRecordOrBuilder job) {
+  public static boolean isUnderWay(JobRecordOrBuilder job) {
     return job.getStatus() == JobStatus.RUNNING || job.getStarted() > 0;
   }
 

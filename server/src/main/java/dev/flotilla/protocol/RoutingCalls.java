@@ -1,5 +1,8 @@
 package dev.flotilla.protocol;
 
+import dev.flotilla.wire.job.TargetPage;
+import dev.flotilla.wire.job.TargetsQuery;
+
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.routing.AccountIds;
@@ -41,6 +44,10 @@ public final class RoutingCalls {
   public static final Method<ListDatabases, DatabasePage> LIST =
       new Method<>(
           202, "routing.list", Lane.REQUEST, ListDatabases.parser(), DatabasePage.parser());
+
+  /** Those of a page of {@link #LIST} that a job selects. */
+  public static final Method<TargetsQuery, TargetPage> TARGETS =
+      new Method<>(810, "routing.targets", Lane.BULK, TargetsQuery.parser(), TargetPage.parser());
 
   /**
    * The shards that have, or have had, an account's databases. {@code UNAVAILABLE} short of a full

@@ -150,6 +150,7 @@ public final class RoutingReplica {
     serve(RoutingCalls.ACCOUNT, (_, query) -> accounts.account(query));
     serve(RoutingCalls.ACCOUNTS, (_, query) -> completedFuture(accounts.accounts(query)));
     serve(RoutingCalls.LIST, (_, query) -> listings.databases(query));
+    serve(RoutingCalls.TARGETS, (_, query) -> new TargetListing(query).from(listings));
     serve(RoutingCalls.SHARDS, (_, query) -> listings.shardsOf(query.getAccount()));
     serve(RoutingCalls.VACATED, (_, query) -> listings.vacatedBy(query.getAccount()));
     serve(

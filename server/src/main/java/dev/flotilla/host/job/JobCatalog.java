@@ -1,5 +1,11 @@
 package dev.flotilla.host.job;
 
+import com.google.protobuf.MessageLite;
+import dev.flotilla.transport.Method;
+import dev.flotilla.routing.TargetListing;
+import dev.flotilla.wire.job.TargetPage;
+import dev.flotilla.wire.job.TargetsQuery;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -27,38 +33,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a job's targets at a routing replica, which needs no central region. */
 record JobCatalog(RoutingClient routing) {
-  private static final int PAGE = 1_000;
-
-  /** A driver keeps each target that is left in memory. */
+  /** A driver may have to keep each target that is left in memory. */
   private static final int MAX_TARGETS = 200_000;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** Gives the selected databases to {@code sink} a page at a time, in order of name. */
   CompletableFuture<Void> select(
-      long account, Selection selection, Function<JobTargets, CompletableFuture<Void>> sink) {
+      long account, Selection selection, Function<TargetPage, CompletableFuture<Void>> sink) {
+    TargetsQuery.Builder query = TargetsQuery.newBuilder().setAccount(account).setSelection(selection);
     return unpinnedGroups(account)
-        .thenApply(unpinned -> new Walk(selection, unpinned))
+        .thenApply(unpinned -> new Walk(query.addAllUnpinnedGroups(unpinned)))
         .thenCompose(walk ->
             Futures.whileTrue(
-                    () -> walk.from != null,
+                    () -> walk.hasMore,
                     () ->
-                        list(account, requireNonNull(walk.from), PAGE)
-                            .thenApply(walk::take)
+                        ask(RoutingCalls.TARGETS, walk.query.build())
+                            .thenApply(walk::pass)
                             .thenCompose(
                                 page -> walk.logged.thenRun(() -> walk.logged = sink.apply(page))))
                 .thenCompose(_ -> walk.logged));
   }
 
   /** Their ids. A group that is made just after this therefore counts as pinned, which is safe. */
-  private CompletableFuture<Set<String>> unpinnedGroups(long account) {
+  private CompletableFuture<List<String>> unpinnedGroups(long account) {
     AccountQuery query = AccountQuery.newBuilder().setId(account).setAfterRound(true).build();
-    return Futures.unavailableIfLost(routing.call(RoutingCalls.ACCOUNT, query, TIMEOUT))
+    return ask(RoutingCalls.ACCOUNT, query)
         .thenApply(view ->
             view.getGroupsList().stream()
                 .filter(group -> group.getLocation().isEmpty())
                 .map(Group::getId)
-                .collect(Collectors.toSet()));
+                .toList());
   }
 
   /** A shard's outcomes, with the catalog's word on those that the shard has left to it. */
@@ -75,7 +80,13 @@ record JobCatalog(RoutingClient routing) {
 
   /** The target at the route that the catalog now has for it, or else as deleted. */
   private CompletableFuture<JobTarget> locate(long account, JobTarget target) {
-    return list(account, justBefore(target.getName()), 1)
+    ListDatabases query =
+        ListDatabases.newBuilder()
+            .setAccount(account)
+            .setAfterName(TargetListing.justBefore(target.getName()))
+            .setLimit(1)
+            .build();
+    return ask(RoutingCalls.LIST, query)
         .thenApply(page ->
             page.getDatabasesList().stream()
                 .map(Database::getRoute)
@@ -86,77 +97,30 @@ record JobCatalog(RoutingClient routing) {
         .exceptionally(_ -> target);
   }
 
-  private CompletableFuture<DatabasePage> list(long account, String afterName, int limit) {
-    ListDatabases query =
-        ListDatabases.newBuilder()
-            .setAccount(account)
-            .setAfterName(afterName)
-            .setLimit(limit)
-            .build();
-    return Futures.unavailableIfLost(routing.call(RoutingCalls.LIST, query, TIMEOUT));
-  }
-
-  /**
-   * Text that sorts after every name below {@code name}. Names have no character above the tilde.
-   */
-  private static String justBefore(String name) {
-    int last = name.length() - 1;
-    return name.isEmpty() ? "" : name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> ask(
+      Method<Q, A> method, Q query) {
+    return Futures.unavailableIfLost(routing.call(method, query, TIMEOUT));
   }
 
   private static final class Walk {
-    private final Selection selection;
-    private final NavigableSet<String> names;
-    private final Set<String> unpinnedGroups;
-    private int count;
-
-    /** The name after which the next page starts, or null at the end. */
-    @Nullable String from;
+    final TargetsQuery.Builder query;
+    boolean hasMore = true;
 
     /** The last page goes to the log while the next is being listed. */
     CompletableFuture<Void> logged = completedFuture(null);
 
-    Walk(Selection selection, Set<String> unpinnedGroups) {
-      this.unpinnedGroups = unpinnedGroups;
-      this.selection = selection;
-      this.names = new TreeSet<>(selection.getNamesList());
-      this.from = nextAfter(justBefore(selection.getPrefix()));
+    Walk(TargetsQuery.Builder query) {
+      this.query = query;
     }
 
-    JobTargets take(DatabasePage page) {
-      JobTargets.Builder found = JobTargets.newBuilder();
-      String last = "";
-      for (Database database : page.getDatabasesList()) {
-        last = database.getName();
-        if (isSelected(database)) {
-          found
-              .addTargetsBuilder()
-              .setIndex(count++)
-              .setName(last)
-              .setRoute(database.getRoute())
-              .setPinned(!unpinnedGroups.contains(database.getGroupId()));
-        }
-      }
-      if (count > MAX_TARGETS) {
+    TargetPage pass(TargetPage page) {
+      query.setFirstIndex(query.getFirstIndex() + page.getCount()).setAfterName(page.getNext());
+      hasMore = !page.getNext().isEmpty();
+      if (query.getFirstIndex() > MAX_TARGETS) {
         throw Code.BAD_REQUEST.because(
             "a job may have at most %s databases; select fewer".formatted(MAX_TARGETS));
       }
-      from = page.getMore() && last.startsWith(selection.getPrefix()) ? nextAfter(last) : null;
-      return found.build();
-    }
-
-    private @Nullable String nextAfter(String name) {
-      if (!selection.getByName()) {
-        return name;
-      }
-      String next = names.higher(name);
-      return next == null ? null : justBefore(next);
-    }
-
-    private boolean isSelected(Database database) {
-      return database.getName().startsWith(selection.getPrefix())
-          && (selection.getGroup().isEmpty() || selection.getGroup().equals(database.getGroup()))
-          && (!selection.getByName() || names.contains(database.getName()));
+      return page;
     }
   }
 }

@@ -45,6 +45,9 @@ final class JobDriver {
   /** Before a target or a shard that could not be reached is tried again. */
   private static final Duration PAUSE = Duration.ofMillis(200);
 
+  /** Between two pages of targets, so that reading them leaves the core to queries. */
+  private static final Duration READING_REST = Duration.ofMillis(10);
+
   /** Added to a request's running time, for a lot's waits and its commits. */
   private static final Duration SLACK = Duration.ofSeconds(10);
 
@@ -53,6 +56,12 @@ final class JobDriver {
     final Deque<JobTarget> waiting = new ArrayDeque<>();
     int lotSize = SMALLEST_LOT;
     boolean isBusy;
+    boolean isStalled;
+
+    /** Whether it is getting on, and has the targets of its next lot. */
+    boolean isStocked() {
+      return isBusy && !isStalled && waiting.size() >= LARGEST_LOT;
+    }
   }
 
   private final NodeContext context;
@@ -61,6 +70,7 @@ final class JobDriver {
   private final JobLog log;
   private final JobRecord first;
   private final JobScript script;
+  private final TargetReader reader;
 
   /** By data shard. One that has just had a lot comes last. */
   private final SequencedMap<Integer, Lane> lanes = new LinkedHashMap<>();
@@ -68,6 +78,7 @@ final class JobDriver {
   /** The targets whose start is on its way to the log. */
   private int starting;
 
+  private boolean mayRead;
   private boolean hasFailed;
 
   JobDriver(
@@ -78,15 +89,29 @@ final class JobDriver {
     this.log = log;
     this.first = job;
     this.script = log.jobs().script(job.getRef());
+    this.reader = new TargetReader(log.jobs(), job);
   }
 
   void start() {
+    readOn();
+  }
+
+  private void readOn() {
+    mayRead = false;
     then(
-        context.offload(this::unsettled),
+        context.offload(reader::next),
         targets -> {
           targets.forEach(this::enqueue);
           dispatch();
+          if (reader.hasMore()) {
+            context.loop().schedule(READING_REST, this::onRested);
+          }
         });
+  }
+
+  private void onRested() {
+    mayRead = true;
+    dispatch();
   }
 
   /** False once it has stopped for good. A job that is still under way then needs a new driver. */
@@ -98,21 +123,6 @@ final class JobDriver {
     return hasFailed || !log.isCurrent()
         ? Optional.empty()
         : log.jobs().find(first.getRef()).filter(it -> it.getRound() == first.getRound());
-  }
-
-  private List<JobTarget> unsettled() {
-    List<JobTarget> targets = new ArrayList<>();
-    log.jobs()
-        .visit(
-            first,
-            "",
-            target -> {
-              if (!StoredJobs.isSettled(target)) {
-                targets.add(target);
-              }
-              return true;
-            });
-    return targets;
   }
 
   private void enqueue(JobTarget target) {
@@ -145,6 +155,10 @@ final class JobDriver {
               send(shard, lane, lot);
             });
       }
+    }
+    boolean isStocked = !lanes.isEmpty() && lanes.values().stream().allMatch(Lane::isStocked);
+    if (mayRead && !isStocked && JobRules.isUnderWay(job)) {
+      readOn();
     }
   }
 
@@ -200,6 +214,7 @@ final class JobDriver {
     outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
     long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
     lane.lotSize = Math.clamp(2 * reached, SMALLEST_LOT, LARGEST_LOT);
+    lane.isStalled = reached == 0;
     lane.isBusy = false;
     dispatch();
   }
