@@ -1,6 +1,6 @@
 // Times jobs against a client's script, on a cluster of `flotilla up`. See docs/use/jobs.md.
 // Usage: node e2e/measure/jobs.mjs DIR DATABASES STEP...
-// A step is `fill`, `verify`, or `job:KIND`, `script:KIND` or `beside:KIND` with a kind of SCRIPTS.
+// A step is `fill`, `verify`, or `job`, `script`, `beside` or `whole` with `:` and a kind of SCRIPTS.
 import { readFileSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
@@ -12,6 +12,7 @@ import { isMainThread, Worker, workerData } from "node:worker_threads";
 
 const THREADS = Number(process.env.THREADS ?? 4);
 const CONNECTIONS_OF_THREAD = Number(process.env.CONNECTIONS ?? 64);
+const STEPS_BEFORE_JOB = 3;
 
 const [dir, size, ...steps] = process.argv.slice(2);
 const databases = Number(size);
@@ -126,12 +127,26 @@ async function besideLoad(api, script) {
   }
 }
 
+/** Reads the output of `bin/load`, and runs one job to its end once that has warmed up. */
+async function wholeBesideLoad(api, script) {
+  let job;
+  let taken = 0;
+  for await (const line of createInterface(process.stdin)) {
+    if (job) ({ job } = await call(0, `${ORG}/jobs/${job.id}`, api));
+    console.log(`${job ? `${job.done} migrated` : "no job"}: ${line}`);
+    if (line.startsWith("rate") && ++taken === STEPS_BEFORE_JOB) {
+      ({ job } = await call(0, `${ORG}/jobs`, api, { select: {}, sql: script() }));
+    }
+  }
+}
+
 function take(step) {
   if (step === "fill") return fill();
   const { api, jwt } = JSON.parse(readFileSync(tokensFile));
   if (step === "verify") return verify(api);
   const [way, kind] = step.split(":");
   if (way === "beside") return besideLoad(api, SCRIPTS[kind]);
+  if (way === "whole") return wholeBesideLoad(api, SCRIPTS[kind]);
   return way === "job" ? runJob(api, SCRIPTS[kind]()) : visitAll(jwt, SCRIPTS[kind]());
 }
 

@@ -1,7 +1,5 @@
 package dev.flotilla.job;
 
-import dev.flotilla.wire.job.TargetPage;
-
 import static dev.flotilla.storage.Space.STATE;
 
 import com.google.common.collect.Iterables;
@@ -15,6 +13,7 @@ import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.Marked;
+import dev.flotilla.wire.job.TargetPage;
 import dev.flotilla.wire.job.TargetState;
 import java.util.List;
 

@@ -1,10 +1,9 @@
 package dev.flotilla.protocol;
 
-import dev.flotilla.wire.job.TargetPage;
-import dev.flotilla.wire.job.TargetsQuery;
-
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.job.TargetPage;
+import dev.flotilla.wire.job.TargetsQuery;
 import dev.flotilla.wire.routing.AccountIds;
 import dev.flotilla.wire.routing.AccountList;
 import dev.flotilla.wire.routing.AccountQuery;

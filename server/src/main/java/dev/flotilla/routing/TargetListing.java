@@ -1,19 +1,18 @@
 package dev.flotilla.routing;
 
-import java.util.concurrent.CompletableFuture;
+import com.google.common.collect.Comparators;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.wire.routing.ListDatabases;
-import java.util.NavigableSet;
 import dev.flotilla.wire.job.Selection;
-import java.util.Set;
 import dev.flotilla.wire.job.TargetPage;
 import dev.flotilla.wire.job.TargetsQuery;
+import dev.flotilla.wire.routing.DatabasePage;
+import dev.flotilla.wire.routing.ListDatabases;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
-
-import com.google.common.collect.Comparators;
+import java.util.concurrent.CompletableFuture;
 
 /** One page of the databases that a job selects, in order of name. */
 public final class TargetListing {

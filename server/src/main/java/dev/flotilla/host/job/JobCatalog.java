@@ -1,35 +1,26 @@
 package dev.flotilla.host.job;
 
-import com.google.protobuf.MessageLite;
-import dev.flotilla.transport.Method;
-import dev.flotilla.routing.TargetListing;
-import dev.flotilla.wire.job.TargetPage;
-import dev.flotilla.wire.job.TargetsQuery;
-
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.MessageLite;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.routing.TargetListing;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.Selection;
+import dev.flotilla.wire.job.TargetPage;
+import dev.flotilla.wire.job.TargetsQuery;
 import dev.flotilla.wire.routing.AccountQuery;
-import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
 import java.time.Duration;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Finds a job's targets at a routing replica, which needs no central region. */
 record JobCatalog(RoutingClient routing) {
@@ -41,7 +32,8 @@ record JobCatalog(RoutingClient routing) {
   /** Gives the selected databases to {@code sink} a page at a time, in order of name. */
   CompletableFuture<Void> select(
       long account, Selection selection, Function<TargetPage, CompletableFuture<Void>> sink) {
-    TargetsQuery.Builder query = TargetsQuery.newBuilder().setAccount(account).setSelection(selection);
+    TargetsQuery.Builder query =
+        TargetsQuery.newBuilder().setAccount(account).setSelection(selection);
     return unpinnedGroups(account)
         .thenApply(unpinned -> new Walk(query.addAllUnpinnedGroups(unpinned)))
         .thenCompose(walk ->

@@ -1,10 +1,10 @@
 package dev.flotilla.host.job;
 
-import java.util.ArrayList;
+import dev.flotilla.job.StoredJobs;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobTarget;
+import java.util.ArrayList;
 import java.util.List;
-import dev.flotilla.job.StoredJobs;
 
 /**
  * Reads a job's unsettled targets from the store, a page at a time. Reading all at once would hold
