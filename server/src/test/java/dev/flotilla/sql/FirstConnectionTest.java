@@ -116,7 +116,7 @@ class FirstConnectionTest {
   }
 
   /** The header's count of commits may start anywhere. */
-  private static void assertSamePages(List<byte[]> actual, List<byte[]> expected) {
+  static void assertSamePages(List<byte[]> actual, List<byte[]> expected) {
     assertThat(actual).hasSameSizeAs(expected);
     assertThat(actual.isEmpty() || Header.sameContent(actual.getFirst(), expected.getFirst()))
         .isTrue();
@@ -140,7 +140,7 @@ class FirstConnectionTest {
     return result.getOk().getExecute().getResult().getRows(0).getValues(0).getInteger();
   }
 
-  private static List<StreamResult> runAndClose(
+  static List<StreamResult> runAndClose(
       Sessions sessions, MemoryDatabase database, List<String> statements) {
     Session session = sessions.open(database.newBacking());
     List<StreamResult> results =

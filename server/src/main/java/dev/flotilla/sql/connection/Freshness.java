@@ -71,6 +71,10 @@ final class Freshness {
     return bucket.schema;
   }
 
+  Bucket spares() {
+    return bucket.spares();
+  }
+
   boolean hasLoaded(Bucket wanted) {
     return loaded && bucket == wanted;
   }
@@ -237,18 +241,18 @@ final class Freshness {
   }
 
   /**
-   * Ends a stream that began on an empty database, and drops what it has created. False if anything
-   * of it was undone or cut short.
+   * Ends a stream and drops its schema, so that the connection can go to a bucket that has none.
+   * Null if anything was undone or cut short.
    */
-  boolean tryReturnTo(Bucket empty) {
+  @Nullable Bucket returnTo(Bucket empty) {
     if (misled || doubtful || file.holdsSnapshot()) {
-      return false;
+      return null;
     }
     endTransaction();
     var _ = file.takeStrayed();
     strayed = false;
     unload(empty);
-    return true;
+    return empty;
   }
 
   private void dropStatements() {

@@ -200,33 +200,42 @@ public final class Runner {
   }
 
   private @Nullable Bucket detach(boolean runsAgain) {
-    if (!isFitForAnother() || connection.hasTemporaryDatabase()) {
+    Bucket blank = bucketWithoutSchema();
+    if (!isFitForAnother(blank != null) || connection.hasTemporaryDatabase()) {
       return null;
     }
     dropStatement();
     rollBack();
     connection.forgetHistory();
     sandbox.guard().setForeignKeysOn(true);
-    Bucket bucket = leaveSchema(runsAgain);
+    Bucket bucket = blank == null ? leaveSchema(runsAgain) : freshness.returnTo(blank);
     shed(pagesWorthKeeping());
     sandbox.trim();
     return bucket;
   }
 
   /**
+   * Where a connection that has changed its schema can go without it. An account's next database is
+   * likely to get the same first tables, or the same migration.
+   */
+  private @Nullable Bucket bucketWithoutSchema() {
+    if (!sandbox.guard().hasAlteredTable()) {
+      return emptyBucket;
+    }
+    return emptyBucket == null && freshness.schema().isPlain() ? freshness.spares() : null;
+  }
+
+  /**
    * With no header to read, SQLite goes by the format that it last had, and an upload may have
    * shown it any.
    */
-  private boolean isFitForAnother() {
-    return emptyBucket == null
-        ? !sandbox.guard().isSpent()
-        : !file.hasMetOthersChange() && sandbox.guard().tryRenew();
+  private boolean isFitForAnother(boolean dropsSchema) {
+    return dropsSchema
+        ? !file.hasMetOthersChange() && sandbox.guard().tryRenew()
+        : !sandbox.guard().isSpent();
   }
 
   private @Nullable Bucket leaveSchema(boolean runsAgain) {
-    if (emptyBucket != null) {
-      return freshness.tryReturnTo(emptyBucket) ? emptyBucket : null;
-    }
     Bucket bucket = freshness.detach();
     if (bucket == null || !poolEntry.hasVisitor || runsAgain) {
       return bucket;

@@ -121,7 +121,9 @@ final class StoredColumnCheck {
     sandbox.beforeLongWork();
     List<Definition> main = definitions.main();
     for (Definition definition : isInMain ? main : definitions.temporary()) {
-      if (definition.isOrdinaryTable() && Ascii.equalsIgnoreCase(definition.name(), table)) {
+      if (definition.isOrdinaryTable()
+          && Ascii.equalsIgnoreCase(definition.name(), table)
+          && Ascii.toUpperCase(definition.sql()).contains("STORED")) {
         TableColumns columns = new TableColumns(table, definition.sql());
         return columns.stored().isEmpty()
             ? List.of()

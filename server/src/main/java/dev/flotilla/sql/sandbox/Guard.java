@@ -47,6 +47,7 @@ public final class Guard {
   private boolean tiesStream;
   private boolean spent;
   private boolean created;
+  private boolean altered;
   private boolean definedWhileRunning;
   private boolean vacuuming;
 
@@ -106,12 +107,19 @@ public final class Guard {
     return spent || created;
   }
 
+  /** If so, it is spent too. */
+  public boolean hasAlteredTable() {
+    return altered;
+  }
+
   /**
-   * Makes the connection fit again if it has done no more than create tables, indexes, views and
-   * triggers. The caller must then drop the schema, which is all that those leave.
+   * Makes the connection fit again if it has done no more than alter tables, and create tables,
+   * indexes, views and triggers. The caller must then drop the schema, which is all that those
+   * leave.
    */
   public boolean tryRenew() {
     created = false;
+    altered = false;
     return !spent;
   }
 
@@ -183,9 +191,10 @@ public final class Guard {
         }
       }
       case CREATE_TABLE, CREATE_INDEX, MAINTAIN -> {
-        if (compiling == null || altersTable(action, subject, detail)) {
+        if (compiling == null) {
           onDefinition();
         }
+        altered |= altersTable(action, subject, detail);
         created = true;
       }
       case CREATE_TEMPORARY, ANALYZE, DROP -> onDefinition();
