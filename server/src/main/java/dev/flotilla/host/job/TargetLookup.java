@@ -49,7 +49,7 @@ public final class TargetLookup {
     leader.checkLeading();
     if (leader.isBehind(route.getSequence())) {
       var _ = leader.catchUp();
-      throw Code.UNAVAILABLE.because("the database has not reached its shard");
+      throw Code.NOT_FOUND.because("the database has not reached its shard, and may never");
     }
     return leader.state().records.require(route);
   }
@@ -63,9 +63,8 @@ public final class TargetLookup {
           .build();
     }
     if (failure.code() == Code.NOT_FOUND) {
-      return Forwarding.mayBeElsewhere(failure)
-          ? target.toBuilder().setAskCatalog(true).build()
-          : JobPipeline.deleted(target);
+      // A restored ledger can have a route that neither the catalog nor any shard has heard of.
+      return target.toBuilder().setAskCatalog(true).build();
     }
     return Forwarding.isLost(failure) ? JobPipeline.failed(target, failure) : target;
   }

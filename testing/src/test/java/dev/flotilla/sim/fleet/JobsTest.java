@@ -14,6 +14,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
+import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.JobTerms;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.RunJob;
@@ -67,6 +68,27 @@ class JobsTest extends JobsRig {
     assertThat(stateAfter(lookUp)).isEqualTo(TargetState.DONE);
     lookUp.getRefBuilder().setId(job.getRef().getId() + 1);
     assertThat(stateAfter(lookUp)).isEqualTo(TargetState.WAITING);
+  }
+
+  @Test
+  void aShardLeavesARouteThatItHasNeverHadToTheCatalog() {
+    boot(1);
+    Route real = databases.getFirst().getRoute();
+    RunJob.Builder lot = RunJob.newBuilder().setShard(real.getShard());
+    lot.setRef(run(INCREMENT, PLAIN).getRef());
+    // A restored catalog has either not reached the route's number, or used it for something else.
+    lot.addTargetsBuilder().setRoute(real.toBuilder().setSequence(1_000_000));
+    lot.addTargetsBuilder()
+        .setRoute(real.toBuilder().setId(databases.getLast().getRoute().getId()));
+    lot.getTargetsBuilderList().forEach(it -> it.setState(TargetState.STARTED));
+
+    JobTargets outcomes =
+        world.await(
+            edge().shards().call(lot.getShard(), JobCalls.RUN, lot.build(), Fleet.PATIENCE));
+
+    assertThat(outcomes.getTargetsList())
+        .hasSize(2)
+        .allMatch(it -> it.getAskCatalog() && it.getState() == TargetState.STARTED);
   }
 
   @Test
