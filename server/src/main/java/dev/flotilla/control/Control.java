@@ -238,7 +238,7 @@ public final class Control {
 
   public void describe(NodeStatus.Builder status) {
     if (active != null) {
-      status.setFeedSequence(log.published().getSequence());
+      status.setFeedSequence(log.published().getSequence()).setCanSequence(true);
       active.describe(status);
     } else if (standby == null) {
       status.addStuck(
@@ -246,6 +246,8 @@ public final class Control {
               + " store into agreement");
     } else if (!standby.unreadiness().isEmpty()) {
       status.addStuck("this node cannot become the sequencer: " + standby.unreadiness());
+    } else {
+      status.setCanSequence(true);
     }
   }
 

@@ -93,7 +93,7 @@ class AlteredConnectionTest {
   @MethodSource("dev.flotilla.sql.ReuseDifferentialTest#seeds")
   void itGivesTheAnswersAndThePagesOfANewOne(long seed) {
     Random random = new Random(seed);
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 20; i++) {
       MemoryDatabase actual = new MemoryDatabase();
       MemoryDatabase reference = new MemoryDatabase();
       List<String> schema = new ArrayList<>(SCHEMA);

@@ -75,11 +75,19 @@ final class Restarts {
         return Optional.of("no other " + role.label() + " node is up");
       }
     }
+    Predicate<String> canSequence = other -> reportOf(other).getCanSequence();
+    if (canSequence.test(node) && reports.keySet().stream().noneMatch(stays.and(canSequence))) {
+      return Optional.of("no other control node is ready to take over");
+    }
     return Optional.empty();
   }
 
   private boolean countsInCatalog(String node) {
-    return reports.getOrDefault(node, NodeStatus.getDefaultInstance()).getCountsInQuorums();
+    return reportOf(node).getCountsInQuorums();
+  }
+
+  private NodeStatus reportOf(String node) {
+    return reports.getOrDefault(node, NodeStatus.getDefaultInstance());
   }
 
   private boolean isUp(String node) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.FleetStatus;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Release;
@@ -74,6 +76,29 @@ class UpgradeTest {
         .filteredOn(node -> node.reachable() && members.contains(node.name()))
         .hasSize(2)
         .allSatisfy(node -> assertThat(node.restartObstacle()).endsWith("would have no quorum"));
+  }
+
+  @Test
+  void aControlNodeMayNotRestartUntilTheOtherCanTakeOver() {
+    List<String> controls =
+        world.topology().with(Role.CONTROL).stream().map(Topology.Node::name).toList();
+    String standby =
+        controls.stream()
+            .filter(it -> !fleet.reports().get(it).hasSequencerEpoch())
+            .findAny()
+            .orElseThrow();
+    fleet.store().setHung(true);
+    world.machine(standby).restartAs(NEXT);
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(status().nodes())
+        .filteredOn(node -> controls.contains(node.name()) && !node.name().equals(standby))
+        .singleElement()
+        .satisfies(node -> assertThat(node.restartObstacle()).endsWith("ready to take over"));
+
+    fleet.store().setHung(false);
+    fleet.awaitHealth();
+    assertThat(status().upgrade().restartTogether()).containsAnyElementsOf(controls);
   }
 
   @Test
