@@ -82,6 +82,9 @@ public final class Receipts {
   /** By sequence number. It only steers a leader's refusals, so it need not be stored. */
   private final Map<Long, Long> bytesOfDatabases = new HashMap<>();
 
+  /** By account, the sum of its databases' bytes above. */
+  private final Map<Long, Long> attributedBytes = new HashMap<>();
+
   private long age;
 
   Receipts(View store, int shard) {
@@ -221,15 +224,18 @@ public final class Receipts {
     batch.put(STATE, allBytes(account), Longs.toByteArray(bytes));
     if (bytes > MODEST_BYTES) {
       bytesOfDatabases.merge(sequence, bytes - before, Long::sum);
+      attributedBytes.merge(account, bytes - before, Long::sum);
     }
   }
 
   /** Whether a database is within its share of its account's room, which one alone may fill. */
   public boolean hasRoomFor(long account, long sequence, long bytesADay) {
     long ofAccount = bytesToday(account);
+    // Bytes from before a restart may be any database's, so they count as the asker's.
+    long unattributed = ofAccount - attributedBytes.getOrDefault(account, 0L);
     return ofAccount < bytesADay
         || FairShare.TWO_THIRDS.allows(
-            Holdings.counted(bytesOfDatabases.getOrDefault(sequence, 0L), ofAccount),
+            Holdings.counted(unattributed + bytesOfDatabases.getOrDefault(sequence, 0L), ofAccount),
             FairPool.sizeFor(bytesADay) - ofAccount);
   }
 
@@ -286,6 +292,7 @@ public final class Receipts {
       batch.deleteRange(STATE, day(today() - 2).bytes(), day(today() - 1).bytes());
       storedAttempts.clear();
       bytesOfDatabases.clear();
+      attributedBytes.clear();
       loadFences();
     }
   }
