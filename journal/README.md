@@ -44,6 +44,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The queue for a database's write lock](write-queue.md)
 - [Refusing overload](overload.md)
 - [One rule of admission](admission.md)
+- [Reserving each resource in one way](reservations.md)
 - [Large requests and answers on one core](large-messages.md)
 - [Four trade-offs, built both ways](trade-offs.md)
 - [Cold starts and planned stops](cold-start.md)
@@ -56,6 +57,9 @@ Each file gives the state of things when it was written, under the names that th
 - [An allocator that needs no trim](allocator.md)
 - [The slowest 1% on hosts of one core](slowest-percent.md)
 - [Taking layers out of a query's path](thinner-path.md)
+- [Fewer packets and wake-ups](fewer-packets.md)
+- [Why the wide and full loads failed erratically](long-pauses.md)
+- [A host that comes back under load](coming-back.md)
 - [The work beside the queries](background-work.md)
 - [Answering far users in their own region](read-regions.md)
 - [Shares among an account's databases](shares-among-databases.md)
@@ -70,6 +74,8 @@ Each file gives the state of things when it was written, under the names that th
 - [Never running a database on an older SQLite](sqlite-versions.md)
 - [What we assumed of our libraries](outside-assumptions.md)
 - [Transactions larger than memory](large-transactions.md)
+- [Never taking back a published commit](staged-commits.md)
+- [Logging a request whole or not at all](whole-requests.md)
 - [Checking stored columns at the write](stored-columns.md)
 - [Learning what a statement really opens](what-a-statement-opens.md)
 - [LIKE and GLOB on blobs, and SQLite's compile options](patterns-on-blobs.md)
@@ -104,7 +110,9 @@ Each file gives the state of things when it was written, under the names that th
 - [Finding a database by name at the edge](finding-a-database.md)
 - [The control side of a create](cost-of-a-create.md)
 - [A create with its migration, seed, first query and delete](whole-create.md)
+- [The cost of a lifecycle](cost-of-a-lifecycle.md)
 - [Changing the fleet while it runs](changing-the-fleet.md)
+- [Upgrades that roll](rolling-upgrades.md)
 - [Five faults of the fleet's control](fleet-faults.md)
 - [What the placer balances, and how it hears](placer.md)
 - [Moving a database between shards](moves.md)
@@ -149,4 +157,5 @@ Each file gives the state of things when it was written, under the names that th
 - [The first run at full load](first-full-load.md)
 - [Names, packages and modules](structure.md)
 - [The customer's run](customers-run.md)
+- [The slowest 1% of a fleet](slowest-percent-of-a-fleet.md)
 - [The scale of earlier releases](scale-of-earlier-releases.md)

@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 438 files: 388 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
+There are 445 files: 395 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -218,6 +218,7 @@ There are 438 files: 388 fixed, 16 that leave only a limit which the manual stat
 | [A comment swallowed the rest of a dump that had CR line ends and one LF](import-comment-swallows-cr-lines.md) | P20, P21 | fixed | `LineEndsTest` | a dump that has a lone CR is scanned a second time, statement by statement; not measured |
 | [After a newer SQLite, a database whose indexes cannot be rebuilt failed every request](index-rebuild-fails-every-request.md) | O19, D8 | fixed | `IndexUpgradeTest.uniqueIndexThatNoLongerHoldsStopsWritesUntilItIsMended`, `StaleIndexesTest.aDatabaseOpensThoughAnOlderUniqueVirtualColumnNoLongerHolds`, `indexesThatDoNotFitInOneTransactionAreRebuiltOneByOne` | such a table has two triggers of ours, and takes no `INSERT` or `UPDATE` until its owner mends it |
 | [A job's dry run passed where the real run failed](job-dry-run-skips-commit-checks.md) | a dry run shows on which databases a migration would fail | fixed | `JobsTest.aDryRunFailsWhereItsCommitWould` | a dry run now encodes the commit that it drops; not measured |
+| [A job listed a lost migration as done](job-lists-lost-migration.md) | a database that is `done` has had the migration | fixed | `JobLossTest` | a migration's record has about 12 bytes for each shard, and a call about an ended migration asks a routing replica for the shards' eras |
 | [A job's retry ran its script on data that had had it](job-retry-after-restore.md) | a migration applies exactly once | fixed | `JobMarksTest.aRetryGoesByWhatTheRestoredDataHasHad`, `aBranchHasHadItsSourcesJobsOnWhicheverShardItIsBorn` and `aRetryThatWaitsForARestoreSeesWhatThatBrought` | a mark takes about 13 bytes in place of 8, and a branch copies its source's marks |
 | [`token key retire` that was cut short left the key in nodes' folders, and could not be repeated](key-retire-cut-short.md) | deployment.md, "Rotating the signing key" | fixed | `KeyCommandTest` | None. |
 | [Idempotency keys never aged in a shard whose leader changed every few minutes](keys-never-age-under-short-terms.md) | D24 | fixed | `DeduplicatorTest.keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod` | None. |
@@ -307,8 +308,11 @@ There are 438 files: 388 fixed, 16 that leave only a limit which the manual stat
 | [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | fixed | `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `aSetBackIsKnownWhateverTheArchiveEndsWith`, `aShardThatWasIdleTakesNoSnapshotThatDoesNotFitTheCatalogsBackup`, `TermsTest`, `TrimmingTest.theIdOfAnEpochOutlastsItsEntriesAndReachesANewCopy`, `RestoreTest.hostUploadsNothingOfACatalogThatWasSetBack` | One key for each election. A new leader reads the archive's last object, and a shard's snapshot first lists the catalog's archive and reads its last object. |
 | [`up --restore` that was cut short could be neither repeated nor finished](ops9-up-restore-cut-short.md) | backups.md, "A fleet" | fixed | `e2e/src/backup.test.ts`, "comes back by a repeat of a restore that was cut short" | None. |
 | [An outer join on an indexed pattern lost its unmatched rows](outer-join-on-a-pattern.md) |  | fixed | `PatternsTest.anOuterJoinOnAPatternKeepsItsUnmatchedRows`, and the outer joins of `PatternDifferentialTest` | such a join tests its pattern on each row that its other conditions find |
+| [A read region answered for a deleted database after a restore](outpost-outlives-a-restore.md) |  |  |  |  |
 | [An override that was called off, and a restart, lost an acknowledged write](override-called-off-then-restart.md) | B8, F3 | fixed | `OverrideStepsTest.anOverrideThatIsCalledOffDoesNotMakeAnOldDiskCount`, `norDoesAFence` | none |
+| [An override of a moving shard left two of its voters in the old era](override-leaves-two-voters.md) | B8, B9 | fixed | `HeirTest.itLeavesNoTwoNodesOfAMovingShardUnfenced` | To override a moving shard that lacks two of its old and new members, the operator must start one of them, even empty. |
 | [An override founded a shard empty although the backup had it](override-passes-over-backup.md) | O24 | fixed | `e2e/src/override-backup.test.ts` | one option, `--discard-backup` |
+| [An override that was finished late lost writes from after the order](override-resumed-without-a-member.md) | B8, B9 | fixed | `HeirTest.itWaitsForANodeThatTheOperatorCountedOn` and `itWaitsForOneWhoseDiskHasHungSince` | If a node fails for good during an override, and another distrusts its disk, the operator must repeat the command. |
 | [PRAGMA module_list varied with the pooled connection that served it](pooled-listings.md) | a pooled connection answers as a new one would | fixed | `ConnectionPoolTest.aListingShowsNothingOfTheStreamsThatHadTheConnectionBefore` | each such listing opens a connection |
 | [A leader that was cut off denied a commit that its successor had made](record-deposed-leader-denies-commit.md) | D24, D6 | fixed | `DeduplicatorTest.aDeposedLeaderDoesNotDenyItsSuccessorsCommit` | see the main entry |
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
@@ -344,6 +348,7 @@ There are 438 files: 388 fixed, 16 that leave only a limit which the manual stat
 | [A move that met a planned change of leader ended the streams with stored SQL](record7-move-meets-handover.md) | D18, C29, F21 | fixed | `MovesTest.storedSqlOutlivesAHandOverAtAnyMomentOfAMove`, for each side | a database that arrives after its target's leader has packed its streams waits for one more message, or a second if the successor is silent |
 | [Requests whose writes began with WITH put a drain off for as long as they came](record7-with-writes-put-off-drain.md) | O4, F21 | fixed | `StreamHandoffTest.writesThatBeginWithWithAreHeldBackLikeOthers` | at a hand-over, a read with another statement after one that begins with `WITH` is held back like a script |
 | [A WebSocket's cursor gave a deleted database's rows, after its token was renewed](record9-cursor-outlives-delete.md) | B10, C3 | fixed | `SocketTest.norIfItsTokenWasRenewedWhileItRanAndTheNameIsUsedAgain` | none |
+| [A large reduce wrote pinned rows to a disk in another region](reduce-spills-pinned-rows.md) | a pinned group's data is stored only in its region | fixed | `ReduceInMemoryTest` | a `reduce` can sort or group 128 MiB at once, and holds that on the heap |
 | [A removed replica still counted against its host's history](removed-replica-counts.md) | U25 | fixed | `HistoryTest.aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory` | none |
 | [A REPLACE that failed in an index's expression kept its delete](replace-fails-in-index-expression.md) | D14 | fixed | `VectorSearchTest.replaceThatFailsInAnIndexKeepsTheRowThatItWouldHaveReplaced` | none until a statement fails |
 | [A shard's restore that was cut short could not be run again](restore-cut-short-looks-like-copy.md) | O25 | fixed | `CutShortRestoreTest` | one flag in the messages of a member that has no state |
@@ -364,6 +369,7 @@ There are 438 files: 388 fixed, 16 that leave only a limit which the manual stat
 | [A shell argument that starts with a comment was taken for an option](shell-argument-starts-with-comment.md) | P30 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
 | [History that slow clocks had dated expired early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | fixed | `SlowSpellsTest`, `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated` | A leader asks its members for the time every 10 s, and logs an entry after most of them have jumped ahead or been down. History then outstays its period by that much, or by one period at most, on new hosts too. Format 3 has a new command, and a new field in a shard's summary and in a volume. |
 | [A WebSocket with a large answer unread did not send its transaction's COMMIT](socket-backed-up-holds-commit.md) | D9, D20 | fixed | `SocketTest.butTheLocksHolderCommitsBehindALargeAnswer`, `whileItsOwnAnswersStayBounded` | a socket that is backed up may hold 1 MiB and one pipeline's answer more |
+| [A hot database's read stopped a sound shard](spread-read-keeps-an-era.md) | B1 | fixed | `HotReadsTest.aReadNeverGivesOneShardTheEraOfAnother` | One look-up for each read of a hot database that the edge's own host serves. |
 | [ALTER COLUMN changed what old rows read as](sql-alter-changes-old-values.md) | P17 | fixed | `AlterColumnPropertyTest` | not measured |
 | [A new default rewrote other columns' values](sql-alter-default-rewrites-rows.md) | P17, D4 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
 | [A new default fired temporary triggers](sql-alter-fires-temp-trigger.md) | P17 | fixed | `AlterColumnTest.newTypeConvertsRowsAndKeepsWhatHangsOnThem` | not measured |
@@ -443,6 +449,7 @@ There are 438 files: 388 fixed, 16 that leave only a limit which the manual stat
 | [The upgrade from 0.3.0 could drop audit entries](upgrade-drops-audit-entries.md) | S26, S27 | fixed, and never released | `AuditTest.anUpgradeKeepsMoreEntriesThanTheLedgerHasRoomFor` | Until new calls replace them, the ledger's shards hold what the edges had held, which is at most about 100 MB for each edge. |
 | [The upgrade emptied an FTS4 index that it had just rebuilt](upgrade-empties-fts4.md) | O19, D4 | fixed | `IndexUpgradeTest.aRebuiltFts4IndexOutlastsALaterStepThatIsUndone` | none |
 | [A `LIKE` in any table had the upgrade lock every other computed index](upgrade-locks-sound-index.md) | O19 | fixed, and never released | `PatternUpgradeTest.anUpgradeThatRunsOutOfTimeListsNoSoundIndexAndForgetsNoStaleOne` | none after a database's first write |
+| [Usage by database still counted the size of a deleted database](usage-counts-deleted-mover.md) | B2 | fixed | `OverrideTest.itStaysSoWhileAnotherShardIsBehindOnTheFeed` | None. |
 | [Over the limit, a DELETE that took a page was refused](usage-delete-blocked.md) | U13, U14 | fixed | `UsageTest.deleteThatTakesPagesWorksUnderEveryRestriction`, `UsageTest.deleteIsNoCoverForGrowth` | an account over its limit can grow by what its deletes take |
 | [Sizes stayed wrong after a shard forgot a move](usage-forgotten-move.md) | U2, U12 | fixed | OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays | After a loss, each shard of each affected account scans that account's records twice, and again when the account reaches a new shard. Not measured. |
 | [Usage by database fell in the wrong hours after a true jump of the clock](usage-hours-after-sleep.md) | U7, U9 | fixed | BillingTest.hoursFollowAJumpThatEveryClockHasMade | If all of a shard's clocks jump ahead wrongly and come back, usage by database stays in the later hour until that comes. |
