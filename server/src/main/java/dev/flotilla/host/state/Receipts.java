@@ -228,7 +228,7 @@ public final class Receipts {
     }
   }
 
-  /** Whether a database is within its share of its account's room, which one alone may fill. */
+  /** Whether one more key fits a database's share of its account's room, which one alone may fill. */
   public boolean hasRoomFor(long account, long sequence, long bytesADay) {
     long ofAccount = bytesToday(account);
     // Bytes from before a restart may be any database's, so they count as the asker's.
@@ -236,7 +236,7 @@ public final class Receipts {
     return ofAccount < bytesADay
         || FairShare.TWO_THIRDS.allows(
             Holdings.counted(unattributed + bytesOfDatabases.getOrDefault(sequence, 0L), ofAccount),
-            FairPool.sizeFor(bytesADay) - ofAccount);
+            FairPool.sizeFor(bytesADay) - ofAccount - START_BYTES);
   }
 
   /** The bytes of the receipts that the account's commits here have left today. */
