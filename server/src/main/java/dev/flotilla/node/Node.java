@@ -188,7 +188,7 @@ public final class Node {
     } catch (IOException e) {
       throw cannotListen(metricsAddress, e);
     }
-    if (self.has(Role.HOST)) {
+    if (self.has(Role.HOST) && sqlite.isCertain()) {
       SqlDrill.start(new Sessions(sqlite.get(), context.limits(), loop::nanoTime, tempDir));
     }
     LOG.info("Node {} is listening", self.name());

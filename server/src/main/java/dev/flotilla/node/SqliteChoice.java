@@ -44,6 +44,11 @@ final class SqliteChoice implements Supplier<Sqlite> {
     return (known == null ? choose() : known).library();
   }
 
+  /** False while news of a higher level would give another SQLite. */
+  boolean isCertain() {
+    return nameAt(level.get()).equals(nameAt(level.release().newestLevel()));
+  }
+
   void describe(NodeStatus.Builder status) {
     Chosen known = chosen;
     int now = level.get();

@@ -228,7 +228,9 @@ public final class Receipts {
     }
   }
 
-  /** Whether one more key fits a database's share of its account's room, which one alone may fill. */
+  /**
+   * Whether one more key fits a database's share of its account's room, which one alone may fill.
+   */
   public boolean hasRoomFor(long account, long sequence, long bytesADay) {
     long ofAccount = bytesToday(account);
     // Bytes from before a restart may be any database's, so they count as the asker's.
