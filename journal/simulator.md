@@ -122,3 +122,26 @@ Seeds 1,000 to 13,999 ran in batches of a thousand, each on the newest commit of
 
 - Nine failed `WORKS_WITHOUT_CENTRE`. The four that were replayed are fleets of one host, which [waits for the centre](bugs/lone-host-waits-for-centre.md).
 - Two failed `PLACER_RESTS`: seed 7213 at b15ce812, and seed 9247 at b1c5a238. In the first, moves of replicas went on, but with pauses of 40 to 70 s. A wait for a scrub is a guess, and was not confirmed.
+
+Seeds 24,000 to 77,999 ran in the same way, from 4b860bc0 to 45c1d70e, on cores that were otherwise idle. By then some seeds had a second run with read regions. Of these 54,000, 60 failed.
+**Five failures were four bugs that no test and no independent tester had found.** Each was as rare as one seed in some thousands, so the suite's hundred seeds say little.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 25198 | [A resumed override lost later writes](bugs/override-resumed-without-a-member.md). | Fixed |
+| 27572 | [An override left two voters unfenced](bugs/override-leaves-two-voters.md). | Fixed |
+| 25067, 36669 | [Usage counted a deleted database](bugs/usage-counts-deleted-mover.md). | Fixed |
+| 63342 | [A hot read fenced a sound shard](bugs/spread-read-keeps-an-era.md). | Fixed |
+| 28452 and four more | The scenario destroyed a site that held two members of a shard, which is beyond the fault model. One was replayed. | The simulator is mended. |
+| 44820, and probably 28650, 50567 and 51095 | The operator took a list of changed placements for all of them, missed an open override, and let the centre go. | The same |
+| 36324 | The one lost disk had an override's heir, and the operator never repeated the order as the status asked. | The same |
+| 30920 | A shard rightly halted, and the judge missed its fork, whose term was the lower one. | The same |
+| 26 seeds, such as 28331 | A fleet of one host [waits for the centre](bugs/lone-host-waits-for-centre.md). Four were replayed, and the others have that layout. | Known issue |
+| 77604 | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | Known issue |
+| 10 seeds, such as 28884 | A branch from the past got 400, "a clock jumped". In the one that was replayed, a host's monotonic clock had stood still, which looks the same to it. | Open |
+| 68607, 69617 | After an override, databases were marked as lost. They are probably creates that the leaderless shard never had, which a new sequencer cannot tell from lost ones. We did not confirm that. | Open |
+| 35116, 52148, 53668 | A read took 502 to 658 ms, where 500 are allowed. The first chased a name through moves and deletes, and the last ended with a change of leader. | Open |
+| 59128 | An old copy of a disk ended in a torn frame, under a later mark. The store called it corrupt. A real node then sets it aside, which the set-back run does not model. | Open |
+| 71485 | A transaction was rolled back for lack of time after a pause, and the judge did not expect its next request to say so. | Open |
+
+We left the judges as they are for the open ones.
