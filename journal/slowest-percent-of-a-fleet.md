@@ -91,6 +91,33 @@ On a starved leader, whose turns took 50 ms, copies began to serve only a second
 and then waited for another 1.6 s, as it must before it tells of a lost order. Such a call now stays open. A sixth was not confirmed within the sequencer's 2 s, for a reason that we did not find.
 With the fix, at 7313cd7d, the seed passed with 217,061 operations and 42 faults. A call still fails if its connection is replaced, and three losses of one packet still use up its time.
 
+## The third full run
+
+It was of 99a16a67, and [Scale](../docs/operate/scale.md) has its figures. It differs from the second in its machines, its layout, the generator's early connections, and others' work on hot reads,
+packets, pauses and lifecycles. So the gains cannot be shared out. Both runs' machines lost 0.7 cores to other guests on average.
+
+| | Second | Third |
+|---|---|---|
+| p99 of a read; a write; a new database | 99; 96; 362 | 56; 62; 297 |
+| Reads over 100 ms | 0.85% | 0.28% |
+| A read's p99 at quiet sites; at the hottest database's | 71; 332 | 47; 165 |
+| Cores: without lifecycles; with them | 82; 102 | 71; 96 |
+| Failed per million: in ten minutes; beside the lifecycles | 95; 81 | 52; **150** |
+| Answered 25 to 30 s after the restart | 95.2% | 97.0% |
+| Answered at twice the load | 96.0%, on cold JVMs | **94.1%,** on warm ones |
+
+**The new layout has a price.** With no client loops, a hot site's three loops also do all of its HTTP, while its other two cores idle. That is the likely reason for the two figures in bold.
+A node that starts client loops only under such a load might have both, and was not tried.
+
+**The 503s at the centre's return are fewer, and not gone.** Six or seven look-ups got them at two sites of one region, against 15 before. So the test's two causes were not all.
+A replica reads from one peer at a time, and a read from a distant one may hold up that from its neighbour for 2 s. That is the next suspect, from the code alone.
+
+**Five sites recovered from a restart in 10 to 20 s, and forty needed 35.** The forty had 150,000 databases a site where the five had 100,000, one site was missing, and some machine among forty is always slow.
+From 20 s on, most refusals in each 5 s came from one to three sites.
+
+The checker's `progress` judge failed for the first time, since reads of deleted databases grow with the number of edges and count as failures. We left the judge as it is.
+A further soak, seed 180901 with two regions 100 ms apart and 1% loss, passed with 181,293 operations and 34 faults.
+
 ## A thousand nodes, counted
 
 `bin/simulate census --nodes 25 --creates 3000 --writes 25000 --accounts 1000 --databases 8000` runs 1,002 nodes in 40 sites. Tasks take no time there, and it sends no reads.
