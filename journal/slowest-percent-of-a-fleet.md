@@ -111,6 +111,7 @@ A node that starts client loops only under such a load might have both, and was 
 
 **The 503s at the centre's return are fewer, and not gone.** Six or seven look-ups got them at two sites of one region, against 15 before. So the test's two causes were not all.
 A replica reads from one peer at a time, and a read from a distant one may hold up that from its neighbour for 2 s. That is the next suspect, from the code alone.
+The test does not show them even if its centre has just returned from a partition, in four seeds.
 
 **Five sites recovered from a restart in 10 to 20 s, and forty needed 35.** The forty had 150,000 databases a site where the five had 100,000, one site was missing, and some machine among forty is always slow.
 From 20 s on, most refusals in each 5 s came from one to three sites.
