@@ -143,8 +143,50 @@ and then cancelled it. Each pace had one cluster. The first pair of steps is lef
 
 The bound of 2 held in three pairs of four. A slower pace gained nothing. The guess is that the waits come from listing the targets, which each step did anew, in pages of 1,000 and with no pace.
 
+## The fourth version
+
+None of these changes has been timed on a quiet machine.
+
+### Starting a job
+
+The listing was not the only burst at a job's start. The driver then read all 80,000 targets at once, queued them in one turn of the loop, and left them for the next collection to copy.
+
+| Option | Verdict |
+|---|---|
+| Smaller pages, with rests | Rejected by argument. Each page waits for a round among the sites, and 200,000 targets must be listed within one call. |
+| The routing replica selects and encodes each page | Chosen. A host used to parse and encode each target on its loop, and now only copies bytes. |
+| The driver reads a page when a shard runs short, and rests 10 ms after it | Chosen. If one shard has few targets, it still reads all of them early. |
+| Reading takes a place of the job's pace | Rejected by argument. A slow script would hold up the reading that a cancel needs after a failover. |
+
+### Places on an idle host
+
+A further worker joins once a task has waited for 2 ms. Four places for each core make about that much work, which may be why a job used half of the cores.
+A host now allows 16 while each database leaves its place within 100 ms. Slower scripts keep four, so that they do not spend their time limit waiting for one another.
+Beside queries the pace is as it was, because a faster one could not be checked against the bound on the p99.
+
+### The profile and the roofline
+
+Three times the script's rate is 80,000 databases in 2 s, or 300 µs of CPU for each on 12 cores. These are shares of one host's 3,121 samples, without the 15% of its compilers.
+It ran three jobs that add a column to 10,000 databases, on a busy machine, before this version's changes.
+
+| Part | Share | Does a script pay it? |
+|---|---|---|
+| Compiling and running the statements, with SQLite's calls back | 25% | Yes |
+| Reading the first page of a sleeping database from the store | 14% | Yes |
+| Reading and loading its schema | 9% | Yes |
+| Opening and closing a connection | 10% | Yes. Now neither does. |
+| Parsing the altered table in search of stored columns | 2% | Yes. Now neither does. |
+| Raft, sockets, the log and checkpoints | 18% | Yes |
+| Lots, marks and the driver | 5% | No, but it pays for HTTP |
+| Everything else | 17% | |
+
+No part is large, and a script runs nearly the same code. So removing a cost speeds up both, and the ratio stays near 1.
+Three times needs work that a job can share among databases, which the designs rejected above would give only to identical copies.
+
+A connection is now kept after `ALTER TABLE`, without its schema, for the same account's next database. It is still closed if anything was undone, dropped or analyzed, or if the schema has virtual tables.
+`AlteredConnectionTest` counts one opening for ten databases, and compares the answers and pages with those of new connections.
+
 ## What remains
 
-- Pace the listing, and measure one job to its end.
-- The leader builds a database's whole record on its loop at each look at the marks.
-- An `ALTER TABLE` opens a connection, loads the schema and closes the connection on the loop. That is a fifth of such a job.
+- Time the fourth version, run one job to its end beside the usual load, and choose `JobPace.ONE_PLACE_PER_SECOND` by that.
+- The leader builds a database's whole record on its loop at each look at the marks. That is about 1% of a host's CPU.

@@ -39,7 +39,11 @@ instead of eight, and has SQLite 3.54 where the first build has 3.49.1. The prod
 
 In the first run, on four cores of a busy machine, five nodes were restarted 15 times under the checker. Its judges found nothing. None of its transactions' 22,275 requests was lost, or got
 429 or a 5xx. Refused connections at a stopped edge are not among those. Two transactions that had been open for 5 and 8 s got `STREAM_EXPIRED` during a restart. About 40 management calls got 503 or 504. The likely causes are that the
-test restarts a host and a control node at once, and that the cold JVMs were short of processor time. That was not looked into.
+test restarts a host and a control node at once, and that the cold JVMs were short of processor time.
+
+Reading later found one real cause. The advice let the sequencer restart as soon as the other control node answered, though that node might still refuse the handover.
+It now waits until the other can take over, which `UpgradeTest` checks. How many of the 40 calls this explains is not known.
+Before that fix, an independent test restarted nodes 27 times under creates, deletes and moves. One call failed: a create got 504 from an edge that had just started, whose `/ready` the test had not waited for.
 
 With one gate taken away at a time:
 
