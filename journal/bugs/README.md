@@ -511,6 +511,7 @@ Each was made by a model that had written none of the code, on real processes.
 | Seventh, on d18063f7, an hour | Overrides, healings, the backup's identity, the witness and the catalog's regions | 3: [a restore that was cut short](restore-cut-short-looks-like-copy.md) lost databases; after a healing, a waiting move got 503, and a restore was refused. The same scripts passed on the fixes. | 25,298 writes and 3,369 creates through 158 healings and overrides, with a crash or a pause among the steps; 7 restores of a region under 573 moves; 9 set-backs of a shard and 2 of a fleet; 886 creates through lost regions and an emptied centre, with three regions and with five | An override still founds a shard with no copy empty, though it has a backup. Partitions; S3; a shard with a joiner. A follower died once in 44 runs of `tenant-repeats-copy-answer`, and left no log. |
 | | Hot reads, testimony, pooled connections, usage, tokens for tables, jobs and Turso's SQL, from 9733429a to 9ee6d115 | 6: a hot database that moved [lost up to 0.7% of its own `rows_read`](../hot-reads.md), and [five misreads](csv-and-limit-misreads.md) of CSV files and `LIMIT`. The same scripts passed on the fixes. | 183,000 reads against an exact model, beside writes, changes of the schema, `VACUUM`, restores, rotations, blocks, deletes and moves, with kills, pauses, cuts and empty disks; copies served 77,000. 7 deposed leaders that woke beside one peer; 9,377 hang-ups; 73,563 pipelines on a full pool beside twins; 3,054 deleted databases with exact writes; a soak of 75,025 operations with power cuts; 288 attempts past a token's tables; 55 migrations under faults, moves and retries | [Two wrong answers under overload](../deleted-databases.md) were later traced to the generator. Copies through an override, and across regions, were only read. Three more finds were fixed later: [a pooled connection's listings](pooled-listings.md), [a dry run](job-dry-run-skips-commit-checks.md) and [a retry](job-retry-after-restore.md). |
 | | Sync, live updates, quotas, insights, read regions, jobs and a region's restore, up to 706e99f9, on a busy machine | [Missed events](change-missed-after-alter.md), and a literal that insights showed after a parameter such as `$a(')`. Both are fixed. The manual now says what a restore or an empty ledger shard does to jobs and quotas. | Both sync clients through restores, moves, kills and broken links; 5,001 commits to listeners; 107,000 reads in read regions; 348,297 operations of the outside checker; a soak of 171,915 with power cuts | Two soaks with two regions failed on time alone, the second by one delete of 3,054 ms. One write waited 6.3 s with two hosts of a read region paused. One report that a setting did not call a move off was probably a false alarm. None of these was traced. Regional backup places and a month's end were not tried. |
+| Eighth, from 3e527aaf to bbb2398e, an hour on a busy machine | Reused connections, staged commits, copies, vector search, jobs, deleted organizations and rolling upgrades | 1: [a job hung after a fleet's restore](job-route-lost-in-restore.md). The same script passed on the fix. | 2,078 pairs of databases on used and new connections; 851,000 reads of hot databases under faults; 808 vector searches beside a sort; 31 deletions of busy organizations; three upgrades, each finalized during moves and a host's refill, and then restored. On bbb2398e, a soak of 119,214 operations and 81,376 requests of the outside checker found no violation. | Just after a host returns empty, the status wrongly says that its disk lacks room. One create got 504 at an edge that was still starting. A reused connection shows in a file's change counter and in one operand of `EXPLAIN`. Keys that skip RocksDB were read, but had no test of their own. |
 
 The four fixes that answered those tests had no independent test of their own: 3a22092c, 0ddf409b, 6dacbce2 and e00d114c.
 
