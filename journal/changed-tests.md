@@ -328,3 +328,45 @@ A review by a non-author read every change to an existing test, rig, invariant, 
 
 Of the testers' 120 scripts that hold on 702dbc66, 97 were run once each on 28ad6833. None broke, 96 held, and `disk-known-override-delete` cannot run, as an earlier review says.
 Time ran out before the other 23, which include all ten on routing and the three that upgrade a fleet.
+
+## Tests changed after 4b860bc0, up to d53b9836
+
+A review by a non-author read every change to an existing test, rig, judge, scenario, generator or promise. It ran only what is marked *run*, on a busy machine. What it added has had no second review.
+No judge of `flotilla check` changed, and no test was deleted.
+
+| Test, rig or judge | Verdict |
+|---|---|
+| The simulator's `Operator`, which repeats an override | **Weaker** for progress, and forced: the runbook asks for that repeat. But after a lost disk, any open override now gets up to 60 s more, and a healing that asks for an operator gets one too. All members must take part, and no loss is excused. Seeds 1 to 100 never came to that wait, and nor does seed 36324 any longer (*run*). |
+| `Operator`'s list of open overrides | Sound: it now follows the rule of the last review. |
+| `Reshaping.lost` | Narrower, and sound: two lost disks of one shard are beyond the fault model. In 20,000 seeds it spares none of the 1,040 ordinary runs that plan to lose a site, and 55 of 786 with read regions (*run*). |
+| `Histories` | Sound. It allows more halts, but only after a true fork, since the terms of one log never fall. |
+| `ConfirmedAnswers` | It had to take a follower's word to a copy. That was **weaker, and is tightened**: the word of the leader itself counted, and so did a witness's for a shard that it was never asked about. Seeds 1 to 100 pass (*run*). |
+| `PlantedBug` | Three follow the source, and are the same bugs. `TESTIMONY_FOR_ANOTHER_LEADER_COUNTS` is caught by seed 2, and the new one by seed 8 (*run*). Time ran out before the other two. |
+| `LateCommitsTest`, two cases | Stricter: a reader that had to be sent back must now succeed, and see nothing of the lost commit. |
+| `SharedPlacesTest`, `LargeMessageLimiterTest` | **Weaker, and restored.** Their shares came to be counted by database, so they no longer bounded an account that uses many. Each now has that case (*run*). We found no such case for listeners, templates or the room for keys. |
+| `ConfirmationTest`, `ReplicationTest` | As strict: they match a method by its number, which keeps the same messages in their counts. |
+| The simulator's `Endpoint` | **A gap:** real replies to log entries now need the leader's connection, and simulated ones do not. |
+| The simulator's `MemoryStore`; `transfer.test.ts` | Stricter: each has one more check. |
+| `HeirTest`, which is new | Three of its four cases fail on the `Copies` from before e3545210 (*run*). `itGoesOnWithoutThatNodeIfTheOthersHaveLostNothing` passes on both, and guards against a fix that waits too often. |
+| All others | New signatures, helpers or cases. The marks of batons have the same values. |
+
+| Benchmark | Verdict |
+|---|---|
+| `bench site` | Every answer is checked as before. It now connects first, which lowers a new database's p99, and the manual says so. The faults and the higher rates also met warmer JVMs than in the last run, so those figures do not compare with its. |
+| `bin/load` | The new step `return` changes no other. |
+| `bin/compare --one-region` | The hot database's row rose from 216,125 reads a second to 330,011. The earlier build gives 208,216 with the new command, so the gain is the product's. |
+| The CPU beside PostgreSQL's | The medians flatter Flotilla, and the manual says so. Its "e2f10575" was c211c120's build, with the threads set back from outside. |
+| The timings of vectors, live updates and read regions | Their checks are the same. Each has a new order, count or pause, which the manual's figures predate. |
+
+| Where the manual now promises less | Verdict |
+|---|---|
+| An override of a moving shard can do without only one node, and an open one may need a repeat | **Narrower**, and the price of two fixes of lost writes. |
+| An account can hold 5 of an edge's 8 transfers for 4, six sevenths of its listeners for three quarters, and two thirds of a shard's templates for half | **Narrower** for other accounts. |
+| A database's large messages are paced beside its own account's others | **Narrower** for that database. |
+| A database may have half of its host's 8,192 requests under way, where it had 1,024 | **Narrower** for its neighbours. |
+| A deferred transaction that first reads during a large commit gets `SQLITE_BUSY_SNAPSHOT` at a later write | **Narrower**, though within the SQL page's rule. |
+| A copied libSQL replica can stay wrong | It was a warning, and is now a limit of the guarantees. It is not fixed. |
+| A moving database can get 503 in a central outage after an override. A write can wait over 5 s for a silent read region. | Both are newly listed as known issues. The review added the second, which only the journal had. |
+
+The rewrite of the manual changed no judge's promise, but **bent four facts**, which are restored. It said that a used key with other statements gets 400, where that request runs; a reader of the manual found this.
+It took a repeat's 409 for a write that was wholly applied, and a repeat's 503 for one that needs no key. And it had a group's rotation hold at its answer. Several smaller facts had been lost, and are back too.

@@ -15,10 +15,13 @@ import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.shard.Grant;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Those who take all the places that they can get leave some for others. */
 class SharedPlacesTest extends OneDatabase {
@@ -32,8 +35,9 @@ class SharedPlacesTest extends OneDatabase {
     assertThat(gate.await(2)).isNotDone();
   }
 
-  @Test
-  void amongAnEdgesDumps(@TempDir Path temporary) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void amongAnEdgesDumps(int databases, @TempDir Path temporary) {
     Transfers transfers =
         new Transfers(
             world.context("test"),
@@ -42,7 +46,7 @@ class SharedPlacesTest extends OneDatabase {
             _ -> {},
             temporary,
             new FairPool(1 << 30));
-    Snapshot snapshot = rig.snapshot(database);
+    Snapshot.Builder snapshot = rig.snapshot(database).toBuilder();
     Whereabouts silent =
         new Whereabouts() {
           @Override
@@ -50,9 +54,13 @@ class SharedPlacesTest extends OneDatabase {
             return new CompletableFuture<>();
           }
         };
+    AtomicInteger dumps = new AtomicInteger();
     LongFunction<CompletableFuture<?>> dump =
-        account ->
-            transfers.dump(snapshot, "app", Grant.newBuilder().setAccount(account).build(), silent);
+        account -> {
+          snapshot.getRouteBuilder().setId("app-" + dumps.getAndIncrement() % databases);
+          Grant grant = Grant.newBuilder().setAccount(account).build();
+          return transfers.dump(snapshot.build(), "app", grant, silent);
+        };
     takeAll(dump, 1);
     takeAll(dump, 2);
 

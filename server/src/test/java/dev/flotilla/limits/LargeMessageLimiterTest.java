@@ -32,6 +32,15 @@ class LargeMessageLimiterTest {
   }
 
   @Test
+  void anAccountGainsNothingByUsingManyDatabases() {
+    limiter.onQuery(NEIGHBOUR, nowNanos);
+    for (int database = 0; database < 4; database++) {
+      limiter.charge(new Tenant(1, "app-" + database), SECOND_BYTES);
+    }
+    assertThat(limiter.delay(GREEDY)).isEqualTo(Duration.ofSeconds(3));
+  }
+
+  @Test
   void aDatabaseWaitsBesideAnotherOfItsAccount() {
     limiter.charge(GREEDY, SECOND_BYTES);
     limiter.onQuery(SIBLING, nowNanos);

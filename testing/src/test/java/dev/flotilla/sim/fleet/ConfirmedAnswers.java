@@ -33,11 +33,13 @@ final class ConfirmedAnswers {
 
   private record Member(String node, int shard) {}
 
+  private record Ends(String copy, String witness) {}
+
   private final World world;
   private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Member, Long> lastVotes = new HashMap<>();
   private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
-  private final SetMultimap<String, Summons> summonsesByCopy = HashMultimap.create();
+  private final SetMultimap<Ends, Summons> summonses = HashMultimap.create();
   private final Map<Integer, Long> lastWordNanos = new HashMap<>();
 
   private final SetMultimap<String, Integer> shardsByInquirer = HashMultimap.create();
@@ -88,9 +90,10 @@ final class ConfirmedAnswers {
       case Query query when query.hasTestimony() -> onVouchedQuery(message, query);
       case Question question when question.getTestimony().getTerm() != 0 ->
           onWord(question.getRoute().getShard());
-      case Summons summons -> summonsesByCopy.put(message.from(), summons);
+      case Summons summons when !message.to().equals(summons.getLeader()) ->
+          summonses.put(new Ends(message.from(), message.to()), summons);
       case Testimony testimony ->
-          summonsesByCopy.get(message.to()).stream()
+          summonses.get(new Ends(message.to(), message.from())).stream()
               .filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), testimony))
               .forEach(it -> onWord(it.getShard()));
       case Inquiry inquiry -> shardsByInquirer.put(message.from(), inquiry.getRoute().getShard());
