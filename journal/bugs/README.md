@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 445 files: 395 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
+There are 446 files: 396 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -220,6 +220,7 @@ There are 445 files: 395 fixed, 16 that leave only a limit which the manual stat
 | [A job's dry run passed where the real run failed](job-dry-run-skips-commit-checks.md) | a dry run shows on which databases a migration would fail | fixed | `JobsTest.aDryRunFailsWhereItsCommitWould` | a dry run now encodes the commit that it drops; not measured |
 | [A job listed a lost migration as done](job-lists-lost-migration.md) | a database that is `done` has had the migration | fixed | `JobLossTest` | a migration's record has about 12 bytes for each shard, and a call about an ended migration asks a routing replica for the shards' eras |
 | [A job's retry ran its script on data that had had it](job-retry-after-restore.md) | a migration applies exactly once | fixed | `JobMarksTest.aRetryGoesByWhatTheRestoredDataHasHad`, `aBranchHasHadItsSourcesJobsOnWhicheverShardItIsBorn` and `aRetryThatWaitsForARestoreSeesWhatThatBrought` | a mark takes about 13 bytes in place of 8, and a branch copies its source's marks |
+| [A job hung on a route that a restore had lost](job-route-lost-in-restore.md) | a job reaches every database that exists, and skips only those that are deleted | fixed | `JobsTest` | one look at a routing replica for each deleted target |
 | [`token key retire` that was cut short left the key in nodes' folders, and could not be repeated](key-retire-cut-short.md) | deployment.md, "Rotating the signing key" | fixed | `KeyCommandTest` | None. |
 | [Idempotency keys never aged in a shard whose leader changed every few minutes](keys-never-age-under-short-terms.md) | D24 | fixed | `DeduplicatorTest.keysAgeAtTheirPaceThoughNoLeaderLastsAPeriod` | None. |
 | [A planned handover of the sequencer refuses creates where the sites are far away](known-distant-sequencer-handover.md) | none listed; known bug 5.15 | fixed, for round trips of up to 250 ms | `SequencerHandoverTest.theVacancyIsShorterThanAnEdgesSearchWhereTheSitesAreFarAway`, `DistantCentreTest.aPlannedHandoverFailsNoCreateOrDelete` | none |

@@ -51,6 +51,7 @@ final class OrgCommand {
           String slug,
       @Option(
               names = "--region",
+              paramLabel = "REGION",
               description = "Count its usage there, so that this needs no other region.")
           @Nullable String region,
       @Mixin Settings settings,

@@ -216,8 +216,9 @@ public final class Progress {
     refusedTicks = 0;
   }
 
+  /** One that only waits for its snapshot is held back too, and has reported no lack of room. */
   boolean waitsForRoom() {
-    return isHeldBack() || isRefusing();
+    return (room != null && isHeldBack()) || isRefusing();
   }
 
   /** Whether neither the log nor a snapshot has fitted on its disk for a while. */
