@@ -84,3 +84,51 @@ Priorities were changed from outside in one warm cluster at 10,000 a second, ele
 
 A profile of the moments in which reads waited over 20 ms, set against the other moments, showed no one cause. Only two things stood out: pauses, and the staging of a checkpoint, which had twice its usual share.
 Its slices are now 4 ms apart; that was not timed alone. The rest is a queue, since at 70% of the peak a core is nearly 90% busy.
+
+## Taking turns with 702dbc66
+
+These are the runs of the [manual](../docs/reference/performance.md#three-small-hosts). On a quiet machine, 702dbc66 and 6f079244 alternated three times, both under the generator of 6f079244. They hold all of that day's work, and not only this entry's.
+A turn ran these commands at once, on 6, 8 and 12 cores, and took 280 to 338 s. For 702dbc66, the highest rate in each was 3,700, 6,000 and 5,500.
+All 18 ended with the check of writes and usage, and counted no wrong answer. In the third run of 702dbc66, the machine's cores waited 59 s for their host, against 1 to 6 s in the others.
+
+```sh
+bin/load usual 2000:15 5000:45 5000:60 5000:40 lifecycles:12 8000:1 crash:35 --dir /tmp/a --port 20000 --servers CHECKOUT
+bin/load usual 2000:5 5000:30 11000:15 peak 70%:30 --dir /tmp/b --port 20100 --servers CHECKOUT
+bin/load usual --hosts-per-site 2 5000:15 11000:95 kill --dir /tmp/c --port 20200 --servers CHECKOUT
+```
+
+A cell has the CPU a query in µs, and the p99 in ms of a read, a write and a create to its first answer.
+
+| Seconds of load | Run | 702dbc66 | 6f079244 |
+|---|---|---|---|
+| 5 to 35, in the second command | 1 | 597; 177; 200; 557 | 542; 17; 22; 72 |
+| | 2 | 595; 73; 77; 299 | 580; 35; 42; 136 |
+| | 3 | 600; 136; 148; 576 | 570; 46; 51; 159 |
+| 15 to 60 | 1 | 580; 87; 105; 347 | 471; 13; 18; 54 |
+| | 2 | 595; 186; 200; 528 | 521; 28; 34; 133 |
+| | 3 | 576; 80; 88; 269 | 496; 16; 19; 61 |
+| 60 to 120 | 1 | 523; 27; 32; 100 | 403; 7.2; 10.5; 36 |
+| | 2 | 556; 173; 180; 498 | 399; 6.6; 8.9; 36 |
+| | 3 | 511; 144; 149; 411 | 428; 7.3; 9.9; 39 |
+| 120 to 160 | 1 | 505; 22; 24; 86 | 383; 7.4; 11; 42 |
+| | 2 | 515; 112; 122; 332 | 390; 5.9; 8.6; 31 |
+| | 3 | 531; 245; 268; 681 | 387; 6.1; 8.4; 33 |
+| At 70% of the run's peak | 1 | 422; 29; 32; 112 | 271; 19; 25; 95 |
+| | 2 | 470; 42; 47; 150 | 251; 13; 17; 56 |
+| | 3 | 584; 97; 114; 287 | 280; 12; 15; 55 |
+
+| In runs 1, 2 and 3 | 702dbc66 | 6f079244 |
+|---|---|---|
+| A lifecycle's CPU in ms | 9.4; 10.1; 12.1 | 7.5; 7.8; 6.6 |
+| The usual load's peak | 9,062; 7,675; 6,486 | 14,128; 15,337; 13,015 |
+| CPU µs a query at that peak | 323; 374; 442 | 207; 193; 226 |
+| A read's p99 there, in ms | 254; 251; 430 | 114; 163; 79 |
+| Seconds from killing every node until 99% are answered | 30; not in 35; not in 35 | 24; 23; 21 |
+| Six hosts: a read's p99 in the 95 s before the kill | 19; 20; 18 | 20; 26; 24 |
+| In the minute of the kill: p99 of databases led elsewhere | 21; 60; 54 | 89; 49; 88 |
+| Of those led there | 119; 196; 242 | 304; 391; 513 |
+| Their longest wait | 603; 822; 957 | 1,422; 1,447; 1,959 |
+
+Against [16830575](slowest-percent.md#taking-turns-with-702dbc66), on another day, the p99 at 70% of the peak fell from 30 ms to 13. The peak did not rise: it was 14,832.
+The youngest nodes' p99 rose from 21 ms to 35, though the ranges overlap. The longer goal for pauses is a suspect, and was not tried alone.
+The six hosts were under three minutes old, and were at the target's 25 ms even before the kill. The killed host's clients also all go to one edge.
