@@ -119,6 +119,17 @@ A read costs 34 µs there, and 22 on a lone leader. In a copy's profile half of 
 **With writes it gained nothing at the peak, and the closed loop's p99 is far worse.** Reads no longer hold the clients back, so nearly all 3,072 wait for a write.
 It was a mistake to measure the writes first: the compilers still had 20 to 33% of the CPU, and a warmer build without quick questions had reached 99,980.
 
+So 4060ebc4 and 6f079244 later ran in turn with 45 s of warm-up. Each run was stopped before its final check of the writes, and the first two of the newer build lost much CPU time to the machine's host.
+
+| With 10% writes | 4060ebc4 | 6f079244 |
+|---|---|---|
+| Queries a second, 3,072 clients | 77,517; 93,957; 93,041 | 126,136; 137,490; 164,322 |
+| Their p99 in ms | 87; 55; 58 | 114; 99; 73 |
+| With 1,440 clients | 93,567; 77,518; 105,906 | 91,552; 123,224; 145,702 |
+| Their p99 | 30; 33; 26 | 53; 36; 27 |
+
+A warm fleet does serve more, but its closed loop's p99 is still worse. The leader's core was full in both builds.
+
 We then profiled such a leader on a busy machine, with 7 hosts, 3,000 clients and 30% writes.
 
 - It refused about a quarter of the other edges' writes. `bin/compare` sends a refused query again at once, which probably cost the run above too.

@@ -54,7 +54,7 @@ So against the one undisturbed run, the audience pays about a fifth more. With n
 A second profile, on a busy machine, again had 60% in `send`. Over half of that was the loopback's delivery to the receiver, and waking it. Netty's pipeline took 10%, and waking listeners and building events 9%.
 So of the 13 µs of an event, about 8 are the kernel's. With one `send` for each listener, a core can then reach at most 2,500 in 20 ms, and 20,000 take at least 160 ms.
 
-A small piece of a stream now goes straight to the socket, as a small response does. That can save at most Netty's tenth, and has not been timed on an idle machine.
+A small piece of a stream now goes straight to the socket, as a small response does. That can save about Netty's tenth. With 99a16a67 and 5b3eeca0 in turn, an event's median for 1,000 listeners was 12.5, 14.9 and 13.2 ms before, and 10.8, 11.6 and 13.0 after.
 `io_uring` was not tried: it would save the entries into the kernel, but `tcp_sendmsg` itself has 55 of those 60 points. An audience that needs 20 ms has to be spread over edges.
 
 20,000 listeners have never been tried, since the machine lets a process open only 20,000 files. With 3,000 idle ones, the live heap grew from 22.6 to 37.3 MB, or 4.9 KB each,

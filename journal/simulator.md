@@ -145,3 +145,6 @@ Seeds 24,000 to 77,999 ran in the same way, from 4b860bc0 to 45c1d70e, on cores 
 | 71485 | A transaction was rolled back for lack of time after a pause, and the judge did not expect its next request to say so. | Open |
 
 We left the judges as they are for the open ones.
+
+Seeds 78,000 to 99,999 ran from 961f4bae to 5b3eeca0. None lost data or answered wrongly, as far as the judges show, and 25 failed. Eighteen have a fleet of one host, and three failed like open ones above: 91012, 94388 and 99392.
+Four have no cause found. In 78244, shards kept two members in one site. In 81004 a drain did not end, in 84620 a read waited for the centre, and in 89972 a routing replica stayed behind the feed.

@@ -4,9 +4,12 @@ Mastra's and LangChain's libSQL stores failed on Flotilla, and a Turso file with
 whole interface on stock SQLite, with an exact search. On 10,000 vectors of 768 dimensions, it was to take half the time of
 libSQL's index, with 100 times its inserts and a tenth of its size.
 
-**The size is met, the inserts about are, and the time is missed.** In the one run beside libSQL's index on an idle machine, a search took
-9.4 ms against 14.4, which is 0.65 of it. Inserts were 81 times its, and two more runs gave 111 and 97 times. The size was a 32nd.
-[Two later changes](#reading-the-indexs-pages-in-java) speed up searches and inserts, but have not been timed on an idle machine.
+**The size and the inserts are met, and the time is missed.** Beside libSQL's index, a search at 5b3eeca0 took 11.2 ms against 18.1, which is 0.62 of it. Inserts were 113 times its, and the size a 32nd.
+An earlier build had taken 9.4 ms against 14.4, or 0.65, with 81 times the inserts.
+
+[Two changes](#reading-the-indexs-pages-in-java) lie between. With 99a16a67 and 5b3eeca0 in turn, the median searches of three runs were 13.5, 14.2 and 14.4 ms before, and 11.5, 9.4 and 11.8 after.
+Inserts a second were 2,337, 2,158 and 2,636 before, and 3,097, 3,377 and 3,469 after. Four other timings ran on that machine's other cores.
+
 [The manual](../docs/use/vectors.md#cost-and-speed) has every figure. Those below are from four cores of a busy machine, and only compare designs.
 
 ## Vector instructions
