@@ -4,7 +4,7 @@
 Only the node's loop refused, so only queries that had crossed to it were refused: writes, and reads for other nodes. The refusals had a ration of its time, and the
 rest of the flood waited at the clients. The soaks also saw 429 from nodes that were catching up on 200 transactions a second.
 
-The rule is in [Architecture](../docs/internals/architecture.md#overload).
+The rule is in [Architecture](../docs/internals/queries.md#overload).
 
 ## Choices
 

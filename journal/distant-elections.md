@@ -12,7 +12,7 @@ With sites 150 ms apart and 2 to 5% of packets lost, a failover took up to 9 s o
 ## The design
 
 A leader times one heartbeat after another to each follower (`RoundTrip`). The estimate falls at once and rises by a sixteenth, so it follows distance and not stalls.
-Heartbeats carry the farthest voter's figure, and [each time-out](../docs/internals/storage.md#leaders-and-reads) adds a few round trips, to the nearest tick. So nothing changes under 50 ms.
+Heartbeats carry the farthest voter's figure, and [each time-out](../docs/internals/replication.md#elections) adds a few round trips, to the nearest tick. So nothing changes under 50 ms.
 
 Nothing is drawn any more. Each voter has a turn, which the shard and the term rotate, and the turns lie a round trip and a tick apart.
 When two pre-votes cross, the shard's first successor wins the tie. A candidate that gives way withdraws, so that it cannot also win.
