@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.flotilla.storage.RocksOptions.PREFIX_BYTES;
 
 import java.util.Arrays;
@@ -12,36 +13,53 @@ import org.rocksdb.Slice;
 /** A scan of RocksDB. One that stays within a prefix skips the files that lack the prefix. */
 final class RocksScan implements View.Scan {
   private final byte[] from;
-  private final Slice upperBound;
-  private final ReadOptions options;
   private final RocksIterator iterator;
   private final Function<RocksDBException, StoreFailure> onError;
+  private final Runnable release;
   private boolean started;
   private boolean valid;
+  private boolean closed;
 
-  /** It takes over the options, and closes them. */
   RocksScan(
+      RocksIterator iterator,
+      byte[] from,
+      Function<RocksDBException, StoreFailure> onError,
+      Runnable release) {
+    this.iterator = iterator;
+    this.from = from;
+    this.onError = onError;
+    this.release = release;
+  }
+
+  /** A scan with an iterator of its own. It takes over the options, and closes them. */
+  static RocksScan open(
       Rocks rocks,
       ReadOptions options,
       Space space,
       byte[] from,
       byte[] until,
       Function<RocksDBException, StoreFailure> onError) {
-    this.options = options;
-    this.from = from;
-    this.onError = onError;
-    this.upperBound = new Slice(until);
+    Slice upperBound = new Slice(until);
     options.setIterateUpperBound(upperBound);
-    if (space == Space.STATE && staysInOnePrefix(from, until)) {
+    if (staysInOnePrefix(space, from, until)) {
       options.setPrefixSameAsStart(true);
     } else {
       options.setTotalOrderSeek(true);
     }
-    this.iterator = rocks.db().newIterator(rocks.family(space), options);
+    RocksIterator iterator = rocks.db().newIterator(rocks.family(space), options);
+    return new RocksScan(
+        iterator,
+        from,
+        onError,
+        () -> {
+          iterator.close();
+          options.close();
+          upperBound.close();
+        });
   }
 
-  private static boolean staysInOnePrefix(byte[] from, byte[] until) {
-    if (from.length < PREFIX_BYTES) {
+  static boolean staysInOnePrefix(Space space, byte[] from, byte[] until) {
+    if (space != Space.STATE || from.length < PREFIX_BYTES) {
       return false;
     }
     boolean shared =
@@ -64,6 +82,7 @@ final class RocksScan implements View.Scan {
 
   @Override
   public boolean seek(byte[] key) {
+    checkState(!closed, "the scan has been closed");
     started = true;
     iterator.seek(key);
     return settle();
@@ -103,8 +122,9 @@ final class RocksScan implements View.Scan {
   @Override
   public void close() {
     valid = false;
-    iterator.close();
-    options.close();
-    upperBound.close();
+    if (!closed) {
+      closed = true;
+      release.run();
+    }
   }
 }

@@ -87,7 +87,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
       endWriters();
       sweepThread.close();
       files.close();
-      rocks.close();
+      tables.close();
     }
 
     /** A timer of the loop may still hand it work once the store has been closed. */

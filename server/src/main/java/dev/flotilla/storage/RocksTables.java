@@ -30,6 +30,7 @@ final class RocksTables implements Tables {
   private final CompactionThreads compactionThreads;
   private final DiskReserve reserve;
   private final Faults faults;
+  private final KeptIterators iterators;
 
   RocksTables(Rocks rocks, Compactor compactor, DiskReserve reserve, Faults faults) {
     this.rocks = rocks;
@@ -37,6 +38,7 @@ final class RocksTables implements Tables {
     this.compactionThreads = new CompactionThreads(rocks);
     this.reserve = reserve;
     this.faults = faults;
+    this.iterators = new KeptIterators(rocks, ReadOptions::new, this::failedRead);
   }
 
   @Override
@@ -59,6 +61,7 @@ final class RocksTables implements Tables {
       Runnable countGarbage = compactor.measure(deletes);
       options.setDisableWAL(true);
       waitingForRoom(() -> rocks.db().write(options, changes));
+      iterators.retire();
       countGarbage.run();
       waitingForRoom(compactor::save);
       compactionThreads.adjust();
@@ -87,18 +90,24 @@ final class RocksTables implements Tables {
 
   @Override
   public Scan scan(Space space, byte[] from, byte[] until) {
-    return new RocksScan(rocks, new ReadOptions(), space, from, until, this::failedRead);
+    return iterators.scan(space, from, until);
   }
 
   @Override
   public Scan stream(Space space, byte[] from, byte[] until) {
     ReadOptions uncached = new ReadOptions().setFillCache(false);
-    return new RocksScan(rocks, uncached, space, from, until, this::failedRead);
+    return RocksScan.open(rocks, uncached, space, from, until, this::failedRead);
   }
 
   @Override
   public Store.Snapshot snapshot() {
     return new RocksSnapshot();
+  }
+
+  /** Closes RocksDB. No scan or snapshot may be in use. */
+  void close() {
+    iterators.retire();
+    rocks.close();
   }
 
   /** The log holds everything meanwhile, and reads go on. */
@@ -125,6 +134,8 @@ final class RocksTables implements Tables {
   private final class RocksSnapshot implements Store.Snapshot {
     private final org.rocksdb.Snapshot snapshot = rocks.db().getSnapshot();
     private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+    private final KeptIterators ownIterators =
+        new KeptIterators(rocks, () -> new ReadOptions(openOptions()), RocksTables.this::failedRead);
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
@@ -137,8 +148,7 @@ final class RocksTables implements Tables {
 
     @Override
     public Scan scan(Space space, byte[] from, byte[] until) {
-      ReadOptions own = new ReadOptions(openOptions());
-      return new RocksScan(rocks, own, space, from, until, RocksTables.this::failedRead);
+      return ownIterators.scan(space, from, until);
     }
 
     /** Native code would crash the process without a word. */
@@ -152,6 +162,7 @@ final class RocksTables implements Tables {
     @Override
     public void close() {
       if (options.isOwningHandle()) {
+        ownIterators.retire();
         options.close();
         rocks.db().releaseSnapshot(snapshot);
       }

@@ -14,15 +14,14 @@ import org.rocksdb.RocksDBException;
 /** Tables with no log, in a temporary folder that goes when they are closed. */
 public final class ScratchStore implements View, AutoCloseable {
   private final Path folder;
-  private final Rocks rocks;
-  private final Tables tables;
+  private final RocksTables tables;
 
   /** For a process that is told to stop first. */
   private final Thread cleaner = new Thread(this::deleteAtExit);
 
   private ScratchStore(Path folder) throws IOException, RocksDBException {
     this.folder = folder;
-    this.rocks = new Rocks(folder, Rocks.Access.CREATE, AbsoluteConsistency);
+    Rocks rocks = new Rocks(folder, Rocks.Access.CREATE, AbsoluteConsistency);
     Faults faults = new Faults(new StoreFolder(folder, /* onlyCopy= */ true));
     this.tables = new RocksTables(rocks, new Compactor(rocks), new DiskReserve(folder), faults);
     Runtime.getRuntime().addShutdownHook(cleaner);
@@ -52,7 +51,7 @@ public final class ScratchStore implements View, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    rocks.close();
+    tables.close();
     MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     Runtime.getRuntime().removeShutdownHook(cleaner);
   }
