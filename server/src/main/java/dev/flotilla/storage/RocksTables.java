@@ -135,7 +135,8 @@ final class RocksTables implements Tables {
     private final org.rocksdb.Snapshot snapshot = rocks.db().getSnapshot();
     private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
     private final KeptIterators ownIterators =
-        new KeptIterators(rocks, () -> new ReadOptions(openOptions()), RocksTables.this::failedRead);
+        new KeptIterators(
+            rocks, () -> new ReadOptions(openOptions()), RocksTables.this::failedRead);
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {

@@ -6,6 +6,7 @@ import static dev.flotilla.fleet.Role.HOST;
 import static dev.flotilla.fleet.Role.ROUTING;
 
 import dev.flotilla.control.placement.Policy;
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.host.read.HotDatabases;
@@ -36,6 +37,10 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerS
 
   /** The same, but for some nodes that no fleet file names, and that are not installed yet. */
   Fleet boot(long seed, Set<String> joiners) {
+    return boot(seed, joiners, Limits.DEFAULT);
+  }
+
+  Fleet boot(long seed, Set<String> joiners, Limits limits) {
     Topology founders =
         new Topology(
             topology().nodes().stream().filter(it -> !joiners.contains(it.name())).toList());
@@ -50,7 +55,7 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerS
             Policy.DEFAULT.lostAfter(),
             /* clockDrift= */ 0.0005,
             /* isLong= */ false);
-    World world = new World(seed, topology());
+    World world = new World(seed, topology(), limits);
     if (!joiners.isEmpty()) {
       joiners.forEach(name -> world.machine(name).uninstall());
       for (Node founder : founders.nodes()) {
