@@ -125,6 +125,7 @@ public final class Connection implements AutoCloseable {
   private long inheritedAsOf;
 
   private long inheritedChanges;
+  private Lookaside lookaside = Lookaside.NONE;
   private boolean brief;
   private volatile boolean refusesPatterns;
 
@@ -175,9 +176,7 @@ public final class Connection implements AutoCloseable {
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);
     PatternFunctions.define(api, handle, patternMatcher);
     // Only now, because each function that is defined would keep two of these blocks for good.
-    check(
-        api.dbConfig.callVariadic(
-            handle, DBCONFIG_LOOKASIDE, NULL, Sqlite.LOOKASIDE_SLOT_BYTES, Sqlite.LOOKASIDE_SLOTS));
+    setLookaside(Lookaside.FOR_RUNNING);
     execute("PRAGMA secure_delete = OFF");
     api.progressHandler.call(handle, INSTRUCTIONS_PER_CHECK, Hooks.PROGRESS, NULL);
     check(api.setAuthorizer.call(handle, Hooks.AUTHORIZE, NULL));
@@ -616,6 +615,20 @@ public final class Connection implements AutoCloseable {
   /** The error of a step that has just given {@link Statement.Step#BUSY}. */
   public SqliteException busyError() {
     return error(ResultCode.BUSY);
+  }
+
+  /** It keeps the one that it has if any of its blocks is in use. No statement may be running. */
+  public void setLookaside(Lookaside wanted) {
+    if (lookaside != wanted) {
+      enter();
+      long code =
+          api.dbConfig.callVariadic(
+              handle, DBCONFIG_LOOKASIDE, NULL, Lookaside.SLOT_BYTES, wanted.slots);
+      if ((int) code != ResultCode.BUSY) {
+        check(code);
+        lookaside = wanted;
+      }
+    }
   }
 
   /** Frees the cached pages that are not in use. */

@@ -26,11 +26,6 @@ public final class Sqlite {
    */
   private static final int OLDEST_VERSION = 3_049_000;
 
-  // Each connection has small blocks of its own, enough for a point read to allocate only pages.
-  // SQLite's default would be over 40 KiB.
-  static final int LOOKASIDE_SLOT_BYTES = 768;
-  static final int LOOKASIDE_SLOTS = 8;
-
   private static final int CONFIG_MALLOC = 4;
   private static final int CONFIG_GETMALLOC = 5;
   private static final int CONFIG_PAGECACHE = 7;

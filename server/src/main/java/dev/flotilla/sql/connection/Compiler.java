@@ -39,6 +39,7 @@ final class Compiler {
   private final Limits limits;
   private final Planning planning;
   private final UnreportedReads unreportedReads;
+  private boolean statementsLast = true;
 
   Compiler(
       Connection connection,
@@ -53,6 +54,11 @@ final class Compiler {
     this.limits = limits;
     this.planning = new Planning(connection);
     this.unreportedReads = new UnreportedReads(sandbox.guard(), freshness);
+  }
+
+  /** Says whether the statements that enter the cache are likely to outlast this stream. */
+  void setStatementsLast(boolean last) {
+    statementsLast = last;
   }
 
   /** The one statement of a text that is not in the cache, to be run. */
@@ -219,7 +225,7 @@ final class Compiler {
       traits.onUnknownSchema();
     }
     try {
-      Statement statement = connection.prepareNext(script, keep);
+      Statement statement = connection.prepareNext(script, keep && statementsLast);
       if (statement == null) {
         return null;
       }

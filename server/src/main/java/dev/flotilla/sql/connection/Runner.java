@@ -16,6 +16,7 @@ import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.Footprint;
+import dev.flotilla.sqlite.Lookaside;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
@@ -42,7 +43,7 @@ public final class Runner {
   private static final int IDLE_PAGES = 6;
   private static final int IDLE_PAGES_WITH_ROOM = 256;
 
-  /** In a pool without room, only a connection that is used this often keeps any pages. */
+  /** Only a connection that is used this often keeps its lookaside, or pages in a full pool. */
   private static final long BUSY_NANOS = 10_000_000;
 
   private static final int OWN_HEAP_BYTES = 2048;
@@ -137,7 +138,9 @@ public final class Runner {
     } else if (pageCount == 0) {
       runner.emptyBucket = bucket;
     }
-    if (!runner.freshness.hasLoaded(bucket)) {
+    if (runner.freshness.hasLoaded(bucket)) {
+      runner.takeLookaside();
+    } else {
       runner.load(bucket);
     }
     return runner;
@@ -149,6 +152,7 @@ public final class Runner {
     boolean gaveUp = false;
     try {
       freshness.unload(bucket);
+      takeLookaside();
       loadUnlimited();
       loaded = true;
     } catch (SqliteException e) {
@@ -159,6 +163,16 @@ public final class Runner {
         giveBack(/* sound= */ gaveUp, /* runsAgain= */ true);
       }
     }
+  }
+
+  /** Statements that end with their stream can be compiled in the lookaside, and may fill it. */
+  private void takeLookaside() {
+    connection.setLookaside(dropsSchemaSoon() ? Lookaside.FOR_COMPILING : Lookaside.FOR_RUNNING);
+    compiler.setStatementsLast(!dropsSchemaSoon());
+  }
+
+  private boolean dropsSchemaSoon() {
+    return poolEntry.hasVisitor || emptyBucket != null;
   }
 
   /** A stored schema loads even if the limits have been lowered since it was made. */
@@ -209,7 +223,14 @@ public final class Runner {
     connection.forgetHistory();
     sandbox.guard().setForeignKeysOn(true);
     Bucket bucket = blank == null ? leaveSchema(runsAgain) : freshness.returnTo(blank);
-    shed(pagesWorthKeeping());
+    long nanos = sandbox.terms().checkedNanos();
+    boolean isBusy = nanos - lastStreamNanos < BUSY_NANOS;
+    lastStreamNanos = nanos;
+    shed(pagesWorthKeeping(isBusy));
+    if (!isBusy || dropsSchemaSoon()) {
+      // The next stream, of any connection, then finds this memory in the processor's cache.
+      connection.setLookaside(Lookaside.NONE);
+    }
     sandbox.trim();
     return bucket;
   }
@@ -248,10 +269,7 @@ public final class Runner {
   }
 
   /** Pages serve the next stream only if that is of the same database, and nobody else writes. */
-  private int pagesWorthKeeping() {
-    long nanos = sandbox.terms().checkedNanos();
-    boolean isBusy = nanos - lastStreamNanos < BUSY_NANOS;
-    lastStreamNanos = nanos;
+  private int pagesWorthKeeping(boolean isBusy) {
     if (!foundSameContent) {
       return 0;
     }
