@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 446 files: 396 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
+There are 447 files: 397 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -308,6 +308,7 @@ There are 446 files: 396 fixed, 16 that leave only a limit which the manual stat
 | [A fleet that was set back went on uploading the shards that had been idle](ops9-set-back-first-seconds.md) | O29, O33 | fixed | `UploaderTest.aNoteAboutTheCatalogStopsAShardBeforeItsNextSegment`, `aShardThatWasIdleKnowsASetBackByItsFeedEntries` | One more list of the store for each segment. Once for each leader and epoch, a list of the catalog's log and a get of one segment. Not measured. |
 | [A fleet that was set back while the backup's store was away replaced the catalog's backup](ops9-set-back-while-store-away.md) | O27, O33 | fixed | `UploaderTest.aSetBackIsKnownThoughTheLogHasBeenCutPastIt`, `aSetBackIsKnownWhateverTheArchiveEndsWith`, `aShardThatWasIdleTakesNoSnapshotThatDoesNotFitTheCatalogsBackup`, `TermsTest`, `TrimmingTest.theIdOfAnEpochOutlastsItsEntriesAndReachesANewCopy`, `RestoreTest.hostUploadsNothingOfACatalogThatWasSetBack` | One key for each election. A new leader reads the archive's last object, and a shard's snapshot first lists the catalog's archive and reads its last object. |
 | [`up --restore` that was cut short could be neither repeated nor finished](ops9-up-restore-cut-short.md) | backups.md, "A fleet" | fixed | `e2e/src/backup.test.ts`, "comes back by a repeat of a restore that was cut short" | None. |
+| [An organization that took a deleted one's name got 404](organization-name-reused.md) | 404 is never a guess | fixed | `ReusedSlugTest` | A call that names an organization with the admin token now waits for a catch-up round, and gets 503 at an edge that is cut off. |
 | [An outer join on an indexed pattern lost its unmatched rows](outer-join-on-a-pattern.md) |  | fixed | `PatternsTest.anOuterJoinOnAPatternKeepsItsUnmatchedRows`, and the outer joins of `PatternDifferentialTest` | such a join tests its pattern on each row that its other conditions find |
 | [A read region answered for a deleted database after a restore](outpost-outlives-a-restore.md) |  |  |  |  |
 | [An override that was called off, and a restart, lost an acknowledged write](override-called-off-then-restart.md) | B8, F3 | fixed | `OverrideStepsTest.anOverrideThatIsCalledOffDoesNotMakeAnOldDiskCount`, `norDoesAFence` | none |

@@ -33,9 +33,10 @@ record JobClient(Target target, ManagementClient api, String id) {
   static JobClient create(Target target, ObjectNode body) throws IOException {
     JsonNode made = target.account().at("jobs").idempotent(HttpMethod.POST, body);
     String id = made.at("/job/id").asText();
+    long total = made.at("/job/total").asLong();
     System.err.printf(
-        "Job %s has %s databases. It goes on if this command is stopped.%n",
-        id, made.at("/job/total").asLong());
+        "Job %s has %s. It goes on if this command is stopped.%n",
+        id, total == 1 ? "1 database" : total + " databases");
     return of(target, id);
   }
 

@@ -108,12 +108,16 @@ public final class CatalogMap {
         && Changes.database(entry).getRoute().equals(database.getRoute());
   }
 
-  /** Whether an entry is the last published one about something that is alive. */
+  /**
+   * Whether an entry leaves something alive, and is the last published one about all its subjects.
+   * A deleted account's stays the last about its id, though another account may have taken its
+   * slug.
+   */
   public boolean isCurrent(Entry entry) {
     List<byte[]> keys = CatalogKeys.subjects(entry);
     return !keys.isEmpty()
         && !Changes.leavesNothing(entry)
-        && entry.equals(subjects.stored(keys.getFirst()));
+        && keys.stream().allMatch(subject -> entry.equals(subjects.stored(subject)));
   }
 
   /**

@@ -69,11 +69,6 @@ public final class Hints {
     return later(logged, CatalogKeys.account(id));
   }
 
-  /** Likewise. */
-  public @Nullable Entry account(@Nullable Entry logged, String slug) {
-    return later(logged, CatalogKeys.slug(slug));
-  }
-
   /** The account's groups that have been made or changed since the log's published end. */
   public List<Group> groups(long account) {
     if (!isAhead()) {

@@ -109,11 +109,8 @@ final class AccountViews {
     Entry entry =
         query.hasId() ? published.account(query.getId()) : published.account(query.getSlug());
     // An answer after a round must be the log's, which is what the announcer vouches for.
-    if (!query.getAfterRound()) {
-      entry =
-          query.hasId()
-              ? hints.account(entry, query.getId())
-              : hints.account(entry, query.getSlug());
+    if (query.hasId() && !query.getAfterRound()) {
+      entry = hints.account(entry, query.getId());
     }
     // By its id a deleted account is still shown, so that edges learn that its tokens are revoked.
     if (entry == null

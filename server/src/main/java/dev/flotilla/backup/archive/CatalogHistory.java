@@ -141,7 +141,8 @@ public record CatalogHistory(Archive archive) {
   }
 
   private static Failure lacks(String what, long atMillis, Chain chain) {
-    String when = atMillis == Long.MAX_VALUE ? "" : " at that time";
+    String when =
+        atMillis == Long.MAX_VALUE ? "; a new one takes up to 10 s to get there" : " at that time";
     String why =
         atMillis < chain.snapshot().timeMillis() ? "; it starts at " + chain.snapshot().time() : "";
     return Code.NOT_FOUND.because("the backup has no " + what + when + why);

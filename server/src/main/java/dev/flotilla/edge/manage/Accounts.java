@@ -64,7 +64,9 @@ public final class Accounts {
 
   /** The account with every acknowledged change. */
   public CompletableFuture<Account> get(String slug) {
-    return find(slug, true);
+    AccountQuery query =
+        AccountQuery.newBuilder().setSlug(Names.check("slug", slug)).setAfterRound(true).build();
+    return reads.fromRouting(RoutingCalls.ACCOUNT, query).thenApply(AccountView::getAccount);
   }
 
   /** The same for a token's account, and never for a later one that has taken its slug. */
@@ -78,9 +80,12 @@ public final class Accounts {
         });
   }
 
-  /** The parts of an account that never change. It needs no round unless the account is new. */
+  /**
+   * The account that has a slug now. A replica that is behind could name a deleted one, so this too
+   * needs a round.
+   */
   public CompletableFuture<Claims.Api> identify(String slug) {
-    return find(slug, false).thenApply(Accounts::claims);
+    return get(slug).thenApply(Accounts::claims);
   }
 
   public CompletableFuture<Usage> usage(Claims.Api account) {
@@ -90,15 +95,6 @@ public final class Accounts {
             .setAccount(account.account())
             .build();
     return reads.fromShard(account.ledgerShard(), LedgerCalls.USAGE, query);
-  }
-
-  private CompletableFuture<Account> find(String slug, boolean afterRound) {
-    AccountQuery query =
-        AccountQuery.newBuilder()
-            .setSlug(Names.check("slug", slug))
-            .setAfterRound(afterRound)
-            .build();
-    return reads.fromRouting(RoutingCalls.ACCOUNT, query).thenApply(AccountView::getAccount);
   }
 
   static Claims.Api claims(Account account) {
