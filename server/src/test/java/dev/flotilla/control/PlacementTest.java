@@ -1,5 +1,8 @@
 package dev.flotilla.control;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
@@ -138,6 +141,27 @@ class PlacementTest {
     rig.awaitHealth();
 
     assertThat(rig.placements()).allMatch(it -> sites(rig, it) == 3);
+  }
+
+  @Test
+  void crowdedShardsBeginTheirNextCopiesAsSoonAsTheLastHaveEnded() {
+    CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 2, 1), 3_000).withAccount();
+    SITE_TWO.forEach(host -> rig.world.machine(host).crash());
+    rig.world.runFor(CatalogRig.LOST_AFTER.multipliedBy(12));
+    rig.await(() -> rig.placements().stream().allMatch(it -> sites(rig, it) == 2));
+    Map<Integer, Long> begun = new HashMap<>();
+    rig.shards.neverSettles =
+        change -> {
+          long now = rig.world.nanos();
+          return now - begun.computeIfAbsent(change.getShard(), _ -> now) < 2_000_000_000;
+        };
+
+    SITE_TWO.forEach(host -> rig.world.machine(host).restart());
+    rig.await(() -> rig.placements().stream().allMatch(it -> sites(rig, it) == 3));
+
+    assertThat(Duration.ofNanos(rig.world.nanos() - Collections.min(begun.values())))
+        .as("27 copies of 2 s, four at a time")
+        .isLessThan(Duration.ofSeconds(20));
   }
 
   @Test

@@ -176,10 +176,11 @@ final class ReplicaRebalancer {
     if (hasLeavers) {
       review.repair();
     }
-    if (review.begun.isEmpty()) {
-      review.widen();
+    List<Placement> crowded = crowded(review.placements, hostReports::isSteady);
+    if (review.begun.isEmpty() && !crowded.isEmpty()) {
+      review.widen(crowded);
     }
-    isRepairing = hasLeavers || !review.begun.isEmpty();
+    isRepairing = hasLeavers || !crowded.isEmpty();
     if (review.begun.isEmpty() && epoch.nanoTime() - nextBalanceNanos >= 0) {
       review.improve();
       if (review.begun.isEmpty() && review.underWay == 0) {
@@ -258,11 +259,7 @@ final class ReplicaRebalancer {
     }
 
     /** Like a repair, it waits for nothing but its turn at the host that receives the copy. */
-    void widen() {
-      List<Placement> crowded = crowded(placements, hostReports::isSteady);
-      if (crowded.isEmpty()) {
-        return;
-      }
+    void widen(List<Placement> crowded) {
       Spread spread = spread(hostReports::isSteady);
       ShardBalancer balancer = new ShardBalancer(spread, policy.replicaBytes());
       for (Placement placement : crowded) {
