@@ -124,7 +124,8 @@ public final class Scrubber {
     private final Leader leader;
     private final ScrubPoint point;
     private final List<String> voters;
-    private final Map<String, StateHash> hashes = new LinkedHashMap<>();
+    private final Map<String, StateHash> hashes = new HashMap<>();
+    private boolean hasEnded;
 
     Round(Member member, Leader leader, long index) {
       this.member = member;
@@ -133,9 +134,12 @@ public final class Scrubber {
       this.voters = member.members();
     }
 
-    /** Asks the voters in turn, each until it has its hash. */
+    /** Asks all voters at once, since the question also tells each one whether to hurry. */
     void collect() {
-      String voter = voters.get(hashes.size());
+      voters.forEach(this::ask);
+    }
+
+    private void ask(String voter) {
       ScrubPoint question = point.toBuilder().setAwaited(leader.awaitsScrub()).build();
       Futures.on(
           context.loop(),
@@ -145,15 +149,13 @@ public final class Scrubber {
     }
 
     private void onHash(String voter, StateHash hash) {
-      if (member.leader() != leader || !member.members().contains(voter)) {
+      if (hasEnded || member.leader() != leader || !member.members().contains(voter)) {
         end();
       } else if (hash.getHash().isEmpty()) {
-        context.loop().schedule(POLL, this::collect);
+        context.loop().schedule(POLL, () -> ask(voter));
       } else {
         hashes.put(voter, hash);
-        if (hashes.size() < voters.size()) {
-          collect();
-        } else {
+        if (hashes.size() == voters.size()) {
           judge();
           end();
         }
@@ -199,6 +201,10 @@ public final class Scrubber {
     }
 
     private void end() {
+      if (hasEnded) {
+        return;
+      }
+      hasEnded = true;
       begunNanos.remove(member.shard());
       endedNanos.put(member.shard(), driver.now());
       dueNanos.put(member.shard(), driver.now() + drawWait());

@@ -1,5 +1,8 @@
 package dev.flotilla.raft.core;
 
+import java.util.HashMap;
+import java.util.Set;
+import dev.flotilla.wire.raft.ScrubPoint;
 import static dev.flotilla.raft.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,6 +135,21 @@ final class HealingTest {
     busy.moveTo(SHARD, List.of("a", "d", "e"));
 
     assertThat(Duration.ofNanos(busy.world.nanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void allVotersHearAtOnceThatAMoveWaitsForTheirHashes() {
+    Map<String, Long> hurried = new HashMap<>();
+    rig.world.network().observe(message -> {
+      if (message.body() instanceof ScrubPoint point && point.getAwaited()) {
+        hurried.putIfAbsent(message.to(), rig.world.nanos());
+      }
+    });
+
+    rig.moveTo(SHARD, List.of("a", "d", "e"));
+
+    assertThat(hurried).hasSize(4);
+    assertThat(Set.copyOf(hurried.values())).hasSize(1);
   }
 
   @Test
