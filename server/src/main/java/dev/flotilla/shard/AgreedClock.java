@@ -1,5 +1,6 @@
 package dev.flotilla.shard;
 
+import static java.util.Objects.requireNonNull;
 import static dev.flotilla.pages.VolumeState.isBehind;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class AgreedClock {
   public static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   /** A time, and the monotonic clock's reading at it. That clock's rate may be off by a fifth. */
   private record Reading(long millis, long nanos) {
@@ -68,6 +70,9 @@ public final class AgreedClock {
    * never believed over one that is not.
    */
   private Reading reached;
+
+  /** Since when another host's clock, which bears the verdict out, has made no jump. */
+  private long steadySinceMillis = Long.MAX_VALUE;
 
   /** The furthest back that each host's clock has been seen, against the monotonic clock. */
   private final Map<String, Reading> slowest = new HashMap<>();
@@ -120,25 +125,39 @@ public final class AgreedClock {
   }
 
   /**
-   * A time from {@link #now} that is no longer provisional, which may take a check. Unless that
-   * refutes the jump, the time that was jumped over stays in doubt.
+   * A time from {@link #now} that is no longer provisional, which may take a check. The time that
+   * was jumped over stays in doubt, unless the check refutes the jump, or finds a host that has
+   * counted that time, which shows that this one has slept.
+   *
+   * @param patience for how long the check is repeated while too few hosts answer
    */
-  public CompletableFuture<CommitTime> settled(CommitTime time, Supplier<List<String>> hosts) {
+  public CompletableFuture<CommitTime> settled(
+      CommitTime time, Supplier<List<String>> hosts, Duration patience) {
     if (!time.isProvisional()) {
       return completedFuture(time);
     }
     if (checkOfJump.isDone() && now().isProvisional()) {
       Verdict before = verdict;
-      checkOfJump = check(hosts.get()).thenRun(() -> unreplaced = before);
+      long deadline = context.loop().nanoTime() + patience.toNanos();
+      checkOfJump = checkUntil(deadline, hosts).thenRun(() -> unreplaced = before);
     }
     return checkOfJump.thenApply(_ -> {
       CommitTime now = now();
       long earliest =
-          isBehind(now.latestMillis(), time.latestMillis())
+          isBehind(now.latestMillis(), time.latestMillis()) || steadySinceMillis <= time.earliestMillis()
               ? now.earliestMillis()
               : Math.min(time.earliestMillis(), now.earliestMillis());
       return new CommitTime(earliest, now.latestMillis(), now.disputedMillis());
     });
+  }
+
+  private CompletableFuture<Void> checkUntil(long deadlineNanos, Supplier<List<String>> hosts) {
+    return check(hosts.get())
+        .thenCompose(_ ->
+            now().isProvisional() && context.loop().nanoTime() - deadlineNanos < 0
+                ? Futures.delay(context.loop(), RETRY_PAUSE)
+                    .thenCompose(_ -> checkUntil(deadlineNanos, hosts))
+                : completedFuture(null));
   }
 
   /** It ends as soon as most of the hosts agree, or else when the rest have had their time. */
@@ -155,7 +174,7 @@ public final class AgreedClock {
     return reading;
   }
 
-  private static boolean agree(long one, long other) {
+  public static boolean agree(long one, long other) {
     return !isBehind(one, other) && !isBehind(other, one);
   }
 
@@ -168,6 +187,9 @@ public final class AgreedClock {
     private final List<String> hosts;
     private final int majority;
     private final Map<String, Reading> answers = new HashMap<>();
+    private final Map<String, Long> steadySince = new HashMap<>();
+    private final Reading begun =
+        new Reading(context.loop().wallMillis(), context.loop().nanoTime());
 
     Check(List<String> hosts) {
       this.hosts = hosts;
@@ -184,6 +206,7 @@ public final class AgreedClock {
             // After a pause of this node, an answer can come before its timeout is seen.
             if (took <= TIMEOUT.toNanos()) {
               answers.put(host, noted(host, new Reading(answer.getWallMillis(), asked + took / 2)));
+              steadySince.put(host, answer.getSteadySinceMillis());
               judge(/* isOver= */ false);
             }
           })
@@ -193,6 +216,11 @@ public final class AgreedClock {
     void judge(boolean isOver) {
       long now = context.loop().nanoTime();
       Reading own = noted(context.name(), new Reading(context.loop().wallMillis(), now));
+      if (isBehind(begun.expectedAt(now), own.millis)) {
+        // This machine may have slept since it asked, and then nobody knows how old the answers are.
+        judged.complete(null);
+        return;
+      }
       Map<String, Long> times = new HashMap<>();
       answers.forEach((host, reading) -> times.put(host, reading.expectedAt(now)));
       if (hosts.contains(context.name())) {
@@ -286,6 +314,11 @@ public final class AgreedClock {
     }
 
     private void settle(CommitTime time, Reading own, long disputedMillis) {
+      steadySinceMillis =
+          answers.entrySet().stream()
+              .filter(it -> agree(it.getValue().expectedAt(own.nanos), time.latestMillis()))
+              .mapToLong(it -> requireNonNull(steadySince.get(it.getKey())))
+              .reduce(Long.MAX_VALUE, Math::min);
       verdict =
           new Verdict(
               new Reading(time.earliestMillis(), own.nanos),

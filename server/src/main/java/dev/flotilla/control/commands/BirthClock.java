@@ -1,5 +1,6 @@
 package dev.flotilla.control.commands;
 
+import java.time.Duration;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
@@ -46,7 +47,7 @@ public final class BirthClock {
   /** It is done unless the clock has yet to be compared, at first or after a jump ahead. */
   CompletableFuture<Void> settling() {
     return firstCheck.isDone()
-        ? agreed.settled(agreed.now(), this::hosts).thenAccept(_ -> {})
+        ? agreed.settled(agreed.now(), this::hosts, Duration.ZERO).thenAccept(_ -> {})
         : firstCheck;
   }
 

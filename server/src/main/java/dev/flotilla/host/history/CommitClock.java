@@ -1,5 +1,6 @@
 package dev.flotilla.host.history;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -18,13 +19,14 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class CommitClock {
   private static final Duration SAVE_PERIOD = Duration.ofSeconds(5);
+
+  /** A commit needs most members in any case, and a leader soon steps down without them. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
   private static final byte[] KEY = "commit_clock".getBytes(UTF_8);
 
   private final NodeContext context;
   private final AgreedClock agreed;
-
-  /** Those of the last check or tick. */
-  private List<String> members = List.of();
 
   public CommitClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
@@ -46,8 +48,8 @@ public final class CommitClock {
   }
 
   /** See {@link AgreedClock#settled}. */
-  public CompletableFuture<CommitTime> settled(CommitTime time) {
-    return agreed.settled(time, () -> members);
+  public CompletableFuture<CommitTime> settled(CommitTime time, Supplier<List<String>> members) {
+    return agreed.settled(time, members, PATIENCE);
   }
 
   /** Until it is, the host must date no commit. */
@@ -57,13 +59,11 @@ public final class CommitClock {
 
   /** It leaves the clock unchecked if too few of the members answer. */
   public CompletableFuture<Void> check(List<String> members) {
-    this.members = members;
     return agreed.check(members);
   }
 
   /** Call it about once a second, with the members of one of the host's shards. */
   public void tick(List<String> members) {
-    this.members = members;
     if (agreed.isDue()) {
       agreed.check(members);
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.host.history;
 
+import dev.flotilla.shard.AgreedClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -26,10 +27,14 @@ public final class HourClock {
   private final NodeContext context;
   private double ceilingMillis;
   private long lastNanos;
+  private long lastWallMillis;
+  private long steadySinceMillis;
 
   public HourClock(NodeContext context) {
     this.context = context;
-    this.ceilingMillis = (double) context.loop().wallMillis();
+    this.lastWallMillis = context.loop().wallMillis();
+    this.steadySinceMillis = lastWallMillis;
+    this.ceilingMillis = (double) lastWallMillis;
     this.lastNanos = context.loop().nanoTime();
   }
 
@@ -41,7 +46,12 @@ public final class HourClock {
   public void tick() {
     long now = context.loop().nanoTime();
     double elapsedMillis = (now - lastNanos) / 1e6;
-    double behindMillis = context.loop().wallMillis() - ceilingMillis - elapsedMillis;
+    long wall = context.loop().wallMillis();
+    double behindMillis = wall - ceilingMillis - elapsedMillis;
+    if (!AgreedClock.agree(wall, lastWallMillis + (long) elapsedMillis)) {
+      steadySinceMillis = wall;
+    }
+    lastWallMillis = wall;
     lastNanos = now;
     ceilingMillis += elapsedMillis + Math.clamp(behindMillis, 0, elapsedMillis / SLEW_DIVISOR);
   }
@@ -76,10 +86,10 @@ public final class HourClock {
 
   private ClockReading read() {
     tick();
-    long wall = context.loop().wallMillis();
     return ClockReading.newBuilder()
-        .setWallMillis(wall)
-        .setMillis(Math.min(wall, (long) ceilingMillis))
+        .setWallMillis(lastWallMillis)
+        .setMillis(Math.min(lastWallMillis, (long) ceilingMillis))
+        .setSteadySinceMillis(steadySinceMillis)
         .build();
   }
 }

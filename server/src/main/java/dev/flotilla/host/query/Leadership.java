@@ -568,7 +568,7 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   @Override
   public CompletableFuture<CommitTime> settled(CommitTime time) {
-    return services.commitClock().settled(time);
+    return services.commitClock().settled(time, shard.replica()::members);
   }
 
   @Override
