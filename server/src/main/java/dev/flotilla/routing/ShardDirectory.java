@@ -40,6 +40,7 @@ public final class ShardDirectory implements ShardClient.Directory {
 
   private final NodeContext context;
   private final RoutingClient routing;
+  private final SharedRun<Void> glance;
   private final SharedRun<Void> search;
   private final Map<Integer, Placement> byShard = new TreeMap<>();
   private List<Placement> inOrder = List.of();
@@ -57,6 +58,7 @@ public final class ShardDirectory implements ShardClient.Directory {
   public ShardDirectory(NodeContext context, RoutingClient routing) {
     this.context = context;
     this.routing = routing;
+    this.glance = new SharedRun<>(context.loop(), SEARCH_PAUSE, this::glance);
     this.search = new SharedRun<>(context.loop(), SEARCH_PAUSE, this::search);
   }
 
@@ -73,9 +75,12 @@ public final class ShardDirectory implements ShardClient.Directory {
       return completedFuture(known);
     }
     wanted.add(shard);
-    return search
+    // A search waits for distant sites, and the nearest replica mostly knows a new shard already.
+    CompletableFuture<Void> searched = search.join();
+    return glance
         .join()
-        .thenApply(_ -> {
+        .thenCompose(_ -> find(shard) == null ? searched : completedFuture(null))
+        .applyToEither(searched, _ -> {
           Placement found = find(shard);
           if (found == null) {
             throw Code.UNAVAILABLE.because("no site within reach knows shard " + shard);
@@ -138,6 +143,14 @@ public final class ShardDirectory implements ShardClient.Directory {
           adopt(answer);
           return RoutingClient.isCurrent(answer.getAgeMillis());
         });
+  }
+
+  private CompletableFuture<Void> glance() {
+    PlacementsQuery query = PlacementsQuery.newBuilder().setKnownVersion(version).build();
+    return routing
+        .call(RoutingCalls.PLACEMENTS, query, TIMEOUT)
+        .thenAccept(this::adopt)
+        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<Void> search() {

@@ -298,6 +298,19 @@ class RoutingTest {
     assertThat(directory.known()).contains(placement);
   }
 
+  @Test
+  void theDirectoryWaitsForNoRoundIfTheNearestReplicaKnowsTheShard() {
+    CatalogRig fresh = CatalogRig.started();
+    fresh.world.network().setLatency((from, to) -> fresh.replicas.containsAll(List.of(from.name(), to.name())) ? 30_000_000 : 1_000_000);
+    NodeContext client = fresh.world.context(CatalogRig.CLIENT);
+    ShardDirectory directory = new ShardDirectory(client, new RoutingClient(client));
+
+    var placement = directory.placement(Shards.FIRST_DATA_SHARD);
+    fresh.world.runFor(Duration.ofMillis(20));
+
+    assertThat(placement).isCompleted();
+  }
+
   private static void empty(Machine machine) {
     machine.powerLoss();
     machine.disk().wipe();
