@@ -80,13 +80,15 @@ public final class ShardDirectory implements ShardClient.Directory {
     return glance
         .join()
         .thenCompose(_ -> find(shard) == null ? searched : completedFuture(null))
-        .applyToEither(searched, _ -> {
-          Placement found = find(shard);
-          if (found == null) {
-            throw Code.UNAVAILABLE.because("no site within reach knows shard " + shard);
-          }
-          return found;
-        });
+        .applyToEither(
+            searched,
+            _ -> {
+              Placement found = find(shard);
+              if (found == null) {
+                throw Code.UNAVAILABLE.because("no site within reach knows shard " + shard);
+              }
+              return found;
+            });
   }
 
   @Override

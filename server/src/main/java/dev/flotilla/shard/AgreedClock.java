@@ -1,8 +1,8 @@
 package dev.flotilla.shard;
 
-import static java.util.Objects.requireNonNull;
 import static dev.flotilla.pages.VolumeState.isBehind;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.BinaryOperator.minBy;
 
@@ -144,7 +144,8 @@ public final class AgreedClock {
     return checkOfJump.thenApply(_ -> {
       CommitTime now = now();
       long earliest =
-          isBehind(now.latestMillis(), time.latestMillis()) || steadySinceMillis <= time.earliestMillis()
+          isBehind(now.latestMillis(), time.latestMillis())
+                  || steadySinceMillis <= time.earliestMillis()
               ? now.earliestMillis()
               : Math.min(time.earliestMillis(), now.earliestMillis());
       return new CommitTime(earliest, now.latestMillis(), now.disputedMillis());
@@ -217,7 +218,8 @@ public final class AgreedClock {
       long now = context.loop().nanoTime();
       Reading own = noted(context.name(), new Reading(context.loop().wallMillis(), now));
       if (isBehind(begun.expectedAt(now), own.millis)) {
-        // This machine may have slept since it asked, and then nobody knows how old the answers are.
+        // This machine may have slept since it asked, and then nobody knows how old the answers
+        // are.
         judged.complete(null);
         return;
       }

@@ -1,8 +1,5 @@
 package dev.flotilla.control;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
@@ -18,7 +15,10 @@ import dev.flotilla.wire.routing.Heartbeat;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

@@ -301,7 +301,11 @@ class RoutingTest {
   @Test
   void theDirectoryWaitsForNoRoundIfTheNearestReplicaKnowsTheShard() {
     CatalogRig fresh = CatalogRig.started();
-    fresh.world.network().setLatency((from, to) -> fresh.replicas.containsAll(List.of(from.name(), to.name())) ? 30_000_000 : 1_000_000);
+    fresh
+        .world
+        .network()
+        .setLatency((from, to) ->
+            fresh.replicas.containsAll(List.of(from.name(), to.name())) ? 30_000_000 : 1_000_000);
     NodeContext client = fresh.world.context(CatalogRig.CLIENT);
     ShardDirectory directory = new ShardDirectory(client, new RoutingClient(client));
 

@@ -46,6 +46,7 @@ public final class Disk {
   private long syncs;
   private boolean failing;
   private boolean swapped;
+  private boolean isUnderLaterMark;
 
   /** Its tables may then have a key that the log has yet to put. */
   boolean wasTamperedWith;
@@ -90,6 +91,7 @@ public final class Disk {
     visible = copy;
     synced = copy;
     swapped = true;
+    isUnderLaterMark = true;
   }
 
   /**
@@ -212,7 +214,24 @@ public final class Disk {
     return random.nextLong(200_000_000);
   }
 
+  /**
+   * An old copy that ends in a torn frame looks damaged under a later mark, and a node then starts
+   * empty. Any other disk that the store refuses shows a bug.
+   */
+  MemoryStore open(SimLoop loop, Runnable stopNode) {
+    try {
+      return new MemoryStore(this, loop, stopNode);
+    } catch (RuntimeException e) {
+      if (!isUnderLaterMark || !String.valueOf(e.getMessage()).endsWith("more had been synced")) {
+        throw e;
+      }
+      restoreUnderMark(Image.EMPTY.backedBy(Platter.Contents.EMPTY));
+      return new MemoryStore(this, loop, stopNode);
+    }
+  }
+
   void onOpened(MemoryStore opened, Map<Integer, Tail> tails) {
+    isUnderLaterMark = false;
     store = opened;
     visible = platter.contents().tables();
     tails.forEach((shard, tail) ->
@@ -253,5 +272,6 @@ public final class Disk {
   void forgetIncarnation() {
     mark = SyncPoint.NONE;
     markHistory.clear();
+    isUnderLaterMark = false;
   }
 }

@@ -207,7 +207,7 @@ public final class Machine {
   private void newProcess() {
     loop = new SimLoop(world, this, clocks);
     endpoint = new Endpoint(world.network(), this, loop);
-    MemoryStore store = new MemoryStore(disk, loop, this::crash);
+    MemoryStore store = disk.open(loop, this::crash);
     context =
         new NodeContext(
             node,

@@ -1,12 +1,12 @@
 package dev.flotilla.control.commands;
 
-import java.time.Duration;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.shard.AgreedClock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,5 @@
 package dev.flotilla.host.history;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -12,6 +11,7 @@ import dev.flotilla.storage.Space;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The time that a host gives to commits, as the members of one of its shards agree on it. By its

@@ -1,6 +1,5 @@
 package dev.flotilla.host.history;
 
-import dev.flotilla.shard.AgreedClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -8,6 +7,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.wire.placer.ClockReading;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,5 @@
 package dev.flotilla.raft.core;
 
-import java.util.HashMap;
-import java.util.Set;
-import dev.flotilla.wire.raft.ScrubPoint;
 import static dev.flotilla.raft.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,11 +9,14 @@ import dev.flotilla.raft.Tally;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,11 +140,13 @@ final class HealingTest {
   @Test
   void allVotersHearAtOnceThatAMoveWaitsForTheirHashes() {
     Map<String, Long> hurried = new HashMap<>();
-    rig.world.network().observe(message -> {
-      if (message.body() instanceof ScrubPoint point && point.getAwaited()) {
-        hurried.putIfAbsent(message.to(), rig.world.nanos());
-      }
-    });
+    rig.world
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof ScrubPoint point && point.getAwaited()) {
+            hurried.putIfAbsent(message.to(), rig.world.nanos());
+          }
+        });
 
     rig.moveTo(SHARD, List.of("a", "d", "e"));
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -113,8 +114,9 @@ final class Nemesis {
     return victimLostData && anotherRebooted;
   }
 
-  boolean hasDestroyedData() {
-    return victimLostData;
+  /** The site node that lost synced data in the last storm, if any did. */
+  Optional<String> lostDisk() {
+    return victimLostData ? Optional.of(victim.name()) : Optional.empty();
   }
 
   /** Takes the whole central region away, until {@link #heal}. */

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +41,11 @@ final class Operator {
   /** By then an order has been decided, or has expired. */
   private static final Duration ORDER_LIFE = Duration.ofSeconds(3);
 
-  private static final Pattern ASKS_FOR_REPEAT =
-      Pattern.compile("shard (\\d+) is not finished: .*; repeat the override");
+  private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
+
+  private static final String ASKS_FOR_REPEAT =
+      "shard %s still has no leader, since a node that may have the best copy cannot take part;"
+          + " repeat the override";
 
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
@@ -106,16 +108,22 @@ final class Operator {
     stuck.forEach(shard -> override(shard, /* needsAll= */ true));
   }
 
-  /** The one lost disk may have had the copy that an open override had chosen. */
-  void repeatOverridesThatAskForIt() {
-    // The sequencer says so only after its next attempt, which may be most of a minute away.
-    for (int looks = 0;
-        looks < 6 && stuck().anyMatch(line -> line.contains("override or restore"));
-        looks++) {
-      fleet.world().runFor(DELAY);
-      stuck()
-          .flatMap(line -> ASKS_FOR_REPEAT.matcher(line).results())
-          .forEach(line -> override(Integer.parseInt(line.group(1)), /* needsAll= */ true));
+  /**
+   * The one lost disk may have had the copy that an open override had chosen. The operator repeats
+   * such an override once, when the status asks for that. The fleet gets no more time for it.
+   */
+  void watchOverridesOn(String lostDisk) {
+    open.stream()
+        .filter(shard -> holders.get(shard).contains(lostDisk))
+        .toList()
+        .forEach(this::repeatOnceAsked);
+  }
+
+  private void repeatOnceAsked(int shard) {
+    if (stuck().anyMatch(line -> line.endsWith(ASKS_FOR_REPEAT.formatted(shard)))) {
+      override(shard, /* needsAll= */ true);
+    } else if (open.contains(shard)) {
+      fleet.world().after(LOOK_PERIOD, () -> repeatOnceAsked(shard));
     }
   }
 

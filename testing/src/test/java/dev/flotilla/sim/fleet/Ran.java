@@ -38,6 +38,10 @@ record Ran(List<Stmt> statements, Reply<Queries.Result> reply, Life life) {
         : SqlError.getDefaultInstance();
   }
 
+  boolean wasInterrupted() {
+    return error().getCode().equals("SQLITE_INTERRUPT");
+  }
+
   boolean wasBlocked() {
     return error().getCode().equals("BLOCKED");
   }

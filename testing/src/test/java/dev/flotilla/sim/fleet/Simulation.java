@@ -29,6 +29,7 @@ final class Simulation implements AutoCloseable {
   private final Operator operator;
   private final Nemesis nemesis;
   private final Reshaper reshaper;
+  private final LostCreates lostCreates;
   private final Audit audit;
   private final MoveInvariants moves;
 
@@ -45,6 +46,7 @@ final class Simulation implements AutoCloseable {
     this.operator = new Operator(fleet, workload::holdCreates);
     this.nemesis = new Nemesis(fleet, operator, scenario.faults());
     this.reshaper = new Reshaper(fleet, client, reshaping);
+    this.lostCreates = new LostCreates(fleet, management, transactions);
     this.audit = new Audit(fleet, management, transactions);
     this.moves = new MoveInvariants(fleet);
     RaftInvariants.watch(fleet);
@@ -143,10 +145,9 @@ final class Simulation implements AutoCloseable {
     if (nemesis.mayNeedOperator()) {
       world.runFor(Operator.DELAY);
       operator.overrideStuckShards();
+      lostCreates.watch(workload.tenants());
     }
-    if (nemesis.hasDestroyedData()) {
-      operator.repeatOverridesThatAskForIt();
-    }
+    nemesis.lostDisk().ifPresent(operator::watchOverridesOn);
   }
 
   private void recover() {

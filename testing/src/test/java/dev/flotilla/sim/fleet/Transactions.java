@@ -132,7 +132,9 @@ final class Transactions {
             second.life().observe(before, second.reply());
             think(() -> finish(edge, target, second, write));
           } else if (second.reply().ok()) {
-            run(edge, target, "close", second.baton(), List.of(Sql.NOTHING), true);
+            // After a limit has rolled a transaction back, only a ROLLBACK carries on.
+            Stmt next = second.wasInterrupted() ? Sql.ROLLBACK : Sql.NOTHING;
+            run(edge, target, "close", second.baton(), List.of(next), true);
           } else if (random.nextBoolean()) {
             // The transaction may be lost. If this ran in autocommit, readers would see it.
             think(() -> appendWithin(fleet.anyEdge(), target, first, size));
@@ -219,7 +221,7 @@ final class Transactions {
         ran.didAll()
             || ran.foundNoTable()
             || ran.error().getCode().startsWith("SQLITE_BUSY")
-            || ran.error().getCode().equals("SQLITE_INTERRUPT")
+            || ran.wasInterrupted()
             || (ran.wasBlocked() && target.name().tenant.hadLimit),
         "%s: %s",
         reply,
