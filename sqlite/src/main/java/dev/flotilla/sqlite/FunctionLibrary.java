@@ -6,10 +6,9 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The functions that connections have besides SQLite's own. Each definition costs a connection time
@@ -23,6 +22,15 @@ public final class FunctionLibrary {
   private static final List<String> LISTINGS = List.of("function_list", "module_list");
 
   private static final int FILTER_BITS = 1 << 12;
+
+  /**
+   * Each byte in lower case, or 0 if no name has it. Tests of ranges would be mispredicted in text
+   * that mixes letters and digits, as literal blobs and ids do.
+   */
+  private static final int[] FOLDED =
+      IntStream.range(0, 1 << Byte.SIZE)
+          .map(it -> isInName((char) it) ? Ascii.toLowerCase((char) it) : 0)
+          .toArray();
 
   public static final FunctionLibrary EMPTY = new FunctionLibrary(List.of());
 
@@ -46,16 +54,16 @@ public final class FunctionLibrary {
   }
 
   public ImmutableSet<SqlFunction> mentionedIn(String sql) {
-    return mentionedIn(MemorySegment.ofArray(sql.getBytes(UTF_8)));
+    return mentionedIn(sql.getBytes(UTF_8));
   }
 
-  ImmutableSet<SqlFunction> mentionedIn(MemorySegment utf8) {
+  ImmutableSet<SqlFunction> mentionedIn(byte[] utf8) {
     ImmutableSet<SqlFunction> mentioned = ImmutableSet.of();
     int hash = 0;
-    for (long at = 0; at <= utf8.byteSize(); at++) {
-      char next = at < utf8.byteSize() ? (char) utf8.get(ValueLayout.JAVA_BYTE, at) : ' ';
-      if (isInName(next)) {
-        hash = 31 * hash + Ascii.toLowerCase(next); // As String.hashCode is specified.
+    for (int at = 0; at <= utf8.length; at++) {
+      int next = at < utf8.length ? FOLDED[utf8[at] & 0xff] : 0;
+      if (next != 0) {
+        hash = 31 * hash + next; // As String.hashCode is specified.
       } else if (hash != 0) {
         if (mayBeKnown.get(hash & (FILTER_BITS - 1))) {
           mentioned = union(mentioned, byHash.get(hash));

@@ -46,11 +46,15 @@ public final class Script implements AutoCloseable {
     return script;
   }
 
-  /** A part of a file. */
+  /**
+   * A part of a dump, for a connection that {@linkplain Connection#admitDumps admits dumps}. That
+   * has every function already, so the text is not searched for their names.
+   */
   public static Script read(VfsFile file, long offset, long bytes) throws IOException {
     Script script = new Script(bytes);
+    script.mentioned = ImmutableSet.of();
     try {
-      file.read(script.text(), offset);
+      file.read(Memory.slice(script.start, bytes), offset);
       return script;
     } catch (IOException e) {
       script.close();
@@ -58,14 +62,10 @@ public final class Script implements AutoCloseable {
     }
   }
 
-  private MemorySegment text() {
-    return Memory.slice(start, end - start);
-  }
-
   /** The text is searched once, however many statements it has. */
   ImmutableSet<SqlFunction> mentions(FunctionLibrary library) {
     if (mentioned == null) {
-      mentioned = library.mentionedIn(text());
+      mentioned = library.mentionedIn(Memory.getBytes(start, (int) (end - start)));
     }
     return mentioned;
   }
