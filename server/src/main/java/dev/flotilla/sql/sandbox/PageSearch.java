@@ -10,7 +10,6 @@ import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.TableFunction;
 import dev.flotilla.sqlite.vector.NearestRows;
 import dev.flotilla.sqlite.vector.SketchFilter;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,9 +53,8 @@ final class PageSearch implements TableFunction.Rows {
     long sketchType = varint(entry);
     if (sketchType != 0) {
       int bytes = BTreeReader.lengthOf(sketchType);
-      nearest.add(
-          BTreeReader.integer(entry, start + bytes, varint(entry)),
-          MemorySegment.ofBuffer(entry.position(start).limit(start + bytes)));
+      long rowid = BTreeReader.integer(entry, start + bytes, varint(entry));
+      nearest.add(rowid, entry.array(), entry.arrayOffset() + start, bytes);
     }
   }
 

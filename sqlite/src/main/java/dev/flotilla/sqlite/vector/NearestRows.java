@@ -1,6 +1,5 @@
 package dev.flotilla.sqlite.vector;
 
-import java.lang.foreign.MemorySegment;
 import java.util.OptionalDouble;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
@@ -39,8 +38,9 @@ public final class NearestRows {
     this.distances = distances;
   }
 
-  public void add(long rowid, MemorySegment sketch) {
-    if (filter.mayBeNear(sketch)) {
+  /** The row's sketch is a part of {@code page}. */
+  public void add(long rowid, byte[] page, int start, int bytes) {
+    if (filter.mayBeNear(page, start, bytes)) {
       waiting.add(new Row(filter.leastOfLast(), rowid));
       if (waiting.size() == MAX_WAITING) {
         measureWaiting();

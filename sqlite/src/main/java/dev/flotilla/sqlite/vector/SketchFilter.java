@@ -1,13 +1,15 @@
 package dev.flotilla.sqlite.vector;
 
-import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.flotilla.sqlite.FunctionArguments;
 import dev.flotilla.sqlite.FunctionResult;
 import dev.flotilla.sqlite.ScalarFunction;
 import dev.flotilla.sqlite.SqlFunction;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
@@ -35,13 +37,19 @@ public final class SketchFilter {
   /** With more, a sum of products of codes could overflow. */
   private static final int QUERY_BITS = 14;
 
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final ScopedValue<SketchFilter> RUNNING = ScopedValue.newInstance();
 
   private final Sketch query;
   private final Metric metric;
   private final long wanted;
   private final int bits;
-  private final int[] words;
+  private final int words;
+
+  /** Room for a sketch that SQLite holds. */
+  private final byte[] copy;
 
   /** The query's codes, by their place in a stored word and then by the word. */
   private final int[][] queryCodes;
@@ -60,11 +68,11 @@ public final class SketchFilter {
     this.metric = metric;
     this.wanted = wanted;
     this.bits = Sketch.bitsFor(shape);
-    int count = Sketch.wordsFor(shape);
-    this.words = new int[count];
+    this.words = Sketch.wordsFor(shape);
+    this.copy = new byte[(words + 3) * Integer.BYTES];
     this.queryCodes = new int[Integer.SIZE / bits][];
-    int[] codes = Arrays.copyOf(query.codes(), queryCodes.length * count);
-    Arrays.setAll(queryCodes, at -> Arrays.copyOfRange(codes, at * count, (at + 1) * count));
+    int[] codes = Arrays.copyOf(query.codes(), queryCodes.length * words);
+    Arrays.setAll(queryCodes, at -> Arrays.copyOfRange(codes, at * words, (at + 1) * words));
   }
 
   /** Empty where sketches cannot help. */
@@ -92,14 +100,20 @@ public final class SketchFilter {
   }
 
   boolean mayBeNear(MemorySegment stored) {
-    if (stored.byteSize() != (words.length + 3L) * Integer.BYTES) {
+    int bytes = (int) stored.byteSize();
+    MemorySegment.copy(stored, JAVA_BYTE, 0, copy, 0, Math.min(bytes, copy.length));
+    return mayBeNear(copy, 0, bytes);
+  }
+
+  boolean mayBeNear(byte[] page, int start, int bytes) {
+    if (bytes != copy.length) {
       least = Double.NEGATIVE_INFINITY;
       return true;
     }
-    double step = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length);
-    double length = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length + 1L);
-    double error = stored.getAtIndex(JAVA_FLOAT_UNALIGNED, words.length + 2L);
-    double product = step * query.step() * productOfCodes(stored);
+    double step = Float.intBitsToFloat(word(page, start, words));
+    double length = Float.intBitsToFloat(word(page, start, words + 1));
+    double error = Float.intBitsToFloat(word(page, start, words + 2));
+    double product = step * query.step() * productOfCodes(page, start);
     // By the Cauchy-Schwarz inequality, the true dot product differs by no more than this.
     double doubt = query.length() * error + query.error() * (length + error);
     double rounding = ROUNDING * distance(-length * query.length(), length);
@@ -138,8 +152,7 @@ public final class SketchFilter {
   }
 
   /** The JIT compiles the inner loop to vector instructions. Integers add up alike in any order. */
-  private int productOfCodes(MemorySegment stored) {
-    MemorySegment.copy(stored, JAVA_INT_UNALIGNED, 0, words, 0, words.length);
+  private int productOfCodes(byte[] page, int start) {
     int rest = Integer.SIZE - bits;
     int sum = 0;
     for (int place = 0; place < queryCodes.length; place += 4) {
@@ -148,8 +161,8 @@ public final class SketchFilter {
       int[] third = queryCodes[place + 2];
       int[] fourth = queryCodes[place + 3];
       int used = place * bits;
-      for (int index = 0; index < words.length; index++) {
-        int word = words[index] << used;
+      for (int index = 0; index < first.length; index++) {
+        int word = word(page, start, index) << used;
         sum +=
             (word >> rest) * first[index]
                 + ((word << bits) >> rest) * second[index]
@@ -158,5 +171,9 @@ public final class SketchFilter {
       }
     }
     return sum;
+  }
+
+  private static int word(byte[] page, int start, int index) {
+    return (int) WORD.get(page, start + index * Integer.BYTES);
   }
 }
