@@ -4,13 +4,18 @@ import { createClient } from "@libsql/client";
 import { openHttp, openWs } from "@libsql/hrana-client";
 import { connect } from "@tursodatabase/serverless";
 import assert from "node:assert/strict";
+import { performance } from "node:perf_hooks";
 
 const WARM_UPS = 3;
 const RUNS = Number(process.env.RUNS ?? 9);
 const ONLY = new RegExp(process.env.ONLY ?? "");
 
 async function send(url, token, body, method = body ? "POST" : "GET") {
-  const response = await fetch(url, { method, body, headers: { authorization: `Bearer ${token}` } });
+  const response = await fetch(url, {
+    method,
+    body,
+    headers: { authorization: `Bearer ${token}` },
+  });
   const bytes = Buffer.from(await response.arrayBuffer());
   if (!response.ok) throw new Error(`${url}: ${bytes}`);
   return bytes;
@@ -37,31 +42,63 @@ const inserts = (count) =>
 const fill = (database, count) =>
   createClient(database).execute(`INSERT INTO t SELECT hex(randomblob(100)) FROM (${rows(count)})`);
 const assertRows = async (database, count) =>
-  assert.equal((await createClient(database).execute("SELECT max(rowid) FROM t")).rows[0][0], count);
+  assert.equal(
+    (await createClient(database).execute("SELECT max(rowid) FROM t")).rows[0][0],
+    count,
+  );
 
 /** Each is a name, the small size, and the work for a client of `@libsql/client`. */
 const QUERIES = [
-  ["reads in turn", 50, async (size, client) => {
-    for (let i = 0; i < size; i++) await client.execute("SELECT * FROM t WHERE rowid = ?", [i]);
-  }],
-  ["writes in turn", 10, async (size, client) => {
-    for (const insert of inserts(size)) await client.execute(insert);
-  }],
-  ["writes at once", 100, (size, client) => Promise.all(inserts(size).map((i) => client.execute(i)))],
-  ["result rows", 10_000, async (size, client) =>
-    assert.equal((await client.execute(rows(size))).rows.length, size)],
-  ["value bytes", 700_000, async (size, client) => {
-    await client.execute("INSERT INTO t VALUES (?)", [new Uint8Array(size).fill(7)]);
-    assert.equal((await client.execute("SELECT x FROM t")).rows[0].x.byteLength, size);
-  }],
+  [
+    "reads in turn",
+    50,
+    async (size, client) => {
+      for (let i = 0; i < size; i++) await client.execute("SELECT * FROM t WHERE rowid = ?", [i]);
+    },
+  ],
+  [
+    "writes in turn",
+    10,
+    async (size, client) => {
+      for (const insert of inserts(size)) await client.execute(insert);
+    },
+  ],
+  [
+    "writes at once",
+    100,
+    (size, client) => Promise.all(inserts(size).map((i) => client.execute(i))),
+  ],
+  [
+    "result rows",
+    10_000,
+    async (size, client) => assert.equal((await client.execute(rows(size))).rows.length, size),
+  ],
+  [
+    "value bytes",
+    700_000,
+    async (size, client) => {
+      await client.execute("INSERT INTO t VALUES (?)", [new Uint8Array(size).fill(7)]);
+      assert.equal((await client.execute("SELECT x FROM t")).rows[0].x.byteLength, size);
+    },
+  ],
   ["batch", 1_000, (size, client) => client.batch(inserts(size), "write")],
-  ["transaction", 30, async (size, client) => {
-    const transaction = await client.transaction("write");
-    for (const insert of inserts(size)) await transaction.execute(insert);
-    await transaction.commit();
-  }],
-  ["migration", 100, (size, client) =>
-    client.migrate(Array.from({ length: size }, (_, i) => `CREATE TABLE t${i} (id, name UNIQUE)`))],
+  [
+    "transaction",
+    30,
+    async (size, client) => {
+      const transaction = await client.transaction("write");
+      for (const insert of inserts(size)) await transaction.execute(insert);
+      await transaction.commit();
+    },
+  ],
+  [
+    "migration",
+    100,
+    (size, client) =>
+      client.migrate(
+        Array.from({ length: size }, (_, i) => `CREATE TABLE t${i} (id, name UNIQUE)`),
+      ),
+  ],
 ];
 
 async function protobufCursor(scheme, size, { url, authToken }) {
@@ -79,40 +116,70 @@ async function protobufCursor(scheme, size, { url, authToken }) {
 /** Each is a name, the small size, and a function that prepares a database and gives the timed work. */
 const FEATURES = [
   ...["http", "ws"].flatMap((scheme) => [
-    ...QUERIES.map(([name, small, work]) => [`${name} ${scheme}`, small, (size, database) => async () => {
-      const client = createClient({ ...database, url: database.url.replace("http", scheme) });
-      await work(size, client);
-      client.close();
-    }]),
-    [`protobuf cursor ${scheme}`, 10_000, (size, database) => () => protobufCursor(scheme, size, database)],
+    ...QUERIES.map(([name, small, work]) => [
+      `${name} ${scheme}`,
+      small,
+      (size, database) => async () => {
+        const client = createClient({ ...database, url: database.url.replace("http", scheme) });
+        await work(size, client);
+        client.close();
+      },
+    ]),
+    [
+      `protobuf cursor ${scheme}`,
+      10_000,
+      (size, database) => () => protobufCursor(scheme, size, database),
+    ],
   ]),
-  ["JSON cursor", 10_000, (size, database) => async () => {
-    const connection = connect(database);
-    assert.equal((await connection.all(rows(size))).length, size);
-    await connection.close();
-  }],
+  [
+    "JSON cursor",
+    10_000,
+    (size, database) => async () => {
+      const connection = connect(database);
+      assert.equal((await connection.all(rows(size))).length, size);
+      await connection.close();
+    },
+  ],
   ...Object.entries({ file: "export", dump: "dump" }).flatMap(([kind, path]) => [
-    [`${kind} export`, 10_000, async (size, database) => {
-      await fill(database, size);
-      return async () => assert.ok((await send(database.url + path, database.authToken)).length > size * 200);
-    }],
-    [`${kind} import`, 10_000, async (size, database) => {
-      await fill(database, size);
-      const bytes = await send(database.url + path, database.authToken);
-      const copy = await database.create({ type: "database_upload" });
-      return async () => {
-        await send(`${copy.url}v1/upload`, copy.authToken, bytes);
-        await assertRows(copy, size);
-      };
-    }],
+    [
+      `${kind} export`,
+      10_000,
+      async (size, database) => {
+        await fill(database, size);
+        return async () =>
+          assert.ok((await send(database.url + path, database.authToken)).length > size * 200);
+      },
+    ],
+    [
+      `${kind} import`,
+      10_000,
+      async (size, database) => {
+        await fill(database, size);
+        const bytes = await send(database.url + path, database.authToken);
+        const copy = await database.create({ type: "database_upload" });
+        return async () => {
+          await send(`${copy.url}v1/upload`, copy.authToken, bytes);
+          await assertRows(copy, size);
+        };
+      },
+    ],
   ]),
-  ["branch", 10_000, async (size, database) => {
-    await fill(database, size);
-    return async () => assertRows(await database.create({ type: "database", name: database.name }), size);
-  }],
-  ["creates in turn", 3, (size, database) => async () => {
-    for (let i = 0; i < size; i++) await database.create();
-  }],
+  [
+    "branch",
+    10_000,
+    async (size, database) => {
+      await fill(database, size);
+      return async () =>
+        assertRows(await database.create({ type: "database", name: database.name }), size);
+    },
+  ],
+  [
+    "creates in turn",
+    3,
+    (size, database) => async () => {
+      for (let i = 0; i < size; i++) await database.create();
+    },
+  ],
 ];
 
 async function millis(create, prepare, size) {
@@ -123,6 +190,8 @@ async function millis(create, prepare, size) {
   await work();
   return performance.now() - start;
 }
+
+const median = (values) => values.toSorted((a, b) => a - b)[values.length >> 1];
 
 const [oldUrl, oldToken, newUrl, newToken] = process.argv.slice(2);
 const fleets = [await openAccount(oldUrl, oldToken), await openAccount(newUrl, newToken)];
@@ -135,7 +204,7 @@ for (const [name, small, prepare] of FEATURES.filter(([name]) => ONLY.test(name)
         times[side].push(await millis(fleets[side], prepare, size));
       }
     }
-    return times.map((all) => all.slice(warmUps).sort((a, b) => a - b)[RUNS >> 1].toFixed(1));
+    return times.map((all) => median(all.slice(warmUps)).toFixed(1));
   };
   const large = await medians(10 * small, WARM_UPS);
   console.log(`| ${[name, small, ...(await medians(small, 0)), ...large].join(" | ")} |`);

@@ -4,7 +4,7 @@
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, realpath, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -17,8 +17,10 @@ import { Cluster } from "./support/cluster.js";
 import { Listener } from "./support/events.js";
 import { eventually, times } from "./support/wait.js";
 
-/** One account's share of an edge that may open 20,000 files. Raise it where the limit is higher. */
+/** One database's share of an edge that may open 20,000 files. Raise it where the limit is higher. */
 const CROWD = Number(process.env["LISTENERS"] ?? 9_000);
+/** Nearly all of such an edge's places. */
+const FULL = Number(process.env["EDGE_LISTENERS"] ?? 11_900);
 const CROWD_THREADS = 4;
 const KEEP_ALIVE_SECONDS = 15;
 const CROWD_SOURCE = `
@@ -114,15 +116,25 @@ async function timeEvents(label: string, database: Database, table: string, writ
   );
 }
 
+/** Linux wakes a receiver on its sender's core if it may, so the listeners are kept off the edge's. */
+async function reserveCore(): Promise<string> {
+  const status = await readFile("/proc/self/status", "utf8");
+  const allowed = BigInt(
+    `0x${/Cpus_allowed:\s+(.*)/.exec(status)?.[1]?.replaceAll(",", "") ?? ""}`,
+  );
+  const core = allowed & -allowed;
+  for (const { pid } of [process, ...cluster.nodes]) {
+    spawnSync("taskset", ["--all-tasks", "--pid", (allowed - core).toString(16), String(pid)]);
+  }
+  return core.toString(16);
+}
+
 it("times events, from the write's answer, as p50 / p99", async () => {
-  const core = /Cpus_allowed_list:.*?(\d+)\n/.exec(
-    await readFile("/proc/self/status", "utf8"),
-  )?.[1];
+  const mask = await reserveCore();
   await edge.kill();
   await edge.start([
     "taskset",
-    "-c",
-    core ?? "0",
+    mask,
     ...edge.entry.command.map((it) => it.replace(/ProcessorCount=\d+/, "ProcessorCount=1")),
   ]);
   await cluster.settled();
@@ -133,7 +145,7 @@ it("times events, from the write's answer, as p50 / p99", async () => {
     [1_000, 1, 500],
     [2_000, 1, 100],
     [CROWD, 1, 20],
-    [CROWD, 900, 500],
+    [FULL, 900, 500],
   ] as const;
   for (const [listeners, count, writes] of shapes) {
     const written = await create("CREATE TABLE t (v)");
@@ -143,15 +155,13 @@ it("times events, from the write's answer, as p50 / p99", async () => {
     }
     const dismiss = await gather(listeners - 1, databases);
     await timeEvents(`${listeners} listeners of ${count} databases`, written, "t", writes);
+    if (listeners === 1 || listeners === FULL) {
+      console.log(`${listeners} idle listeners: ${await idleCost()}`);
+    }
+    await awaitListeners(listeners - 1);
     await dismiss();
     await awaitListeners(0);
   }
-
-  const quiet = await create("");
-  console.log(`no listeners: ${await idleCost()}`);
-  const dismiss = await gather(CROWD, [quiet]);
-  console.log(`${CROWD} idle listeners: ${await idleCost()}`);
-  await dismiss();
 
   // The long name fills the kernel's buffers within the warm-up.
   const table = "t".repeat(20_000);

@@ -3,7 +3,6 @@ package dev.flotilla.sqlite;
 import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
