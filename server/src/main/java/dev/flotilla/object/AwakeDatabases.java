@@ -79,6 +79,7 @@ public final class AwakeDatabases {
     DatabaseObject object = new DatabaseObject(node, shard, database, reader, head, onGone);
     awake.addLast(object);
     byId.put(object.database.id(), object.database);
+    node.resources().countPages(object.database);
     woken.increment();
     return object;
   }
@@ -109,6 +110,7 @@ public final class AwakeDatabases {
   }
 
   private void onStopped(DatabaseObject object) {
+    node.resources().countPages(object.database);
     awake.remove(object);
     byId.remove(object.database.id(), object.database);
   }

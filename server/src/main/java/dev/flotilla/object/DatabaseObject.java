@@ -310,6 +310,7 @@ public final class DatabaseObject {
 
     @Override
     public void onStored() {
+      node.resources.countPages(database);
       engine.grantIfFree();
       gate.releaseDue();
       stage.resume();

@@ -27,6 +27,9 @@ final class OpenDatabase implements SqlThread.Subject {
    */
   boolean used = true;
 
+  /** Its size, as the {@link CacheBalance} knows it. It belongs to the loop. */
+  int countedPages;
+
   /** Why the object has ended. It is set before anyone hears of that delete, move or new leader. */
   volatile @Nullable Failure stopped;
 

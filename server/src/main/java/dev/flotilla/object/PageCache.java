@@ -57,9 +57,9 @@ final class PageCache {
         tier -> memory.slice(tier * tierBytes + number * slabBytes, slabBytes));
   }
 
-  /** Sets the memory that it may hold beyond its own, and gives back any more than that. */
+  /** Sets how much more than its own memory it may hold, or less, and gives back the rest. */
   synchronized void borrow(long bytes) {
-    int wanted = Math.clamp(ownTiers + bytes / tierBytes, ownTiers, ownTiers * MAX_GROWTH);
+    int wanted = Math.clamp(ownTiers + Math.floorDiv(bytes, tierBytes), 1, ownTiers * MAX_GROWTH);
     if (wanted != tiers) {
       tiers = wanted;
       Stream.of(rings).forEach(ring -> ring.resize(wanted));

@@ -32,6 +32,7 @@ final class Resources {
   /** The pages of all commits that are not yet stored. */
   final AtomicLong backlogBytes = new AtomicLong();
 
+  private final CacheBalance balance;
   private @Nullable SqlThread loopThread;
 
   Resources(NodeContext context, Session.Factory sessions, TurnRunners workers, long cacheBytes) {
@@ -41,12 +42,22 @@ final class Resources {
     this.connections = new SessionViews(sessions, workers, context);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
-    sessions.spareMemory().lendTo(Loan.Borrower.PAGES, cache::borrow);
+    this.balance = new CacheBalance(cacheBytes, cache::borrow, sessions::setExtraIdleBytes);
+    sessions.spareMemory().lendTo(Loan.Borrower.PAGES, balance::onLent);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");
     FunctionCounter.builder("flotilla.objects.page.loads", cache, PageCache::loads)
         .register(context.metrics());
     context.metrics().gauge("flotilla.insights.bytes", insights, Insights::bytes);
     context.metrics().gauge("flotilla.objects.backlog.bytes", backlogBytes);
+  }
+
+  /** Call it when a database wakes, has stored a commit, or has stopped. */
+  void countPages(OpenDatabase database) {
+    int pages = database.stopped == null ? database.pages.stored().pageCount : 0;
+    if (pages != database.countedPages) {
+      balance.addPages(pages - database.countedPages);
+      database.countedPages = pages;
+    }
   }
 
   SqlThread loopThread() {

@@ -1,5 +1,6 @@
 package dev.flotilla.sql.pipeline;
 
+import java.util.concurrent.CompletableFuture;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
@@ -29,6 +30,14 @@ public interface Session extends AutoCloseable {
     /** What its large statements are not using. */
     default Loan.Lender spareMemory() {
       return Loan.Lender.NONE;
+    }
+
+    /**
+     * Lets idle connections hold this much beyond their own share and their loan. It completes, on
+     * any thread, once they hold no more.
+     */
+    default CompletableFuture<Void> setExtraIdleBytes(long bytes) {
+      return CompletableFuture.completedFuture(null);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.sql.pipeline;
 
+import java.util.concurrent.CompletableFuture;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_NOMEM;
 
@@ -34,6 +35,11 @@ public final class Sessions implements Session.Factory {
 
   private final SessionResources shared;
   private Loan.Lender spareMemory = Loan.Lender.NONE;
+
+  // The pool is resized by one task at a time, and only those tasks use the two sizes.
+  private Executor resizer = MoreExecutors.directExecutor();
+  private long borrowedBytes;
+  private long extraBytes;
 
   public Sessions(Sqlite library, Limits limits, LongSupplier nanoClock, Path tempDir) {
     this(library, limits, nanoClock, tempDir, DEFAULT_IDLE_BYTES);
@@ -131,11 +137,22 @@ public final class Sessions implements Session.Factory {
   public Sessions borrowingFrom(Loan.Lender lender, Executor background) {
     spareMemory = lender;
     // The thread that wants the memory is inside SQLite, where it cannot close other connections.
-    Executor inOrder = MoreExecutors.newSequentialExecutor(background);
-    lender.lendTo(
-        Loan.Borrower.CONNECTIONS,
-        bytes -> inOrder.execute(() -> shared.connections().borrow(bytes)));
+    resizer = MoreExecutors.newSequentialExecutor(background);
+    lender.lendTo(Loan.Borrower.CONNECTIONS, bytes -> resizeAfter(() -> borrowedBytes = bytes));
     return this;
+  }
+
+  @Override
+  public CompletableFuture<Void> setExtraIdleBytes(long bytes) {
+    resizeAfter(() -> extraBytes = bytes);
+    return CompletableFuture.runAsync(() -> {}, resizer);
+  }
+
+  private void resizeAfter(Runnable change) {
+    resizer.execute(() -> {
+      change.run();
+      shared.connections().borrow(borrowedBytes + extraBytes);
+    });
   }
 
   @Override
