@@ -24,6 +24,15 @@ import java.util.Objects;
  * depends only on what was asked for, so a simulation can be replayed.
  */
 final class Jemalloc {
+  /** Each holds whole huge pages, so there are fewer than jemalloc's four for each core. */
+  private static final int MAX_ARENAS = 8;
+
+  /**
+   * A thread trims its cache of blocks after it has allocated this much. The default comes round
+   * every third query, and the next one then fetches cold blocks from the arena.
+   */
+  private static final int TRIM_CACHE_AFTER_BYTES = 16 << 20;
+
   private static final SymbolLookup LIBRARY = load();
 
   /** The first fields of a {@code sqlite3_mem_methods}, whose signatures these fit. */
@@ -56,7 +65,19 @@ final class Jemalloc {
     }
   }
 
+  /** jemalloc reads these as it is loaded. journal/allocator.md has what they gain. */
+  private static void setStartOptions() {
+    String options =
+        "thp:always,metadata_thp:auto,narenas:%s,tcache_gc_incr_bytes:%s"
+            .formatted(
+                Math.min(Runtime.getRuntime().availableProcessors(), MAX_ARENAS),
+                TRIM_CACHE_AFTER_BYTES);
+    NativeFunction.libc("setenv")
+        .call(Memory.constant("JE_MALLOC_CONF"), Memory.constant(options), /* overwrite */ 0);
+  }
+
   private static SymbolLookup load() {
+    setStartOptions();
     String machine = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "x64";
     String resource = "/linux/" + machine + "/org/lwjgl/jemalloc/libjemalloc.so";
     try (InputStream library =

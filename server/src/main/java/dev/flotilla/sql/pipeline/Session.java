@@ -1,6 +1,5 @@
 package dev.flotilla.sql.pipeline;
 
-import java.util.concurrent.CompletableFuture;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
@@ -10,6 +9,7 @@ import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.flotilla.sql.pipeline;
 
-import java.util.concurrent.CompletableFuture;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_NOMEM;
 
@@ -18,6 +17,7 @@ import dev.flotilla.sqlite.WriterMark;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
