@@ -125,14 +125,15 @@ public final class ClientQuery {
     public void run() {
       Route ready = clientLoop.queries.readyRoute(requireNonNull(access));
       route = ready == null ? route : ready;
-      if (ready == null || !tryRead()) {
+      if (ready == null || !reader.tryAlone(this)) {
         otherwise.run();
       }
     }
 
-    private boolean tryRead() {
-      return reader.tryAlone(this)
-          || (clientLoop.queries.isReadHere(route) && reader.trySpread(this));
+    boolean trySpread() {
+      Route ready = clientLoop.queries.routeIfReadHere(requireNonNull(access));
+      route = ready == null ? route : ready;
+      return ready != null && reader.trySpread(this);
     }
 
     @Override
@@ -178,7 +179,9 @@ public final class ClientQuery {
       } else if (idempotencyKey.isEmpty()) {
         read.grant = access.grant();
         read.requests = requests;
-        scheduler.submit(read, startNanos);
+        if (!read.trySpread()) {
+          scheduler.submit(read, startNanos);
+        }
       } else {
         crossIfAdmitted();
       }

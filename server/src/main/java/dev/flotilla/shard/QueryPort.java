@@ -20,6 +20,7 @@ import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ public final class QueryPort {
           call.isBacklogged = scheduler.isServingBacklog();
           handler.handle(call);
         };
-    context.network().serveFlat(ShardCalls.QUERY, remote(host));
+    context.network().serveFlat(ShardCalls.QUERY, remote(this::submit));
     context.network().serveFlat(ShardCalls.DETOUR, this::onDetour);
   }
 
@@ -93,9 +94,14 @@ public final class QueryPort {
     return readers.apply(loop, itsScheduler);
   }
 
-  /** Gives this host a read of a hot database, once that has had its turn. */
+  /** See {@link QueryCall.Reader#trySpread}. */
+  public boolean trySpread(QueryCall call) {
+    return reader.trySpread(call);
+  }
+
+  /** The same, but it fails a call that is not taken. */
   public void spread(QueryCall call) {
-    if (!reader.trySpread(call)) {
+    if (!trySpread(call)) {
       call.fail(Code.UNAVAILABLE.because("the read must go to its leader"));
     }
   }
@@ -121,27 +127,29 @@ public final class QueryPort {
     Detours.passOn(context, detour, replies, tag);
   }
 
-  private Network.FlatHandler remote(QueryCall.Handler handler) {
-    return (from, request, replies, tag) -> onRemote(handler, from, request, replies, tag);
+  private void submit(Remote call) {
+    scheduler.submit(call, context.loop().nanoTime());
+  }
+
+  private Network.FlatHandler remote(Consumer<Remote> admit) {
+    return (from, request, replies, tag) -> onRemote(admit, from, request, replies, tag);
   }
 
   private void onRemote(
-      QueryCall.Handler handler, String from, Buffer request, Replies replies, long tag)
+      Consumer<Remote> admit, String from, Buffer request, Replies replies, long tag)
       throws IOException {
     Remote call = pool.take();
     codec.read(from, request, call);
-    call.handler = handler;
     call.replies = replies;
     call.tag = tag;
     if (call.continuesStream() || scheduler.admitsForwarded(call)) {
-      scheduler.submit(call, context.loop().nanoTime());
+      admit.accept(call);
     } else {
       call.fail(QueryScheduler.OVERLOADED);
     }
   }
 
   private final class Remote extends QueryCall implements QueryScheduler.Entry {
-    private QueryCall.Handler handler = host;
     private @Nullable Replies replies;
     private long tag;
 
@@ -152,7 +160,7 @@ public final class QueryPort {
 
     @Override
     public void run() {
-      handler.handle(this);
+      host.handle(this);
     }
 
     @Override

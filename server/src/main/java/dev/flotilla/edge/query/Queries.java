@@ -187,9 +187,10 @@ public final class Queries {
     return group == null || isRotated(access, group) ? null : access.lastRoute;
   }
 
-  /** Whether a database is hot, and this node's host is to serve its reads. Any thread may ask. */
-  public boolean isReadHere(Route route) {
-    return deliveries.plans.isOwnHost(route);
+  /** The same, but null unless the database is hot and this node's host is to serve its reads. */
+  public @Nullable Route routeIfReadHere(Access access) {
+    Route last = access.lastRoute;
+    return last != null && deliveries.plans.isOwnHost(last) ? readyRoute(access) : null;
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */

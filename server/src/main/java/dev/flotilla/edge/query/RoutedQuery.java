@@ -65,7 +65,18 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
 
   public void submit(long nowNanos) {
     delivery.begin(nowNanos);
-    queries.deliveries.port.scheduler().submit(this, nowNanos);
+    if (!tryReadHere()) {
+      queries.deliveries.port.scheduler().submit(this, nowNanos);
+    }
+  }
+
+  private boolean tryReadHere() {
+    Route route = maySpread ? queries.routeIfReadHere(access()) : null;
+    if (route == null) {
+      return false;
+    }
+    maySpread = spreadRead().tryHere(route);
+    return maySpread;
   }
 
   /** False if a host may still look at it, or at its requests. */
@@ -102,12 +113,16 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     String reader = maySpread ? queries.deliveries.plans.choose(route) : "";
     if (reader.isEmpty() || !queries.deliveries.peek.isLoneRead(delivery)) {
       delivery.send(route, loop.nanoTime());
-      return;
+    } else {
+      spreadRead().send(route, reader);
     }
+  }
+
+  private SpreadRead spreadRead() {
     if (spreadRead == null) {
       spreadRead = new SpreadRead(queries.deliveries, delivery, this);
     }
-    spreadRead.send(route, reader);
+    return spreadRead;
   }
 
   @Override

@@ -36,18 +36,28 @@ final class SpreadRead extends QueryCall implements Call {
 
   /** Sends the pipeline that the delivery has been given. */
   void send(Route destination, String node) {
-    host = node;
-    route = destination;
-    era = deliveries.shards.directory().era(route.getShard());
-    grant = toLeader.grant;
-    requests = toLeader.requests;
-    toLeader.route = destination;
+    address(destination, node);
     if (node.equals(edgeNode)) {
       deliveries.port.spread(this);
     } else {
       deadlineNanos = deliveries.context.loop().nanoTime() + TIMEOUT_NANOS;
       deliveries.context.network().call(node, this);
     }
+  }
+
+  /** The same for this node's host. False if that does not take it, as it takes no write. */
+  boolean tryHere(Route destination) {
+    address(destination, edgeNode);
+    return deliveries.port.trySpread(this);
+  }
+
+  private void address(Route destination, String node) {
+    host = node;
+    route = destination;
+    era = deliveries.shards.directory().era(route.getShard());
+    grant = toLeader.grant;
+    requests = toLeader.requests;
+    toLeader.route = destination;
   }
 
   @Override
