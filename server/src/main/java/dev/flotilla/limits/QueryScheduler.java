@@ -31,6 +31,11 @@ public final class QueryScheduler {
     /** A stream that is open may hold a lock, so it goes first and is never refused. */
     boolean continuesStream();
 
+    /** A hot database's read, for which its leader has been confirmed. */
+    default boolean isSpreadRead() {
+      return false;
+    }
+
     void refuse(Failure overloaded);
   }
 
@@ -54,6 +59,12 @@ public final class QueryScheduler {
   private static final int THRIFTY_FACTOR = 3;
 
   private static final long MAX_THRIFTY_NANOS = MILLISECONDS.toNanos(5);
+
+  /**
+   * So many spread reads end a slice early. The hosts of a hot database wait for each other's turns,
+   * and with long ones they run out of confirmed reads.
+   */
+  private static final int SPREAD_READS_PER_SLICE = 48;
 
   /** An account's time in each rotation. What it overdraws, up to a slice, it pays back. */
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
@@ -88,6 +99,7 @@ public final class QueryScheduler {
   private final WarmUp warmUp;
   private final Strain strain = new Strain();
   private int longest;
+  private int spreadReads;
   private boolean inTurn;
   private boolean isServingBacklog;
   private long turnStartNanos;
@@ -143,9 +155,11 @@ public final class QueryScheduler {
     if (!inTurn) {
       inTurn = true;
       turnStartNanos = nowNanos;
+      spreadReads = 0;
       loop.execute(endTurn);
     }
-    if (waiting.size() == 0 && nowNanos - turnStartNanos < SLICE_NANOS) {
+    if (waiting.size() == 0 && nowNanos - turnStartNanos < SLICE_NANOS && !isCutShort()) {
+      count(entry);
       loop.runOrHalt(entry);
     } else {
       enqueue(entry, nowNanos);
@@ -195,8 +209,8 @@ public final class QueryScheduler {
   private void serve() {
     long startNanos = loop.nanoTime();
     long nowNanos = startNanos;
-    long sliceNanos = sliceAfter(startNanos - yieldedNanos);
-    while (waiting.size() > 0 && nowNanos - startNanos < sliceNanos) {
+    spreadReads = 0;
+    while (waiting.size() > 0 && nowNanos - startNanos < sliceAfter(startNanos - yieldedNanos)) {
       startNext(nowNanos);
       long tookNanos = loop.nanoTime() - nowNanos;
       nowNanos += tookNanos;
@@ -207,7 +221,20 @@ public final class QueryScheduler {
     endTurn();
   }
 
+  private void count(Entry started) {
+    if (started.isSpreadRead()) {
+      spreadReads++;
+    }
+  }
+
+  private boolean isCutShort() {
+    return spreadReads >= SPREAD_READS_PER_SLICE;
+  }
+
   private long sliceAfter(long otherWorkNanos) {
+    if (isCutShort()) {
+      return Math.min(otherWorkNanos / 2, MAX_SLICE_NANOS);
+    }
     long thrifty = Math.min(THRIFTY_FACTOR * otherWorkNanos, MAX_THRIFTY_NANOS);
     return Math.clamp(Math.max(otherWorkNanos / 2, thrifty), SLICE_NANOS, MAX_SLICE_NANOS);
   }
@@ -222,6 +249,7 @@ public final class QueryScheduler {
     } else {
       isServingBacklog =
           waiting.size() >= BACKLOG && waiting.asideOf(next.entry.tenant()) >= BACKLOG;
+      count(next.entry);
       next.entry.run();
       isServingBacklog = false;
     }

@@ -242,6 +242,11 @@ final class ReadEngine implements QueryCall.Reader {
     }
 
     @Override
+    public boolean isSpreadRead() {
+      return true;
+    }
+
+    @Override
     public void run() {
       waiting--;
       ReadEngine.this.run(call, source.latest());
