@@ -39,7 +39,8 @@ public abstract class QueryCall {
 
     /**
      * Takes a read of a hot database, whoever leads it. The call ends later, on the caller's loop.
-     * If it fails it has done nothing, and must go to the leader.
+     * If it fails it has done nothing, and must go to the leader. The read takes its turn in the
+     * scheduler once it is confirmed, so it should not wait for one before this.
      */
     default boolean trySpread(QueryCall call) {
       return false;

@@ -56,6 +56,8 @@ final class SpreadRead extends QueryCall implements Call {
     route = destination;
     era = deliveries.shards.directory().era(route.getShard());
     grant = toLeader.grant;
+    baton = toLeader.baton;
+    idempotencyKey = toLeader.idempotencyKey;
     requests = toLeader.requests;
     toLeader.route = destination;
   }
