@@ -106,8 +106,8 @@ final class Compare implements Callable<Integer> {
   public Integer call() throws IOException {
     int spare = Runtime.getRuntime().availableProcessors() - firstCore - cores;
     checkArgument(spare > 0, "the client needs a core after the servers'; lower --cores");
-    List<Contender> contenders = systems.stream().map(this::contender).toList();
     Cores clientCores = new Cores(firstCore + cores, Math.min(spare, mostClientCores));
+    List<Contender> contenders = systems.stream().map(it -> contender(it, clientCores)).toList();
     clientCores.pinThisProcess();
 
     // A quarter of the client's cores are left to its collector and compilers.
@@ -124,13 +124,13 @@ final class Compare implements Callable<Integer> {
     return 0;
   }
 
-  private Contender contender(String system) {
+  private Contender contender(String system, Cores clientCores) {
     int equals = system.indexOf('=');
     if (equals > 0) {
-      return flotilla(system.substring(0, equals), Path.of(system.substring(equals + 1)));
+      return flotilla(system.substring(0, equals), Path.of(system.substring(equals + 1)), clientCores);
     }
     return switch (system.toLowerCase(Locale.ROOT)) {
-      case "flotilla" -> flotilla(system, ROOT);
+      case "flotilla" -> flotilla(system, ROOT, clientCores);
       case "postgresql" -> postgres(system, PostgresTarget.USUAL_CONNECTIONS);
       case "pg-tuned" -> postgres(system, PostgresTarget.TUNED_CONNECTIONS);
       case "workerd" ->
@@ -147,7 +147,7 @@ final class Compare implements Callable<Integer> {
   }
 
   /** Nodes with no AOT cache would make one while they are measured, so that is done first. */
-  private Contender flotilla(String name, Path checkout) {
+  private Contender flotilla(String name, Path checkout, Cores clientCores) {
     String program = checkout.resolve("bin/flotilla").toString();
     checkArgument(Files.exists(Path.of(program)), "%s is not a checkout of Flotilla", checkout);
     Cores all = new Cores(0, firstCore + cores + mostClientCores);
@@ -163,6 +163,7 @@ final class Compare implements Callable<Integer> {
               checkout,
               servers,
               clients,
+              clientCores,
               new EdgeChoice(homeEdges, remoteShare, balanced),
               smallHosts ? cores - 1 : 0,
               inOneRegion ? List.of("--regions=1") : List.of());

@@ -3,6 +3,7 @@ package dev.flotilla.compare;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** Consecutive cores of this machine. */
 record Cores(int first, int count) {
@@ -17,8 +18,18 @@ record Cores(int first, int count) {
   }
 
   void pin(long pid) throws IOException {
+    taskset("-acp", "" + pid);
+  }
+
+  void pinCompilers(long pid) throws IOException {
+    for (Path thread : Cpu.compilers(ProcessHandle.of(pid).orElseThrow())) {
+      taskset("-cp", thread.getFileName().toString());
+    }
+  }
+
+  private void taskset(String options, String id) throws IOException {
     Process taskset =
-        new ProcessBuilder("taskset", "-acp", list(), "" + pid)
+        new ProcessBuilder("taskset", options, list(), id)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();
     checkState(taskset.onExit().join().exitValue() == 0, "cannot run on cores %s", list());

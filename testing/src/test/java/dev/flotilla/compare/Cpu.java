@@ -46,12 +46,18 @@ final class Cpu {
   static double compilerMicros(List<ProcessHandle> processes) throws IOException {
     double micros = 0;
     for (ProcessHandle process : processes) {
-      for (Path thread : MoreFiles.listFiles(folder(process).resolve("task"))) {
-        String stat = read(thread.resolve("stat"));
-        micros += stat.contains(" CompilerThre") ? micros(stat, 2) : 0;
+      for (Path thread : compilers(process)) {
+        micros += micros(read(thread.resolve("stat")), 2);
       }
     }
     return micros;
+  }
+
+  /** The folders of a JVM's compiler threads, which are named by their ids. */
+  static List<Path> compilers(ProcessHandle process) throws IOException {
+    return MoreFiles.listFiles(folder(process).resolve("task")).stream()
+        .filter(thread -> read(thread.resolve("comm")).contains(" CompilerThre"))
+        .toList();
   }
 
   private static double micros(String stat, int fields) {

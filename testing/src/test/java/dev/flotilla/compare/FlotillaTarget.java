@@ -9,7 +9,9 @@ import dev.flotilla.client.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,10 +27,14 @@ final class FlotillaTarget implements Target {
   private final String program;
   private final String dir;
   private final EdgeChoice choice;
+  private final Cores clientCores;
   private final Http management = new Http();
   private final ClusterFile cluster;
   private final List<JsonPort> edges;
   private final String apiToken;
+
+  /** By process id, for the nodes that have been given one core. */
+  private final Map<Long, Cores> pinned = new HashMap<>();
 
   /**
    * @param checkout the folder of the build to run
@@ -39,6 +45,7 @@ final class FlotillaTarget implements Target {
       Path checkout,
       Servers servers,
       Clients clients,
+      Cores clientCores,
       EdgeChoice choice,
       int pinnedHosts,
       List<String> upOptions)
@@ -47,6 +54,7 @@ final class FlotillaTarget implements Target {
     this.program = checkout.resolve("bin/flotilla").toString();
     this.dir = servers.dir().resolve("cluster").toString();
     this.choice = choice;
+    this.clientCores = clientCores;
     String sites = "--sites=" + (pinnedHosts == 0 ? DEFAULT_SITES : pinnedHosts);
     String options =
         System.getenv().getOrDefault(JAVA_OPTIONS, "")
@@ -83,6 +91,14 @@ final class FlotillaTarget implements Target {
         .thenCompose(created -> setUp(tenant, created.value().token()));
   }
 
+  /** Compilers get a tenth of a full core, so a small host would take minutes to warm up. */
+  @Override
+  public void setWarmingUp(boolean isWarmingUp) throws IOException {
+    for (Map.Entry<Long, Cores> node : pinned.entrySet()) {
+      (isWarmingUp ? clientCores : node.getValue()).pinCompilers(node.getKey());
+    }
+  }
+
   @Override
   public List<ProcessHandle> processes() {
     return cluster.nodes().stream()
@@ -101,7 +117,9 @@ final class FlotillaTarget implements Target {
     int next = 0;
     for (ClusterFile.Node node : cluster.nodes()) {
       int core = node.roles().contains("host") ? next++ : hosts;
-      new Cores(servers.cores().first() + core, 1).pin(node.pid());
+      Cores own = new Cores(servers.cores().first() + core, 1);
+      own.pin(node.pid());
+      pinned.put(node.pid(), own);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.compare;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +20,9 @@ interface Target extends AutoCloseable {
 
   /** Says how many databases the next queries go to, for a client that sizes its pools by that. */
   default void expect(int activeDatabases) {}
+
+  /** Hears when a warm-up begins and ends. */
+  default void setWarmingUp(boolean isWarmingUp) throws IOException {}
 
   /** The processes that serve it, without their descendants. */
   List<ProcessHandle> processes();

@@ -133,6 +133,7 @@ final class Trial {
     List<ProcessHandle> processes = target.processes();
     long seconds = 0;
     double compiling = 1;
+    target.setWarmingUp(true);
     // A compiler thread that ends takes its time with it, so a share below 0 says nothing.
     while (seconds < plan.warmUpSeconds && (compiling < 0 || compiling >= COMPILING_WHEN_WARM)) {
       double all = Cpu.micros(processes);
@@ -141,6 +142,7 @@ final class Trial {
       compiling = (Cpu.compilerMicros(processes) - compilers) / (Cpu.micros(processes) - all);
       seconds += WARM_UP_STEP.toSeconds();
     }
+    target.setWarmingUp(false);
     if (seconds > WARM_UP_STEP.toSeconds()) {
       System.err.printf("# warm-up: %d s, then %.0f%% compiling%n", seconds, 100 * compiling);
     }
