@@ -163,7 +163,9 @@ final class ReadCopy extends Copy {
   private void onNews(long number, News news) {
     if (number > lastAnswered) {
       lastAnswered = number;
-      update(news, HiddenPages.NONE);
+      if (!isOvertaken(news)) {
+        update(news, HiddenPages.NONE);
+      }
       pauseNanos = MICROSECONDS.toNanos(news.getPauseMicros());
     }
     List<Waiter> confirmed = new ArrayList<>();
@@ -172,6 +174,14 @@ final class ReadCopy extends Copy {
     }
     askIfNeeded();
     confirmed.forEach(it -> it.next.accept(this));
+  }
+
+  /**
+   * The leader may answer a quick question before an earlier plain one. What the copy has is then
+   * later than this news, and so does for its reads. Going back would cost the copy all its pages.
+   */
+  private boolean isOvertaken(News news) {
+    return news.getLineage() == news().getLineage() && news.getVersion() < news().getVersion();
   }
 
   private void onFailure() {
