@@ -32,6 +32,7 @@ class QuerySchedulerTest implements Loop {
     long serveNanos = 95_000;
     int connections = 2_500;
     boolean hasStream;
+    boolean isSpread;
     int unsent;
     int open;
     int answered;
@@ -69,6 +70,11 @@ class QuerySchedulerTest implements Loop {
       this.account = account;
       this.tenant = account.nextTenant();
       this.sentNanos = sentNanos;
+    }
+
+    @Override
+    public boolean isSpreadRead() {
+      return account.isSpread;
     }
 
     @Override
@@ -292,6 +298,18 @@ class QuerySchedulerTest implements Loop {
 
     assertThat(greedy.startedWithBacklog).isGreaterThan(greedy.answered / 2);
     assertThat(wide.startedWithBacklog + modest.startedWithBacklog).isZero();
+  }
+
+  @Test
+  void spreadReadsLetTheLoopReadItsSocketsSooner() {
+    greedy.isSpread = true;
+    greedy.serveNanos = 5_000;
+    greedy.unsent = 150;
+    readNanos = 0;
+    offer(0, Duration.ofMillis(5));
+
+    assertThat(greedy.answered).isEqualTo(150);
+    assertThat(longestTurn).isLessThan(2 * MILLI / 5);
   }
 
   private void crowd(int accounts) {
