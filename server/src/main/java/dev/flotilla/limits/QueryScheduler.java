@@ -61,8 +61,8 @@ public final class QueryScheduler {
   private static final long MAX_THRIFTY_NANOS = MILLISECONDS.toNanos(5);
 
   /**
-   * So many spread reads end a slice early. The hosts of a hot database wait for each other's turns,
-   * and with long ones they run out of confirmed reads.
+   * So many spread reads end a slice early. The hosts of a hot database wait for each other's
+   * turns, and with long ones they run out of confirmed reads.
    */
   private static final int SPREAD_READS_PER_SLICE = 48;
 

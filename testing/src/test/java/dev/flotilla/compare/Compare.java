@@ -127,7 +127,8 @@ final class Compare implements Callable<Integer> {
   private Contender contender(String system, Cores clientCores) {
     int equals = system.indexOf('=');
     if (equals > 0) {
-      return flotilla(system.substring(0, equals), Path.of(system.substring(equals + 1)), clientCores);
+      return flotilla(
+          system.substring(0, equals), Path.of(system.substring(equals + 1)), clientCores);
     }
     return switch (system.toLowerCase(Locale.ROOT)) {
       case "flotilla" -> flotilla(system, ROOT, clientCores);

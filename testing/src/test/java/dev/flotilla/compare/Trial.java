@@ -97,6 +97,7 @@ final class Trial {
       if (plan.showsBusy) {
         System.err.printf("# %% of a core: servers %s, client %s%n", busy.get(), ownBusy.get());
       }
+      workload.checkEveryRow(0);
       String work = "%.0f%% writes%s".formatted(100 * writes, variant);
       table.print(active, work, clients, measured, measured.all());
       peak = Math.max(peak, measured.perSecond());

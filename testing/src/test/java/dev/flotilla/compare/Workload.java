@@ -42,8 +42,18 @@ final class Workload {
   }
 
   CompletableFuture<?> query(int number, boolean write) {
-    Account account = accounts[number];
-    int id = ThreadLocalRandom.current().nextInt(Tenant.ROWS);
+    return query(accounts[number], write, ThreadLocalRandom.current().nextInt(Tenant.ROWS));
+  }
+
+  /** With no query under way, each of a database's rows must count exactly its increments. */
+  void checkEveryRow(int number) {
+    for (int id = 0; id < Tenant.ROWS; id++) {
+      accounts[number].seen().set(id, accounts[number].sent().get(id));
+      query(accounts[number], false, id).join();
+    }
+  }
+
+  private static CompletableFuture<?> query(Account account, boolean write, int id) {
     int least = account.seen().get(id) + (write ? 1 : 0);
     if (write) {
       account.sent().incrementAndGet(id);

@@ -46,6 +46,9 @@ class QuickQuestionsTest extends ReadRig {
   private Machine outsider() {
     var placement = fleet.edge(home).shards().directory().placement(database.getRoute().getShard());
     List<String> members = world.await(placement).getMembersList();
-    return fleet.edges().stream().filter(it -> !members.contains(it.name())).findAny().orElseThrow();
+    return fleet.edges().stream()
+        .filter(it -> !members.contains(it.name()))
+        .findAny()
+        .orElseThrow();
   }
 }
