@@ -104,7 +104,7 @@ final class SqliteFiles {
     }
   }
 
-  /** Those of every frame, committed or not. A frame begins with its page's number. */
+  /** The pages of every frame, committed or not. A frame begins with its page's number. */
   private static Set<Long> pagesInWal(Path wal, long pageSize) throws IOException {
     Set<Long> pages = new HashSet<>();
     if (FileChecks.exists(wal)) {

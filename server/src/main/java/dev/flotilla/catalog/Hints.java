@@ -64,7 +64,7 @@ public final class Hints {
     return later(logged, CatalogKeys.database(account, name));
   }
 
-  /** Likewise. */
+  /** The entry about an account, if it is later than {@code logged}. Otherwise {@code logged}. */
   public @Nullable Entry account(@Nullable Entry logged, long id) {
     return later(logged, CatalogKeys.account(id));
   }

@@ -153,7 +153,7 @@ public final class Topology {
     return requireNonNull(byRole.get(role));
   }
 
-  /** Those of them that may be given new duties. */
+  /** The nodes with this role that may be given new duties. */
   public List<Node> active(Role role) {
     return with(role).stream().filter(node -> isActive(node.name())).toList();
   }

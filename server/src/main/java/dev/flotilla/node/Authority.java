@@ -95,7 +95,10 @@ public final class Authority {
     }
   }
 
-  /** One that would not outlast a node's is signed again. Its key stays, and so do its issues. */
+  /**
+   * The authority's certificate is signed again if it would not outlast a node's. Its key stays, so
+   * the certificates that it has issued stay valid.
+   */
   private Credential current()
       throws IOException, GeneralSecurityException, OperatorCreationException {
     Credential own = Credential.read(certificateFile, keyFile);

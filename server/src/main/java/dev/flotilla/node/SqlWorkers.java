@@ -73,7 +73,7 @@ final class SqlWorkers implements TurnRunners {
   /** The loop has stopped watching the tasks, since all of them wait for their tenants' shares. */
   private boolean awaitsRoom;
 
-  /** Those that will come for a task, and so not those with a long one. */
+  /** How many workers will soon come for a task. A worker with a long task does not count. */
   private int awake;
 
   private long progressNanos;

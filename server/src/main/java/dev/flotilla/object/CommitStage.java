@@ -40,7 +40,7 @@ final class CommitStage {
   private final CommitLog log;
   private final Listener listener;
 
-  /** Those that are staged, in order. */
+  /** The staged commits, in order. */
   private final List<Commit> commits = new ArrayList<>(1);
 
   /** The last entry of each, with its receipt. */

@@ -267,7 +267,7 @@ public final class DatabaseObject {
 
     @Override
     public void onOutcome(Request request) {
-      // One with staged commits would keep the replies behind it waiting, so it comes later.
+      // A request with staged commits would keep the replies behind it waiting, so it comes later.
       if (request.staged == null) {
         gate.hold(request);
       }

@@ -210,7 +210,7 @@ final class Engine {
       return;
     }
     database.activity.onWork(node.briefPace.takeCpuNanos());
-    // One that its own commits have kept from the lock would meet the same fate each time.
+    // A request that its own commits have kept from the lock would meet the same fate each time.
     boolean waits = progress == Progress.NEEDS_LOCK && request.connection.commits.isEmpty();
     request.rewind();
     if (waits) {
@@ -314,7 +314,8 @@ final class Engine {
         && (request.grant.getReadOnly() || node.peek.looksLikeRead(request.requests))) {
       version = pages.stored();
     }
-    // One that ends a transaction and may leave the next one open queues again between the two.
+    // A request that ends a transaction and may leave the next one open queues again between the
+    // two.
     boolean yields = request.connection.isWriting() && parked.size() > 0 && !request.closesStream();
     request.connection.beginTurn(version, /* mayWrite= */ !yields);
     request.connection.setQueueing(

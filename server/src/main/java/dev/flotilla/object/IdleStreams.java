@@ -191,7 +191,7 @@ final class IdleStreams {
         : Optional.of(packPortable());
   }
 
-  /** Those with stored SQL. Any leader makes the plainer ones anew from their batons. */
+  /** The streams with stored SQL. Any leader makes the plainer ones anew from their batons. */
   List<IdleStream> packPortable() {
     return streams.values().stream()
         .filter(Stream::needsSending)

@@ -114,7 +114,10 @@ public final class ObjectHandOver {
     packed.forEach(streams::adopt);
   }
 
-  /** One that has run for long may have published nothing, but would not have time to run again. */
+  /**
+   * A request that has run for long may have published nothing, but would not have time to run
+   * again.
+   */
   private static boolean isHalfDone(Request request) {
     if (request.isHeld()) {
       // Only its last turn's last commit has its answer.

@@ -116,7 +116,7 @@ public final class CommitEntry {
     return has(MIGRATION);
   }
 
-  /** Those of a restore or a migration. */
+  /** The jobs that a restore or a migration records with this commit. */
   public List<Long> jobs() {
     return IntStream.iterate(size(), at -> at < command.size(), at -> at + Long.BYTES)
         .mapToObj(bytes::getLong)

@@ -97,7 +97,7 @@ public record BatonMarks(
     return before(Base64.getUrlEncoder().withoutPadding().encodeToString(hostPart.toByteArray()));
   }
 
-  /** One that no stream has. A client would take no baton as leave to go on in a new stream. */
+  /** A baton that no stream has. A client would take no baton as leave to go on in a new stream. */
   public String deadBaton() {
     return before("expired");
   }

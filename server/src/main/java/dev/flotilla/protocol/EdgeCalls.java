@@ -9,7 +9,7 @@ import dev.flotilla.wire.shard.Attempts;
 
 /** What an edge serves to hosts. */
 public final class EdgeCalls {
-  /** Those of the attempts whose clients are still waiting for an answer. */
+  /** Asks which of the attempts have clients that are still waiting for an answer. */
   public static final Method<Attempts, Attempts> AWAITED =
       new Method<>(450, "edge.awaited", Lane.BACK, Attempts.parser(), Attempts.parser());
 

@@ -34,7 +34,7 @@ public final class RoutingCalls {
       new Method<>(
           201, "routing.account", Lane.REQUEST, AccountQuery.parser(), AccountView.parser());
 
-  /** Those of the accounts that the replica has now. */
+  /** Gives the wanted accounts, as far as the replica has them now. */
   public static final Method<AccountIds, AccountList> ACCOUNTS =
       new Method<>(
           206, "routing.accounts", Lane.REQUEST, AccountIds.parser(), AccountList.parser());
@@ -44,7 +44,7 @@ public final class RoutingCalls {
       new Method<>(
           202, "routing.list", Lane.REQUEST, ListDatabases.parser(), DatabasePage.parser());
 
-  /** Those of a page of {@link #LIST} that a job selects. */
+  /** The databases of a page of {@link #LIST} that a job selects. */
   public static final Method<TargetsQuery, TargetPage> TARGETS =
       new Method<>(810, "routing.targets", Lane.BULK, TargetsQuery.parser(), TargetPage.parser());
 

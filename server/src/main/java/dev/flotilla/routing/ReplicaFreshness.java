@@ -40,7 +40,7 @@ final class ReplicaFreshness {
   private final SharedRun<Boolean> settling;
   private long currentAtNanos;
 
-  /** One that the log has yet to reach. */
+  /** A voucher that the log has yet to reach. */
   private @Nullable Voucher awaited;
 
   ReplicaFreshness(NodeContext context, CatalogLog log, Voter voter, CatchUpRounds rounds) {

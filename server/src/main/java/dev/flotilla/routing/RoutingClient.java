@@ -106,7 +106,7 @@ public final class RoutingClient {
     return few;
   }
 
-  /** Those that are draining come last, so that no call is with one when it leaves. */
+  /** Replicas that are draining come last, so that no call is with one when it leaves. */
   private List<Node> nearestFirst() {
     Topology topology = context.topology();
     if (!topology.equals(sortedFor)) {

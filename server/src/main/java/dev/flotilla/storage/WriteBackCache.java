@@ -82,7 +82,7 @@ public final class WriteBackCache<K, V extends WriteBackCache.Value> {
     }
   }
 
-  /** Those that the store does not have as they are. */
+  /** The values that the store does not have as they are. */
   public Stream<V> changed() {
     return changed.stream().filter(value -> value.changed);
   }

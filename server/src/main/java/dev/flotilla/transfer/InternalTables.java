@@ -35,7 +35,7 @@ final class InternalTables {
   /** For each virtual table, the tables that its CREATE made, until the dump writes to one. */
   private final Map<String, List<String>> untouched = new HashMap<>();
 
-  /** Those that held a virtual table's rows, were emptied, and have been given none since. */
+  /** The tables that held a virtual table's rows, were emptied, and have been given none since. */
   private final Set<String> emptied = new HashSet<>();
 
   InternalTables(LocalDatabase database) {

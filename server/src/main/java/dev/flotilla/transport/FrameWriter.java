@@ -58,7 +58,7 @@ final class FrameWriter {
     flushedNanos = loop.nanoTime() - paceNanos;
     callsMayPass = lane == Method.Lane.REQUEST;
     if (callsMayPass) {
-      // Or a small frame would wait behind the megabytes of parts that the kernel had taken.
+      // Otherwise a small frame would wait behind the megabytes of parts that the kernel had taken.
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) PART_BYTES);
     }
   }

@@ -39,7 +39,7 @@ final class PatternFunctions {
 
   private final long matcher;
 
-  /** Those of {@code like} with two arguments and with three, and of {@code glob}. */
+  /** The definitions of {@code like} with two arguments and with three, and of {@code glob}. */
   private final long[] definitions = new long[3];
 
   private boolean mayBeReplaced;

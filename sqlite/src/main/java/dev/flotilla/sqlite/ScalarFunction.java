@@ -19,12 +19,12 @@ public final class ScalarFunction extends SqlFunction {
   private final int flags;
   private final Body body;
 
-  /** One whose value depends only on its arguments, so that an index may rest on it. */
+  /** A function whose value depends only on its arguments, so that an index may rest on it. */
   public ScalarFunction(String name, int argumentCount, Body body) {
     this(name, argumentCount, DETERMINISTIC, body);
   }
 
-  /** One that takes no argument, and gives a new value at each call. */
+  /** A function that takes no argument, and gives a new value at each call. */
   public static ScalarFunction generator(String name, Body body) {
     return new ScalarFunction(name, 0, 0, body);
   }

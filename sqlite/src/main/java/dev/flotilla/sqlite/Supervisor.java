@@ -16,7 +16,7 @@ public interface Supervisor {
     return FunctionLibrary.EMPTY;
   }
 
-  /** Those of them that the schema may mention. Called each time the database has been locked. */
+  /** The functions that the schema may mention. Called each time the database has been locked. */
   default ImmutableSet<SqlFunction> functionsOfSchema() {
     return functions().all();
   }

@@ -88,7 +88,7 @@ interface BackedUpLog extends TermHistory {
   /** The state at {@link #last}. */
   Copy copy();
 
-  /** One that is dated by several hosts' clocks. */
+  /** A log that is dated by several hosts' clocks. */
   interface Agreed extends BackedUpLog {
     AgreedClock clock();
 

@@ -65,7 +65,7 @@ public final class Pins {
     return sites.elementSet().stream().anyMatch(site -> regionOf(site).equals(region));
   }
 
-  /** Those of the hosts on which a pinned group forbids a replica of the shard. */
+  /** The hosts on which a pinned group forbids a replica of the shard. */
   List<String> forbidden(Placement shard, List<String> hosts) {
     String region = regionOf(shard.getHomeSite());
     List<String> outside = hosts.stream().filter(host -> !isIn(region, host)).toList();

@@ -99,7 +99,7 @@ final class ResponseWriter {
         });
   }
 
-  /** One in each task, since the loop may have to encrypt it. */
+  /** It writes one block in each task, since the loop may have to encrypt it. */
   private void writeBlock(Blocks blocks, Runnable release) {
     ByteBuf block = blocks.take();
     boolean isLast = blocks.isEmpty();

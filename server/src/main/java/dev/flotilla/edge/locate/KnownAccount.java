@@ -33,7 +33,7 @@ final class KnownAccount {
   volatile CompletableFuture<?> refresh = completedFuture(null);
   volatile long askedAtNanos;
 
-  /** Those that vouch for the last answer, from when it came until they name a change. */
+  /** The renewals that vouch for the last answer, from when it came until they name a change. */
   private volatile @Nullable Renewals renewals;
 
   /** Until then, every revocation that {@link #apiTokens} may lack is within the bound. */

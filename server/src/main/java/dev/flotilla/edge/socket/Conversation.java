@@ -61,7 +61,7 @@ final class Conversation implements SocketStream.Gate {
   private final SocketSql storedSql;
   private final Map<Integer, SocketStream> streams = new LinkedHashMap<>();
 
-  /** Those too that the client has asked to close, until that is done. */
+  /** It keeps a stream that the client has asked to close, until that is done. */
   private final Set<SocketStream> unclosed = new LinkedHashSet<>();
 
   private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();

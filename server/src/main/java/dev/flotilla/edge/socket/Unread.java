@@ -14,7 +14,9 @@ import java.time.Duration;
 final class Unread {
   private static final int BYTES_PER_PING = 1 << 20;
 
-  /** Or a client that answers no ping would keep its idle transactions for ever. */
+  /**
+   * Without this limit, a client that answers no ping would keep its idle transactions for ever.
+   */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Loop loop;

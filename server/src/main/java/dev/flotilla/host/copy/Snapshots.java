@@ -62,7 +62,7 @@ public final class Snapshots {
     /** Of the last read, or else of when the revision was first taken. */
     long readNanos;
 
-    /** Those who took the revision in this term, and have not said that they are done. */
+    /** How many readers took the revision in this term, and have not said that they are done. */
     int holders;
 
     Use(long nowNanos) {

@@ -59,7 +59,7 @@ public final class JobDesk {
   private final IntFunction<LedgerShard> ledgers;
   private final Map<JobRef, JobDriver> drivers = new HashMap<>();
 
-  /** Those whose targets this host is listing. Any other draft was left by an earlier leader. */
+  /** The jobs whose targets this host is listing. Any other draft was left by an earlier leader. */
   private final Set<JobRef> drafts = new HashSet<>();
 
   /** {@code ledgers} gives this node's replica of a ledger shard, or throws {@code NOT_LEADER}. */

@@ -192,7 +192,7 @@ public final class IncomingMoves {
       }
     }
 
-    /** One that cannot cut over, or whose last pull failed, tries on without a place. */
+    /** A move that cannot cut over, or whose last pull failed, tries on without a place. */
     boolean takesPlace() {
       return pulls && !arrived && !hasWaited && !isRefused;
     }

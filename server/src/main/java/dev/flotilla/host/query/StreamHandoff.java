@@ -47,7 +47,7 @@ public final class StreamHandoff {
   /** A transaction that stays open for longer is rolled back. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  /** After that, for the requests that are about to end. */
+  /** Once the transactions have had their time, requests that are about to end get this long. */
   private static final Duration LAST_WAIT = Duration.ofMillis(500);
 
   /** How long a database is held while its long requests end. It doubles with each attempt. */
@@ -284,7 +284,10 @@ public final class StreamHandoff {
     return min(extension.multipliedBy(2), longest);
   }
 
-  /** One that has stopped waits for the others only for as long as they have waited for it. */
+  /**
+   * A held database that has come to rest waits for the others only for as long as they have waited
+   * for it.
+   */
   private boolean haveSlowOnesStopped() {
     long now = context.loop().nanoTime();
     awake.forEach((sequence, object) -> {
@@ -315,7 +318,7 @@ public final class StreamHandoff {
     return sendBack(/* runningToo= */ isWhole) && isWhole;
   }
 
-  /** One that got the lock now would open a transaction that has no time left. */
+  /** A request that got the lock now would open a transaction that has no time left. */
   private boolean sendBack(boolean runningToo) {
     return onAll(it -> it.sendBack(runningToo));
   }

@@ -60,7 +60,7 @@ final class Planner {
 
   private final Map<String, Told> told = new HashMap<>();
 
-  /** Those that take turns at the reads which do not stay on their edge's node. */
+  /** The hosts that take turns at the reads which do not stay on their edge's node. */
   private List<String> dealt = List.of();
 
   private boolean isHot;

@@ -20,7 +20,7 @@ final class OutpostHosts {
 
   private final String databaseId;
 
-  /** Those that have been found silent, the latest last. */
+  /** The hosts that have been found silent, the latest last. */
   private final List<String> benched = new ArrayList<>();
 
   OutpostHosts(String databaseId) {

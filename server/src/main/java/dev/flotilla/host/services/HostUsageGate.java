@@ -127,7 +127,9 @@ public final class HostUsageGate implements UsageGate {
         standing.getRequestsPerSecond());
   }
 
-  /** One who is refused uses nothing, so no news would come to end an excess with its month. */
+  /**
+   * A tenant who is refused uses nothing, so no news would come to end an excess with its month.
+   */
   private boolean holds(Excess excess) {
     return clock.wallMillis() < excess.getUntilMillis();
   }

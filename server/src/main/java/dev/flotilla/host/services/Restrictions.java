@@ -71,7 +71,7 @@ public final class Restrictions {
     if (pressure == Pressure.CRITICAL) {
       return DISK_CRITICAL;
     }
-    // Those who fill the disk are refused first, which mostly spares the others.
+    // The accounts that fill the disk are refused first, which mostly spares the others.
     if (pressure != Pressure.NONE && writtenBytes.getOrDefault(account, 0L) >= HEAVY_BYTES) {
       return DISK_SHORT;
     }

@@ -92,7 +92,7 @@ public final class ObjectRecords {
         .map(ObjectState::toRecord);
   }
 
-  /** Those of {@link StoredRecords#sequences} that the store does not have as they are. */
+  /** The records of {@link StoredRecords#sequences} that the store does not have as they are. */
   Map<Long, ObjectRecord> changed(long account, String name) {
     Stream<ObjectRecord> records =
         name.isEmpty()

@@ -85,7 +85,7 @@ final class ObjectState extends WriteBackCache.Value {
     this.rest = others.getSerializedSize() == 0 ? ObjectRecord.getDefaultInstance() : others;
   }
 
-  /** Those that a quota can limit. */
+  /** The counts that a quota can limit. */
   Usage counts() {
     return served.get().addedTo(Usage.newBuilder().setRowsWritten(rowsWritten).build());
   }

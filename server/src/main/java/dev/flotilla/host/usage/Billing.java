@@ -111,7 +111,7 @@ public final class Billing {
     }
   }
 
-  /** Those of a database that is leaving may go into its freeze. */
+  /** The counts of a database that is leaving may go into its freeze. */
   public Served unlogged(long sequence) {
     gatherActivity();
     if (!reads.unflushed(sequence).isNone()

@@ -24,7 +24,9 @@ public final class Confirmation {
   private final Raft raft;
   private final Map<String, Progress> followers;
 
-  /** Those that have been late with a testimony or refused one, and have not answered since. */
+  /**
+   * The followers that have been late with a testimony or refused one, and have not answered since.
+   */
   private final Set<String> doubted = new HashSet<>();
 
   private @Nullable Choice choice;

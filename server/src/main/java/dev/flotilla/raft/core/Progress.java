@@ -216,7 +216,9 @@ public final class Progress {
     refusedTicks = 0;
   }
 
-  /** One that only waits for its snapshot is held back too, and has reported no lack of room. */
+  /**
+   * A follower that only waits for its snapshot is held back too, and has reported no lack of room.
+   */
   boolean waitsForRoom() {
     return (room != null && isHeldBack()) || isRefusing();
   }

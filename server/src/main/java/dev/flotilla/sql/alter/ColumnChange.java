@@ -139,7 +139,7 @@ final class ColumnChange {
     return sql.column(aboutColumn("quote(dflt_value)")).getFirst();
   }
 
-  /** Those of {@link StoredTable#columns}. */
+  /** The affinities of {@link StoredTable#columns}. */
   private List<Affinity> affinities() {
     String strict =
         "SELECT name FROM temp.pragma_table_list(%s) WHERE schema = 'main' AND strict"

@@ -28,7 +28,7 @@ public final class IndexBacklog {
   private final ComputedIndexes computed;
   private final FullTextIndexes fullText;
 
-  /** One that no request could rebuild. */
+  /** An index that no request could rebuild. */
   private @Nullable String hopeless;
 
   public IndexBacklog(Runner runner, PipelineTerms terms) {

@@ -111,7 +111,10 @@ public final class ConnectionPool {
   private final Map<FamilyKey, Family> families = new MapMaker().weakValues().makeMap();
   private final Map<BucketKey, Bucket> buckets = new MapMaker().weakValues().makeMap();
 
-  /** Those that have been idle and are still open, in the order in which eviction visits them. */
+  /**
+   * The connections that have been idle and are still open, in the order in which eviction visits
+   * them.
+   */
   private final Deque<Entry> members = new ArrayDeque<>();
 
   private final AtomicLong misses = new AtomicLong();

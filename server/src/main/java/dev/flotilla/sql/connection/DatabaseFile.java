@@ -431,7 +431,7 @@ final class DatabaseFile implements VfsFile {
     return bucketOf(backing, shared).schema;
   }
 
-  /** Those of this transaction's snapshot, or else of the latest commit. */
+  /** The definitions in this transaction's snapshot, or else in the latest commit. */
   List<Definition> readDefinitions() {
     if (!reading) {
       backing.beginRead();

@@ -156,7 +156,8 @@ final class Freshness {
 
   /** No statement may be in use. */
   void reconnectVirtualTables() {
-    // One that is connected after a write, and only reads, is not told when that is undone.
+    // A virtual table that is connected after a write, and only reads, is not told when that is
+    // undone.
     defined |= wrote;
     misled = true;
     beforeStatement();

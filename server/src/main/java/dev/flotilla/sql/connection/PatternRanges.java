@@ -18,7 +18,7 @@ final class PatternRanges {
   private final Statement statement;
   private final StatementCache cache;
 
-  /** Those of the last plan in which patterns could use indexes. */
+  /** The ranges of the last plan in which patterns could use indexes. */
   private TextRanges ranges = new TextRanges();
 
   private int rangesAsOf = -1;

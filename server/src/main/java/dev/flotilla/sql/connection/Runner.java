@@ -321,7 +321,7 @@ public final class Runner {
     return freshness.schema().hasBacklog();
   }
 
-  /** Those of the main database, with the open transaction's changes. */
+  /** The definitions of the main database, with the open transaction's changes. */
   public List<Definition> definitions() {
     return whileCompiling(() -> {
       definitions.refresh(/* needsMain= */ true);
@@ -634,7 +634,8 @@ public final class Runner {
     Prepared prepared = execution.prepared();
     execution.end();
     if (!succeeded) {
-      // Or they would be counted for its next run, which may be another database's.
+      // Otherwise the rows would be counted for the statement's next run, which may be another
+      // database's.
       var _ = prepared.statement().takeRowsVisited();
     }
     prepared.release();

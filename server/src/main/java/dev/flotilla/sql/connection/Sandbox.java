@@ -50,7 +50,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   /** Who is charged for the temporary files. They may be closed after their stream has ended. */
   private Tenant fileOwner = Tenant.of(0);
 
-  // Those of the stream that has the connection, or that had it last.
+  // These belong to the stream that has the connection, or that had it last.
   private Backing backing;
   private PipelineTerms terms;
 

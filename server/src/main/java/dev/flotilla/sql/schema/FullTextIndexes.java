@@ -80,7 +80,7 @@ public final class FullTextIndexes {
         : Optional.empty();
   }
 
-  /** Those that keep their own text. */
+  /** It rebuilds only the tables that keep their own text. */
   public void rebuildStale() {
     tables().stream().filter(Table::keepsContent).forEach(this::bringUpToDate);
   }

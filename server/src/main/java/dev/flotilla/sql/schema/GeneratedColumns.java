@@ -68,7 +68,7 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
         .isEmpty();
   }
 
-  /** One that converts and computes alike, but lets a value of another type pass. */
+  /** A definition that converts and computes alike, but lets a value of another type pass. */
   public String withoutStrict(String definition) {
     String lax = TableText.withoutStrict(definition);
     for (int position : positions("upper(type) = 'ANY'")) {

@@ -38,7 +38,7 @@ public record Schema(
     ImmutableSortedSet<String> withStored,
     boolean hasBacklog,
     ImmutableSet<SqlFunction> functions) {
-  /** One that is malformed or too large to read, so that any page may matter. */
+  /** A schema that is malformed or too large to read, so that any page may matter. */
   public static final Schema UNKNOWN =
       new Schema(
           null,

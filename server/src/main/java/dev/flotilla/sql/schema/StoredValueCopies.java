@@ -66,7 +66,7 @@ public final class StoredValueCopies {
     switch (definition.type()) {
       case "view" -> reader.words().forEach(word -> viewsByWord.put(word, reader));
       case "trigger" -> {
-        // Those that Flotilla has added only refuse writes.
+        // The triggers that Flotilla has added only refuse writes.
         if (!reader.name().startsWith("flotilla: ")) {
           triggers.add(reader);
           triggersByTable.put(reader.table(), reader);

@@ -36,7 +36,7 @@ public record VectorIndex(Connection connection, VectorIndexText text) {
     return VectorIndexText.parse(sql, schema).map(text -> new VectorIndex(connection, text));
   }
 
-  /** Those of the main database. */
+  /** The vector indexes of the main database. */
   public static List<VectorIndex> allOf(Connection connection) {
     List<VectorIndex> all = new ArrayList<>();
     try (Statement rows =

@@ -95,7 +95,7 @@ final class Reach {
             .noneMatch(node.name()::equals);
   }
 
-  /** Those that the database was on, or was moving to. It is empty if they are not known. */
+  /** The shards that the database was on, or was moving to. It is empty if they are not known. */
   private Set<Integer> shardsOf(Name database, long from, long to) {
     Series<Location> series = locations.get(database);
     List<Location> seen = series == null ? List.of() : series.around(from, to);

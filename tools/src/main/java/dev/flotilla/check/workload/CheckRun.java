@@ -97,7 +97,7 @@ public final class CheckRun implements AutoCloseable {
     }
   }
 
-  /** One with only transactions, creates, deletes, lists, usage and a storage limit. */
+  /** A run with only transactions, creates, deletes, lists, usage and a storage limit. */
   public static CheckRun light(ClusterFile cluster, Load load, Path historyFile)
       throws IOException {
     return new CheckRun(cluster, load, historyFile, /* isLight= */ true);
