@@ -9,10 +9,13 @@ import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.NodeRecord.State;
+import dev.flotilla.wire.feed.Append;
+import dev.flotilla.wire.feed.Stretch;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -236,18 +239,44 @@ class VotersTest {
   @Test
   void oneEntryGivesAVoteBackAndTheStatusIsNotCleanBeforeItIsPublished() {
     world.machine("site-3-a").crash();
-    world.runUntil(() -> lastStored().getVoters().getCurrent().getVotersCount() == 2);
-    long taken = lastStored().getSequence();
+    world.runUntil(() -> lastStored(rig).getVoters().getCurrent().getVotersCount() == 2);
+    long taken = lastStored(rig).getSequence();
     rig.runSeconds(1);
 
     world.machine("site-3-a").restart();
-    world.runUntil(() -> lastStored().hasVoters() && lastStored().getSequence() > taken);
+    world.runUntil(() -> lastStored(rig).hasVoters() && lastStored(rig).getSequence() > taken);
 
-    assertThat(lastStored().getVoters().getCurrent().getVotersList()).isEqualTo(FOUNDERS);
+    assertThat(lastStored(rig).getVoters().getCurrent().getVotersList()).isEqualTo(FOUNDERS);
     assertThat(rig.stuck()).anyMatch(line -> line.startsWith("site-3-a has no vote"));
     rig.awaitHealth();
     world.machine("site-1-a").uninstall();
     assertThat(rig.shards.holds(rig.create("app"))).isTrue();
+  }
+
+  /** The near voters suffice for the first fence, and the store then asks for a far one too. */
+  @Test
+  void aSequencerWaitsForFarVotersOnceTheStoreShowsAChangeThatNeedsThem() {
+    ElasticRig five = new ElasticRig(Topologies.fleet(5, 1, 1), List.of());
+    Set<String> far = Set.of("site-4", "site-5");
+    five.world
+        .network()
+        .setLatency((from, to) ->
+            far.contains(from.site()) || far.contains(to.site()) ? 50_000_000 : 1_000_000);
+    five.put("site-3-a", State.DRAINING);
+    five.world
+        .network()
+        .dropIf(message ->
+            message.body() instanceof Append append
+                && Records.parse(Stretch.parser(), append.getStretch()).getEntriesList().stream()
+                    .anyMatch(Entry::hasVoters));
+    five.world.runUntil(() -> lastStored(five.rig).hasVoters());
+
+    five.world.machine("central-a").crash();
+    five.world.network().dropIf(_ -> false);
+    five.world.machine("central-a").restart();
+    five.rig.runSeconds(5);
+
+    assertThat(five.rig.status("central-a").hasSequencerEpoch()).isTrue();
   }
 
   private void addSecondNodeToSiteTwo() {
@@ -258,11 +287,11 @@ class VotersTest {
   /** Adds the newcomers, and gives the entry that makes all four voters as it enters the store. */
   private long addUntilPromotion() {
     fleet.add(NEWCOMERS);
-    world.runUntil(() -> lastStored().getVoters().getCurrent().getVotersCount() == 7);
-    return lastStored().getSequence();
+    world.runUntil(() -> lastStored(rig).getVoters().getCurrent().getVotersCount() == 7);
+    return lastStored(rig).getSequence();
   }
 
-  private Entry lastStored() {
+  private static Entry lastStored(CatalogRig rig) {
     return rig.store.copy().rows().lastEntry().getValue();
   }
 }

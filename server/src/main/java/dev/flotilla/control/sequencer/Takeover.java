@@ -11,17 +11,20 @@ import dev.flotilla.control.store.CatalogStore.Head;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.feed.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +53,11 @@ public final class Takeover {
   private final Set<Node> asked = new LinkedHashSet<>();
   private final Map<String, FeedStatus> answers = new LinkedHashMap<>();
   private final Consumer<Horizon> onReady;
+
+  /** New voters may need an answer that is still on its way from an earlier poll. */
+  private final List<CompletableFuture<QuorumPoll>> polls = new ArrayList<>();
+
+  private CompletableFuture<Void> fenced = new CompletableFuture<>();
   private FeedReader reader;
 
   /** The answers whose best log has been read. */
@@ -77,8 +85,11 @@ public final class Takeover {
     reader = new FeedReader(epoch.context, log);
     answers.forEach((name, status) -> reader.offer(topology.node(name), status));
     List<Node> fresh = quorums().voters(topology).stream().filter(asked::add).toList();
+    polls.add(QuorumPoll.take(epoch.context, fresh, epoch.number, _ -> false, this::onAnswer));
+    fenced = new CompletableFuture<>();
+    noteIfFenced();
     epoch.after(
-        QuorumPoll.take(epoch.context, fresh, epoch.number, _ -> isFenced(answers), this::onAnswer),
+        CompletableFuture.anyOf(fenced, Futures.all(polls)),
         _ -> {
           if (!isFenced(answers)) {
             epoch.end(Code.UNAVAILABLE.because("too few routing replicas promised this epoch"));
@@ -95,6 +106,13 @@ public final class Takeover {
   private void onAnswer(Node replica, FeedStatus status) {
     answers.put(replica.name(), status);
     reader.offer(replica, status);
+    noteIfFenced();
+  }
+
+  private void noteIfFenced() {
+    if (isFenced(answers)) {
+      fenced.complete(null);
+    }
   }
 
   private boolean isFenced(Map<String, FeedStatus> statuses) {
