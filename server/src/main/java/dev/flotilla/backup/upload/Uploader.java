@@ -305,8 +305,9 @@ final class Uploader {
   private Failure foreign() {
     completeAsOfMillis = 0;
     return Code.CONFLICT.because(
-        "the backup has a later history than the fleet, so it is left alone; restore the fleet,"
-            + " or choose a new place for it");
+        "the backup was found to have a later history than the fleet, so it is left alone; to keep"
+            + " the fleet's present data, choose a new place for the backup; to go back to the"
+            + " backup's data, restore the fleet");
   }
 
   private OptionalLong termIdAt(Position position) {

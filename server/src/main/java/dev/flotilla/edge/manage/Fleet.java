@@ -173,7 +173,9 @@ public final class Fleet {
 
   private static Failure orDiscard(String refusal) {
     return Code.CONFLICT.because(
-        refusal + ". To found the shard empty instead, override it with `--discard-backup`");
+        refusal
+            + ". If the cause can pass or be mended, repeat the override then. Only to give up all"
+            + " of the shard's data, override it with `--discard-backup`");
   }
 
   private CompletableFuture<Copies> survey(int shard, Deadline deadline) {
