@@ -15,6 +15,7 @@ import dev.flotilla.raft.core.Healing;
 import dev.flotilla.raft.core.Leader;
 import dev.flotilla.raft.core.NonMember;
 import dev.flotilla.raft.core.Raft;
+import dev.flotilla.raft.core.Successors;
 import dev.flotilla.raft.core.Timing;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.raft.driver.Checkpoints;
@@ -76,6 +77,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -102,7 +104,7 @@ public final class Replicas {
   private final SnapshotReceiver receiver;
   private final StateHashes hashes;
   private final Scrubber scrubber;
-  private final Map<Integer, Member> members = new TreeMap<>();
+  private final SortedMap<Integer, Member> members = new TreeMap<>();
   private final Map<Integer, Restoration> restorations = new HashMap<>();
   private boolean keepsLogs;
   private BooleanSupplier isDiskHung = () -> false;
@@ -479,6 +481,9 @@ public final class Replicas {
     long now = driver.now();
     long entries = 0;
     long strainMillis = NANOSECONDS.toMillis(strainNanos.getAsLong());
+    Successors successors = new Successors();
+    // The ledger's shards are light, and come last in this order.
+    members.reversed().values().forEach(member -> successors.deal(member.raft));
     for (Member member : members.values()) {
       member.raft.noteDisk(isDiskHung());
       member.raft.noteStrain(strainMillis);

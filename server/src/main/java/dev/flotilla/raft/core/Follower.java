@@ -40,7 +40,10 @@ public final class Follower implements RaftRole {
   /** Otherwise, after a restart of every member, the first to start would lead every shard. */
   private boolean standsEarly;
 
-  /** The head start that it gives the leader's first successor, or after a restart the home. */
+  /** By the leader's last heartbeat. See {@link Successors}. */
+  private boolean standsFirst;
+
+  /** The head start that it gives the home after a restart. */
   private int laterTicks;
 
   /** The commit index at the last heartbeat. A fit follower has applied it by the next. */
@@ -162,6 +165,13 @@ public final class Follower implements RaftRole {
     return !hasHeardLeader && !leader.isEmpty();
   }
 
+  /** A busy loop can read a rival's pre-vote before it runs the timer of its own head start. */
+  void onRival() {
+    if (standsFirst && isLeaderDoubted) {
+      onLeaderGone();
+    }
+  }
+
   /** There is no need to sit out the silence, but votes are still held. */
   void onLeaderGone() {
     silentTicks = patienceTicks();
@@ -215,9 +225,7 @@ public final class Follower implements RaftRole {
 
   /** With no leader to succeed, the first choice is the preferred leader. */
   public boolean isFirstSuccessor() {
-    return leader.isEmpty()
-        ? raft.isPreferredLeader()
-        : Memberships.isFirstSuccessor(log.membership(), raft.shard, leader, raft.node.name());
+    return leader.isEmpty() ? raft.isPreferredLeader() : standsFirst;
   }
 
   public int discards() {
@@ -226,18 +234,15 @@ public final class Follower implements RaftRole {
 
   private void follow(String from) {
     raft.onElected();
-    if (!hasHeardLeader || !from.equals(leader)) {
-      leader = from;
-      hasHeardLeader = true;
-      laterTicks = isFirstSuccessor() ? 0 : 1;
-    }
+    leader = from;
+    hasHeardLeader = true;
     isLeaderDoubted = false;
     silentTicks = 0;
   }
 
   private int patienceTicks() {
     if (hasHeardLeader) {
-      return Timing.ELECTION_TICKS + raft.roundTripTicks() + laterTicks;
+      return Timing.ELECTION_TICKS + raft.roundTripTicks() + (standsFirst ? 0 : 1);
     }
     return standsEarly ? Timing.HOME_ELECTION_TICKS : raft.electionTicks() + laterTicks;
   }
@@ -327,6 +332,7 @@ public final class Follower implements RaftRole {
   /** The reply promises nothing that is on disk, so a slow fsync does not delay it. */
   private void onHeartbeat(Heartbeat heartbeat) {
     raft.holdVotes();
+    standsFirst = heartbeat.getStandFirst();
     raft.roundTripMillis = heartbeat.getRoundTripMillis();
     if (heartbeat.getListsLives()) {
       raft.isInLatestLife = heartbeat.getLivesOrDefault(raft.node.name(), 0) <= raft.life();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Handover {
 
   private final Raft raft;
   private final Collection<Progress> followers;
+  private final Supplier<String> firstSuccessor;
   private @Nullable Progress successor;
 
   /** The follower that the state machine is preparing to hand over to. */
@@ -41,7 +43,8 @@ public final class Handover {
 
   private int leavingTicks;
 
-  Handover(Raft raft, Collection<Progress> followers) {
+  Handover(Raft raft, Collection<Progress> followers, Supplier<String> firstSuccessor) {
+    this.firstSuccessor = firstSuccessor;
     this.raft = raft;
     this.followers = followers;
   }
@@ -171,8 +174,6 @@ public final class Handover {
                     (Progress each) -> each.follower().equals(membership.getPreferredLeader()))
                 .thenComparingLong(Progress::match)
                 // So that the followers share the shards of a node that gives up all of them.
-                .thenComparing(each ->
-                    Memberships.isFirstSuccessor(
-                        membership, raft.shard, raft.node.name(), each.follower())));
+                .thenComparing(each -> each.follower().equals(firstSuccessor.get())));
   }
 }

@@ -44,6 +44,9 @@ public final class Leader implements RaftRole {
   /** See {@link Terms}. */
   public final long termId;
 
+  /** See {@link Successors}. It is empty if there is none. */
+  String firstSuccessor = "";
+
   private long syncedIndex;
   private int ticks;
   private int backedUpTicks;
@@ -61,7 +64,7 @@ public final class Leader implements RaftRole {
   private Leader(Raft raft) {
     this.raft = raft;
     this.log = raft.log;
-    this.handover = new Handover(raft, followers.values());
+    this.handover = new Handover(raft, followers.values(), () -> firstSuccessor);
     this.confirmation = new Confirmation(raft, followers);
     this.firstIndex = log.lastIndex() + 1;
     this.termId = Terms.drawId(raft.node.random());
@@ -363,6 +366,7 @@ public final class Leader implements RaftRole {
     }
     for (Progress progress : followers.values()) {
       progress.roundTrip.onSent(heartbeat.getRound(), raft.now());
+      heartbeat.setStandFirst(progress.follower().equals(firstSuccessor));
       raft.send(progress.follower(), raft.message().setHeartbeat(heartbeat));
     }
   }

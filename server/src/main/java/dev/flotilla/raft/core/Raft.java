@@ -671,6 +671,9 @@ public final class Raft {
     boolean deserves = term >= term() && !Positions.isBefore(request.getLast(), reach());
     VoteReply.Builder reply = VoteReply.newBuilder().setPreVote(request.getPreVote());
     if (request.getPreVote()) {
+      if (role instanceof Follower follower) {
+        follower.onRival();
+      }
       reply.setGranted(
           deserves && (!(role instanceof Candidate own) || own.tryGiveWay(from, request)));
       send(from, message().setTerm(Math.max(term, term())).setVoteReply(reply));

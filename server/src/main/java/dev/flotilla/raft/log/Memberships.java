@@ -80,17 +80,6 @@ public final class Memberships {
     return next.equals(now) ? now : next.toBuilder().setChanging(true).build();
   }
 
-  /**
-   * Whether {@code node} is the first to stand if {@code leader} is lost. Otherwise the follower
-   * that noticed first would take all of its shards, and wake all of their databases alone.
-   */
-  public static boolean isFirstSuccessor(
-      Membership membership, int shard, String leader, String node) {
-    List<String> others =
-        membership.getVotersList().stream().filter(it -> !it.equals(leader)).sorted().toList();
-    return !others.isEmpty() && others.get(shard % others.size()).equals(node);
-  }
-
   /** The voter's place, from 0, in an order of the voters that {@code rotation} shifts. */
   public static int turnOf(Membership membership, long rotation, String node) {
     long before = membership.getVotersList().stream().filter(it -> it.compareTo(node) < 0).count();

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,9 +52,9 @@ final class ElectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theFollowersShareTheShardsOfALostLeader(boolean paused) {
-    List<Integer> shards = List.of(1_003, 1_006, 1_009, 1_012);
+  @CsvSource({"false, 3", "true, 3", "false, 6", "true, 6"})
+  void theFollowersShareTheShardsOfALostLeader(boolean paused, int hostsInFleet) {
+    List<Integer> shards = Stream.iterate(1_003, it -> it + hostsInFleet).limit(4).toList();
     for (int seed = 0; seed < 10; seed++) {
       Rig run = Rig.ofThree(seed, Rig.SMALL);
       shards.forEach(shard -> run.found(shard, "a", "b", "c"));
