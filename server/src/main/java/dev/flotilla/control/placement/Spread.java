@@ -4,9 +4,7 @@ import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.wire.catalog.Placement;
@@ -29,15 +27,10 @@ import java.util.function.Predicate;
  * three, and otherwise on three nodes. A choice looks only at a region's lightest hosts.
  */
 final class Spread {
-  /** Of two shards, a follower inherits one when their leader is lost. */
-  private static final int SHARDS_FOR_A_PARTNER = 2;
 
   private static final class Host {
     final Node node;
-    
-    /** The leader of each shard that it follows. */
-    final Multiset<Host> follows = HashMultiset.create();
-
+    final Set<Host> follows = new HashSet<>();
     long weight;
     int leaders;
 
@@ -147,8 +140,8 @@ final class Spread {
 
   /**
    * The candidate that is best placed to join {@code others}, and the lightest of those. Among
-   * equals it takes one that follows few shards of their leader, and none of its neighbours, so that the loss of a host or a site burdens no
-   * host much. Then it takes one that already talks to the leader, which saves heartbeats.
+   * equals it takes one that follows no neighbour of their leader, so that a site's loss burdens no
+   * host much, and then one that already talks to the leader, which saves heartbeats.
    */
   Optional<Node> follower(String region, List<Node> others) {
     Comparator<Host> order =
@@ -157,7 +150,6 @@ final class Spread {
       Host leader = host(others.getFirst());
       order =
           order
-              .thenComparingInt(it -> it.follows.count(leader) / SHARDS_FOR_A_PARTNER)
               .thenComparingLong(it -> it.follows.stream().filter(leader::isNeighbour).count())
               .thenComparing(it -> !it.follows.contains(leader) && !leader.follows.contains(it));
     }

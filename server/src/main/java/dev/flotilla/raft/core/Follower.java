@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.HardState;
 import dev.flotilla.raft.log.Log;
-import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.raft.log.Terms;
 import dev.flotilla.storage.DiskUse;
