@@ -42,6 +42,11 @@ final class HangUpProbe {
     this.channel = channel;
   }
 
+  /** Whether it has only been reserved, as it is for each management call that changes anything. */
+  boolean isUnused() {
+    return sentBytes == 0;
+  }
+
   /** Gives the number of the response's bytes that have been sent already. */
   int stop() {
     timer.cancel();

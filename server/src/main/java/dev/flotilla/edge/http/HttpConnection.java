@@ -258,6 +258,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     for (byte[] part : parts) {
       bytes.put(part);
     }
+    if (probe != null && probe.isUnused()) {
+      probe = null;
+    }
     return sendAtOnce(bytes, 0, length);
   }
 

@@ -43,7 +43,7 @@ public final class RequestLog {
     if (id == null) {
       String given = request.header(REQUEST_ID);
       id =
-          GIVEN_ID.matcher(given).matches()
+          !given.isEmpty() && GIVEN_ID.matcher(given).matches()
               ? given
               : HexFormat.of().toHexDigits(context.random().nextLong());
       response.with(REQUEST_ID, id);
