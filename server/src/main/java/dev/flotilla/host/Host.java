@@ -431,6 +431,7 @@ public final class Host {
     replicas.enterEras(services.shards().directory()::era);
     phase = (phase + 1) % PHASES;
     if (phase == 0) {
+      services.awake().tick();
       services.disks().tick();
       services.hourClock().tick();
       dataShards().stream()

@@ -84,6 +84,10 @@ public final class AwakeDatabases {
     return object;
   }
 
+  public void tick() {
+    node.resources().balance.review();
+  }
+
   public Insights insights() {
     return node.resources().insights;
   }

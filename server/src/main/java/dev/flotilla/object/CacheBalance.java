@@ -1,6 +1,6 @@
 package dev.flotilla.object;
 
-import dev.flotilla.pages.Page;
+import java.util.function.LongSupplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -17,6 +17,7 @@ final class CacheBalance {
 
   private final long ownBytes;
   private final long stepBytes;
+  private final LongSupplier bytesPerPage;
   private final LongConsumer resizePages;
   private final LongFunction<CompletableFuture<Void>> resizeConnections;
   private long awakePages;
@@ -27,10 +28,12 @@ final class CacheBalance {
   /** Each side is told how much more than its own it may hold. For pages, that can be negative. */
   CacheBalance(
       long ownBytes,
+      LongSupplier bytesPerPage,
       LongConsumer resizePages,
       LongFunction<CompletableFuture<Void>> resizeConnections) {
     this.ownBytes = ownBytes;
     this.stepBytes = Math.max(1, ownBytes / STEPS);
+    this.bytesPerPage = bytesPerPage;
     this.resizePages = resizePages;
     this.resizeConnections = resizeConnections;
   }
@@ -48,8 +51,9 @@ final class CacheBalance {
     review();
   }
 
-  private void review() {
-    long spareSteps = (ownBytes + lentBytes - awakePages * Page.BYTES) / stepBytes;
+  /** Call it now and then, since the pages that are read may be fuller than those that leave. */
+  synchronized void review() {
+    long spareSteps = (ownBytes + lentBytes - awakePages * bytesPerPage.getAsLong()) / stepBytes;
     // With a step of slack, a size that wavers moves nothing back and forth.
     long steady = Math.clamp(givenSteps, spareSteps - 1, spareSteps);
     long wanted = Math.clamp(steady, 0, Math.min(MAX_GIVEN_STEPS, lentBytes / stepBytes));

@@ -30,6 +30,7 @@ final class PageCache {
 
   private final AtomicLong names = new AtomicLong();
   private final AtomicLong loads = new AtomicLong();
+  private final PageDensity density = new PageDensity();
   private final PageRing[] rings;
   private final int capacity;
   private final long tierBytes;
@@ -54,6 +55,7 @@ final class PageCache {
     return new PageRing(
         ownTiers,
         ownTiers * MAX_GROWTH,
+        density,
         tier -> memory.slice(tier * tierBytes + number * slabBytes, slabBytes));
   }
 
@@ -75,6 +77,11 @@ final class PageCache {
   /** How many full pages it can hold in its own memory. */
   int capacity() {
     return capacity;
+  }
+
+  /** The room that one of its present pages takes, on average. */
+  long bytesPerPage() {
+    return density.meanBytes();
   }
 
   /** A number that it has never given before. An owner that takes a new one has no pages. */

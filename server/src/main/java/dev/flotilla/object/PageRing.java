@@ -22,6 +22,7 @@ final class PageRing {
 
   private final PageIndex index = new PageIndex();
   private final IntFunction<MemorySegment> memoryOfSlab;
+  private final PageDensity density;
 
   /** Each is made when it is first needed. */
   private final PageSlab[] slabs;
@@ -31,8 +32,9 @@ final class PageRing {
 
   private int filling;
 
-  PageRing(int usableSlabs, int maxSlabs, IntFunction<MemorySegment> memoryOfSlab) {
+  PageRing(int usableSlabs, int maxSlabs, PageDensity density, IntFunction<MemorySegment> memoryOfSlab) {
     checkArgument(maxSlabs <= PageIndex.MAX_PLACES >> LINE_BITS, "the page cache is too large");
+    this.density = density;
     this.memoryOfSlab = memoryOfSlab;
     this.slabs = new PageSlab[maxSlabs];
     this.usable = usableSlabs;
@@ -95,6 +97,7 @@ final class PageRing {
   synchronized void remove(long owner, int number) {
     int slot = index.find(PageIndex.hash(owner, number));
     if (slot != MISSING) {
+      uncount(slot);
       index.remove(slot);
     }
   }
@@ -129,8 +132,10 @@ final class PageRing {
     if (slot == MISSING) {
       index.add(hash, place);
     } else {
+      uncount(slot);
       index.move(slot, place);
     }
+    density.onAdded(recordBytes);
     return place;
   }
 
@@ -150,9 +155,15 @@ final class PageRing {
       if (keepsUsed && index.spendUse(slot)) {
         index.move(slot, placeOf(number, slab.keep(at)));
       } else {
+        uncount(slot);
         index.remove(slot);
       }
     }
+  }
+
+  private void uncount(int slot) {
+    int place = index.place(slot);
+    density.onRemoved(slabOf(place).recordBytes(offsetOf(place)));
   }
 
   private static int placeOf(int slab, int offset) {

@@ -32,7 +32,7 @@ final class Resources {
   /** The pages of all commits that are not yet stored. */
   final AtomicLong backlogBytes = new AtomicLong();
 
-  private final CacheBalance balance;
+  final CacheBalance balance;
   private @Nullable SqlThread loopThread;
 
   Resources(NodeContext context, Session.Factory sessions, TurnRunners workers, long cacheBytes) {
@@ -42,7 +42,7 @@ final class Resources {
     this.connections = new SessionViews(sessions, workers, context);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
-    this.balance = new CacheBalance(cacheBytes, cache::borrow, sessions::setExtraIdleBytes);
+    this.balance = new CacheBalance(cacheBytes, cache::bytesPerPage, cache::borrow, sessions::setExtraIdleBytes);
     sessions.spareMemory().lendTo(Loan.Borrower.PAGES, balance::onLent);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");
     FunctionCounter.builder("flotilla.objects.page.loads", cache, PageCache::loads)

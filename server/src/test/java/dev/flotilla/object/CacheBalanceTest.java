@@ -12,11 +12,13 @@ class CacheBalanceTest {
   private static final long MIB = 1 << 20;
 
   private final Queue<Runnable> background = new ArrayDeque<>();
+  private long bytesPerPage = Page.BYTES;
   private long pages;
   private long connections;
   private final CacheBalance balance =
       new CacheBalance(
           320 * MIB,
+          () -> bytesPerPage,
           bytes -> pages = bytes / MIB,
           bytes -> CompletableFuture.runAsync(() -> connections = bytes / MIB, background::add));
 
@@ -39,6 +41,17 @@ class CacheBalanceTest {
     lend(0);
     assertThat(pages + connections).isZero();
     assertSettlesAt(0, 0);
+  }
+
+  @Test
+  void pagesCountByTheRoomThatTheyTakeInTheCache() {
+    lend(512);
+    bytesPerPage = Page.BYTES / 5;
+    grow(2_000);
+    assertSettlesAt(272, 240);
+    bytesPerPage = Page.BYTES / 2;
+    balance.review();
+    assertSettlesAt(512, 0);
   }
 
   @Test

@@ -38,6 +38,19 @@ class PageCacheTest {
   }
 
   @Test
+  void knowsTheRoomThatItsPresentPagesTake() {
+    byte[] full = new byte[Page.BYTES];
+    random.nextBytes(full);
+    for (byte[] bytes : List.of(new byte[Page.BYTES], full)) {
+      for (int number = 1; number <= 200; number++) {
+        cache.put(1, number, new Page(1, bytes, 0, false));
+      }
+      cache.remove(1, 200);
+      assertThat(cache.bytesPerPage()).isEqualTo(PageSlab.Gap.of(bytes).recordBytes());
+    }
+  }
+
+  @Test
   void copiesAPageOnlyForASnapshotThatSeesIt() {
     long owner = cache.newName();
     Page page = page(7);
