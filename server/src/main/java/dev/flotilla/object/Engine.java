@@ -96,14 +96,14 @@ final class Engine {
   }
 
   /**
-   * False if the pipeline is long, or is the first since the database woke or changed its schema.
-   * That one has the schema to load and every statement to compile, and would mostly run twice.
+   * False if the pipeline is long, or is the first since the database woke, or is a write just
+   * after a change of the schema. Those have much to load and compile, and would mostly run twice.
    */
-  private static boolean mayBeBrief(Buffer requests, WorkingCopy pages) {
+  private boolean mayBeBrief(Buffer requests) {
     Version stored = pages.stored();
     return requests.size() <= PipelinePeek.MAX_BRIEF_BYTES
         && stored.header != null
-        && stored.schema.isKnown();
+        && (stored.schema.isKnown() || node.peek.looksLikeRead(requests));
   }
 
   /** Gives a request its next turn. */
@@ -111,7 +111,7 @@ final class Engine {
     if (request.job == null
         && request.isRestartable()
         && !request.started
-        && mayBeBrief(request.requests, pages)) {
+        && mayBeBrief(request.requests)) {
       runOnLoop(request);
     } else {
       runOnWorker(request);
