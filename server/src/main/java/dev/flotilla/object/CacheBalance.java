@@ -1,9 +1,9 @@
 package dev.flotilla.object;
 
-import java.util.function.LongSupplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Gives idle connections the part of the page cache that the awake databases are too small to fill.

@@ -32,7 +32,8 @@ final class PageRing {
 
   private int filling;
 
-  PageRing(int usableSlabs, int maxSlabs, PageDensity density, IntFunction<MemorySegment> memoryOfSlab) {
+  PageRing(
+      int usableSlabs, int maxSlabs, PageDensity density, IntFunction<MemorySegment> memoryOfSlab) {
     checkArgument(maxSlabs <= PageIndex.MAX_PLACES >> LINE_BITS, "the page cache is too large");
     this.density = density;
     this.memoryOfSlab = memoryOfSlab;

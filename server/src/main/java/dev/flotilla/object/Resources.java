@@ -42,7 +42,9 @@ final class Resources {
     this.connections = new SessionViews(sessions, workers, context);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
-    this.balance = new CacheBalance(cacheBytes, cache::bytesPerPage, cache::borrow, sessions::setExtraIdleBytes);
+    this.balance =
+        new CacheBalance(
+            cacheBytes, cache::bytesPerPage, cache::borrow, sessions::setExtraIdleBytes);
     sessions.spareMemory().lendTo(Loan.Borrower.PAGES, balance::onLent);
     this.overruns = context.metrics().counter("flotilla.objects.overruns");
     FunctionCounter.builder("flotilla.objects.page.loads", cache, PageCache::loads)

@@ -174,7 +174,7 @@ public final class ConnectionPool {
     long sinceLast = miss - bucket.lastMiss;
     bucket.lastMiss = miss;
     // The pool's size wavers, and each dip would admit a schema that has not earned its place.
-    if (bytes <= limitBytes / 4 * 3) {
+    if (!isNearlyFull()) {
       return false;
     }
     members.addLast(members.removeFirst());
@@ -184,6 +184,10 @@ public final class ConnectionPool {
   /** Null if a new connection had better replace one of another account, which is far staler. */
   private synchronized @Nullable Runner takeStale(Family family) {
     return isFull() ? takeOldest(family.members, misses.get() - idleMissesOfAny() / 2 + 1) : null;
+  }
+
+  boolean isNearlyFull() {
+    return bytes > limitBytes / 4 * 3;
   }
 
   private boolean isFull() {

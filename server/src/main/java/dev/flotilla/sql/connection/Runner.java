@@ -43,7 +43,7 @@ public final class Runner {
   private static final int IDLE_PAGES = 6;
   private static final int IDLE_PAGES_WITH_ROOM = 256;
 
-  /** Only a connection that is used this often keeps its lookaside, or pages in a full pool. */
+  /** In a pool without room, only a connection that is used this often keeps pages or lookaside. */
   private static final long BUSY_NANOS = 10_000_000;
 
   private static final int OWN_HEAP_BYTES = 2048;
@@ -227,7 +227,7 @@ public final class Runner {
     boolean isBusy = nanos - lastStreamNanos < BUSY_NANOS;
     lastStreamNanos = nanos;
     shed(pagesWorthKeeping(isBusy));
-    if (!isBusy || dropsSchemaSoon()) {
+    if (dropsSchemaSoon() || (!isBusy && pool.isNearlyFull())) {
       // The next stream, of any connection, then finds this memory in the processor's cache.
       connection.setLookaside(Lookaside.NONE);
     }
