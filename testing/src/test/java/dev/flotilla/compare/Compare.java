@@ -107,7 +107,8 @@ final class Compare implements Callable<Integer> {
     int spare = Runtime.getRuntime().availableProcessors() - firstCore - cores;
     checkArgument(spare > 0, "the client needs a core after the servers'; lower --cores");
     Cores clientCores = new Cores(firstCore + cores, Math.min(spare, mostClientCores));
-    List<Contender> contenders = systems.stream().map(it -> contender(it, clientCores)).toList();
+    Cores allCores = new Cores(firstCore, cores + clientCores.count());
+    List<Contender> contenders = systems.stream().map(it -> contender(it, allCores)).toList();
     clientCores.pinThisProcess();
 
     // A quarter of the client's cores are left to its collector and compilers.
@@ -124,14 +125,13 @@ final class Compare implements Callable<Integer> {
     return 0;
   }
 
-  private Contender contender(String system, Cores clientCores) {
+  private Contender contender(String system, Cores allCores) {
     int equals = system.indexOf('=');
     if (equals > 0) {
-      return flotilla(
-          system.substring(0, equals), Path.of(system.substring(equals + 1)), clientCores);
+      return flotilla(system.substring(0, equals), Path.of(system.substring(equals + 1)), allCores);
     }
     return switch (system.toLowerCase(Locale.ROOT)) {
-      case "flotilla" -> flotilla(system, ROOT, clientCores);
+      case "flotilla" -> flotilla(system, ROOT, allCores);
       case "postgresql" -> postgres(system, PostgresTarget.USUAL_CONNECTIONS);
       case "pg-tuned" -> postgres(system, PostgresTarget.TUNED_CONNECTIONS);
       case "workerd" ->
@@ -148,14 +148,13 @@ final class Compare implements Callable<Integer> {
   }
 
   /** Nodes with no AOT cache would make one while they are measured, so that is done first. */
-  private Contender flotilla(String name, Path checkout, Cores clientCores) {
+  private Contender flotilla(String name, Path checkout, Cores allCores) {
     String program = checkout.resolve("bin/flotilla").toString();
     checkArgument(Files.exists(Path.of(program)), "%s is not a checkout of Flotilla", checkout);
-    Cores all = new Cores(0, firstCore + cores + mostClientCores);
     return new Contender(
         name,
         (servers, clients) -> {
-          Servers builder = new Servers(servers.dir(), all, port);
+          Servers builder = new Servers(servers.dir(), allCores, port);
           builder.run(program, "--version");
           if (Files.notExists(checkout.resolve("target/program/node.aot"))) {
             builder.run(program, "warm");
@@ -164,7 +163,7 @@ final class Compare implements Callable<Integer> {
               checkout,
               servers,
               clients,
-              clientCores,
+              allCores,
               new EdgeChoice(homeEdges, remoteShare, balanced),
               smallHosts ? cores - 1 : 0,
               inOneRegion ? List.of("--regions=1") : List.of());

@@ -27,7 +27,7 @@ final class FlotillaTarget implements Target {
   private final String program;
   private final String dir;
   private final EdgeChoice choice;
-  private final Cores clientCores;
+  private final Cores warmUpCores;
   private final Http management = new Http();
   private final ClusterFile cluster;
   private final List<JsonPort> edges;
@@ -38,6 +38,7 @@ final class FlotillaTarget implements Target {
 
   /**
    * @param checkout the folder of the build to run
+   * @param warmUpCores where the compilers of pinned hosts run during a warm-up
    * @param pinnedHosts if it is not 0, the cluster has this many sites, and each has one core
    * @param upOptions more options for {@code flotilla up}
    */
@@ -45,7 +46,7 @@ final class FlotillaTarget implements Target {
       Path checkout,
       Servers servers,
       Clients clients,
-      Cores clientCores,
+      Cores warmUpCores,
       EdgeChoice choice,
       int pinnedHosts,
       List<String> upOptions)
@@ -54,7 +55,7 @@ final class FlotillaTarget implements Target {
     this.program = checkout.resolve("bin/flotilla").toString();
     this.dir = servers.dir().resolve("cluster").toString();
     this.choice = choice;
-    this.clientCores = clientCores;
+    this.warmUpCores = warmUpCores;
     String sites = "--sites=" + (pinnedHosts == 0 ? DEFAULT_SITES : pinnedHosts);
     String options =
         System.getenv().getOrDefault(JAVA_OPTIONS, "")
@@ -95,7 +96,7 @@ final class FlotillaTarget implements Target {
   @Override
   public void setWarmingUp(boolean isWarmingUp) throws IOException {
     for (Map.Entry<Long, Cores> node : pinned.entrySet()) {
-      (isWarmingUp ? clientCores : node.getValue()).pinCompilers(node.getKey());
+      (isWarmingUp ? warmUpCores : node.getValue()).pinCompilers(node.getKey());
     }
   }
 
