@@ -209,6 +209,11 @@ public final class DatabaseObject {
     }
   }
 
+  /** Frees what the node has cached for this database alone. */
+  public void onDeleted() {
+    database.pages.stored().schema.onDatabaseDeleted();
+  }
+
   /** Sleeps now, unless it has a request or a stream. */
   public void sleepIfIdle() {
     database.used = false;

@@ -445,7 +445,7 @@ public final class HostRig {
             temporary,
             scratch,
             /* idleBytes= */ 192 << 20,
-            new FairPool(2 * Limits.DEFAULT.queryMemoryBytes()));
+            new FairPool(2 * Limits.DEFAULT.queryMemoryBytes())).measuredBy(context.metrics());
     ShardClient shards = new ShardClient(context, new Everywhere());
     Host host =
         new Host(

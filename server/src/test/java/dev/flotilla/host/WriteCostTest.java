@@ -52,6 +52,20 @@ class WriteCostTest extends OneDatabase {
   }
 
   @Test
+  void aLifeWithASchemaOfItsOwnOpensNoConnection() {
+    Runnable life =
+        () -> {
+          Database brief = rig.create();
+          rig.run(brief, "CREATE TABLE t(v, own%s)".formatted(brief.getRoute().getSequence()));
+          rig.run(brief, "SELECT v FROM t");
+          rig.delete(brief);
+        };
+
+    assertThat(forEachRun(this::opens, life)).isLessThan(0.05);
+    assertThat(opens()).isPositive();
+  }
+
+  @Test
   void aReadMakesNoSyncAndAllocatesLittle() {
     Runnable read = () -> rig.run(database, "SELECT count(*) FROM t");
     assertThat(forEachRun(this::syncs, read)).isLessThan(0.1);
@@ -95,6 +109,13 @@ class WriteCostTest extends OneDatabase {
       world.runFor(Duration.ofMillis(3));
     }
     return (double) (count.getAsLong() - before) / RUNS;
+  }
+
+  private long opens() {
+    return HostRig.HOSTS.stream()
+        .map(host -> world.context(host).metrics().get("flotilla.sql.opens").functionCounter())
+        .mapToLong(it -> (long) it.count())
+        .sum();
   }
 
   private long syncs() {

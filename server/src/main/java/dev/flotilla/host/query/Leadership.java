@@ -361,6 +361,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     DatabaseObject object = awake.remove(sequenceOf(last));
     if (object != null) {
       object.stop(ObjectRecords.notFound(), last.getVolume().getHead().getVersion());
+      object.onDeleted();
     }
   }
 

@@ -50,6 +50,9 @@ public final class ConnectionPool {
     /** The pool's lock guards it. */
     private long lastMiss = NEVER;
 
+    /** How many databases have had the schema. A lost update only costs a miss. */
+    int users;
+
     private Bucket(Family family, Schema schema) {
       this.family = family;
       this.schema = schema;
@@ -212,6 +215,17 @@ public final class ConnectionPool {
       close(runner);
     }
     shrinkTo(limitBytes);
+  }
+
+  /**
+   * A database with this schema has been deleted. If no other has had it, its connection becomes a
+   * spare. It would otherwise push a live one out, and the next new schema would have to open one.
+   */
+  void onUserDeleted(Bucket bucket) {
+    Runner runner = bucket.users == 1 ? take(bucket) : null;
+    if (runner != null) {
+      give(runner, bucket.spares());
+    }
   }
 
   private void shrinkTo(long maxBytes) {

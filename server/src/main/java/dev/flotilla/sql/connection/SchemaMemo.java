@@ -1,5 +1,6 @@
 package dev.flotilla.sql.connection;
 
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sql.resource.OlderSqliteException;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
+  private volatile @Nullable ConnectionPool pool;
   private volatile UpgradeNeed upgradeNeed = UpgradeNeed.NONE;
   private volatile boolean hasUpgradeFailed;
   private volatile boolean hasBacklog;
@@ -23,6 +25,13 @@ public final class SchemaMemo {
   /** Whether any stream has used the schema yet. */
   public boolean isKnown() {
     return bucket != null;
+  }
+
+  public void onDatabaseDeleted() {
+    ConnectionPool.Bucket known = bucket;
+    if (known != null) {
+      requireNonNull(pool).onUserDeleted(known);
+    }
   }
 
   /** {@code backing} must hold a snapshot that has this memo. */
@@ -35,6 +44,8 @@ public final class SchemaMemo {
           backing.pageCount() == 0 ? ByteString.EMPTY : Header.format(backing.header());
       known = shared.connections().bucket(backing.account(), format, schema);
       hasBacklog = known.schema.hasBacklog();
+      known.users++;
+      pool = shared.connections();
       bucket = known;
     }
     return known;
