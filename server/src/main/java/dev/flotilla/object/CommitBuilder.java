@@ -126,7 +126,10 @@ final class CommitBuilder {
         add(freed[next++], null, ZEROS);
       }
       if (number <= previous.pageCount && !contains(free, number)) {
-        add(number, before.page(number, scratch), requireNonNull(written.get(number)));
+        byte[] bytes = requireNonNull(written.get(number));
+        if (!add(number, before.page(number, scratch), bytes)) {
+          written.onUnwanted(bytes);
+        }
       }
     }
     while (next < freed.length) {
@@ -159,7 +162,8 @@ final class CommitBuilder {
     return header;
   }
 
-  private void add(int number, @Nullable Page old, byte[] bytes) {
+  /** False if the page has not changed. */
+  private boolean add(int number, @Nullable Page old, byte[] bytes) {
     if (spill != null) {
       onProgress.run();
     }
@@ -169,7 +173,7 @@ final class CommitBuilder {
       Header.addToCounters(MemorySegment.ofArray(bytes), 0, -(previous.number + 1));
     }
     if (old != null && Arrays.equals(old.bytes(), bytes)) {
-      return;
+      return false;
     }
     if (writer.isFull()) {
       endPart();
@@ -181,6 +185,7 @@ final class CommitBuilder {
     numbers[count] = number;
     Page page = writer.add(number, old, bytes);
     changed[count++] = spill == null || number == 1 ? page : withoutBytes(page);
+    return true;
   }
 
   /** The file need not have a page of zeros, such as a free one. */

@@ -436,16 +436,17 @@ public final class HostRig {
   private void startHost(NodeContext context, Path temporary, long memoryBytes) {
     Sessions sessions =
         new Sessions(
-            Suppliers.ofInstance(Sqlite.load()),
-            Limits.DEFAULT,
-            () -> {
-              onSqlClock.run();
-              return context.loop().nanoTime();
-            },
-            temporary,
-            scratch,
-            /* idleBytes= */ 192 << 20,
-            new FairPool(2 * Limits.DEFAULT.queryMemoryBytes())).measuredBy(context.metrics());
+                Suppliers.ofInstance(Sqlite.load()),
+                Limits.DEFAULT,
+                () -> {
+                  onSqlClock.run();
+                  return context.loop().nanoTime();
+                },
+                temporary,
+                scratch,
+                /* idleBytes= */ 192 << 20,
+                new FairPool(2 * Limits.DEFAULT.queryMemoryBytes()))
+            .measuredBy(context.metrics());
     ShardClient shards = new ShardClient(context, new Everywhere());
     Host host =
         new Host(

@@ -220,7 +220,7 @@ final class DatabaseFile implements VfsFile {
     if (!staged.contains(number)) {
       gate.beforeStaging(staged.bytes() + PAGE_BYTES);
     }
-    byte[] page = from.toArray(JAVA_BYTE);
+    byte[] page = StagedPages.copyOf(from);
     if (number == 1) {
       Header.setWriterVersion(page, writerMark());
     }

@@ -1,6 +1,7 @@
 package dev.flotilla.sql.connection;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sql.resource.OlderSqliteException;

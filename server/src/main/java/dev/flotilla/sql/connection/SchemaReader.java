@@ -19,6 +19,7 @@ import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
 import dev.flotilla.sqlite.SqlFunction;
+import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
@@ -35,6 +36,10 @@ import java.util.regex.Pattern;
 final class SchemaReader {
   private static final int MAX_PAGES = 4096;
   private static final Pattern PATTERN_OPERATOR = Pattern.compile("(?:LIKE|GLOB)\\b");
+
+  /** Most schemas have no other page. */
+  private static final ThreadLocal<byte[]> FIRST_PAGE =
+      ThreadLocal.withInitial(() -> new byte[Backing.PAGE_BYTES]);
 
   private final Backing backing;
   private final Hasher hasher = Hashing.sha256().newHasher();
@@ -130,11 +135,16 @@ final class SchemaReader {
     long rootType = varint(row);
     int sql = root + BTreeReader.integerBytes(rootType);
     return new Definition(
-        charset.decode(row.slice(type, name - type)).toString(),
-        charset.decode(row.slice(name, table - name)).toString(),
-        charset.decode(row.slice(table, root - table)).toString(),
+        text(row, type, name, charset),
+        text(row, name, table, charset),
+        text(row, table, root, charset),
         (int) BTreeReader.integer(row, root, rootType),
-        charset.decode(row.slice(sql, row.limit() - sql)).toString());
+        text(row, sql, row.limit(), charset));
+  }
+
+  private static String text(ByteBuffer row, int from, int until, Charset charset) {
+    ByteBuffer field = row.slice(from, until - from);
+    return new String(field.array(), field.arrayOffset(), field.limit(), charset);
   }
 
   private void note(Definition definition) {
@@ -174,6 +184,8 @@ final class SchemaReader {
       throw new IndexOutOfBoundsException(number);
     }
     backing.onProgress();
-    return ByteBuffer.wrap(backing.read(number));
+    byte[] page = number == 1 ? FIRST_PAGE.get() : new byte[Backing.PAGE_BYTES];
+    backing.read(number, MemorySegment.ofArray(page), 0);
+    return ByteBuffer.wrap(page);
   }
 }

@@ -1,7 +1,9 @@
 package dev.flotilla.sql.resource;
 
 import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
@@ -17,12 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class StagedPages {
   public static final int NONE = -1;
 
+  /** An array that nothing else refers to, which the thread's next page takes. */
+  private static final ThreadLocal<byte @Nullable []> SPARE = new ThreadLocal<>();
+
   private final Allowance allowance;
   private final Supplier<ScratchFile> files;
   private final TreeMap<Integer, byte[]> inMemory = new TreeMap<>();
   private BitSet inFile = new BitSet(0);
   private @Nullable ScratchFile file;
   private int count;
+  private byte @Nullable [] unwanted;
 
   public StagedPages(Allowance allowance, Supplier<ScratchFile> files) {
     this.allowance = allowance;
@@ -32,6 +38,19 @@ public final class StagedPages {
   /** Reads a page of a file from {@link #takeFile}. Null once that has been closed. */
   public static byte @Nullable [] read(ScratchFile file, int number) {
     return file.read(offsetOf(number), PAGE_BYTES);
+  }
+
+  /** A copy of a page, to {@link #put}. */
+  public static byte[] copyOf(MemorySegment page) {
+    byte[] copy = requireNonNullElseGet(SPARE.get(), () -> new byte[PAGE_BYTES]);
+    SPARE.set(null);
+    MemorySegment.copy(page, JAVA_BYTE, 0, copy, 0, PAGE_BYTES);
+    return copy;
+  }
+
+  /** The commit will not keep this array. SQLite writes page 1 each time, and mostly in vain. */
+  public void onUnwanted(byte[] page) {
+    unwanted = page;
   }
 
   public boolean isEmpty() {
@@ -105,6 +124,10 @@ public final class StagedPages {
 
   public void clear() {
     leaveMemory();
+    if (unwanted != null) {
+      SPARE.set(unwanted);
+      unwanted = null;
+    }
     count = 0;
     if (file != null) {
       takeFile().close();
