@@ -145,7 +145,7 @@ The bound of 2 held in three pairs of four. A slower pace gained nothing. The gu
 
 ## The fourth version
 
-None of these changes has been timed on a quiet machine.
+These changes were [timed](#speed-of-the-fourth-version) only together.
 
 ### Starting a job
 
@@ -186,7 +186,44 @@ Three times needs work that a job can share among databases, which the designs r
 A connection is now kept after `ALTER TABLE`, without its schema, for the same account's next database. It is still closed if anything was undone, dropped or analyzed, or if the schema has virtual tables.
 `AlteredConnectionTest` counts one opening for ten databases, and compares the answers and pages with those of new connections.
 
+## Speed of the fourth version
+
+**The bound on the p99 holds, and three times a script's rate is missed: a job has 1.1 to 1.6 times that rate.** Commit 55925714 ran on 80,000 databases on the quiet machine, with two other timings on its other cores.
+The nodes were restarted before each of the three runs, and every database was then found to have had each script once.
+
+| In the order of each run | Seconds | The nodes' CPU µs for a database |
+|---|---|---|
+| A column and a row, as a job, on new nodes | 11.1, 10.3, 10.0 | 1,427, 1,355, 1,356 |
+| By the script | 9.4, 9.0, 9.2 | 1,274, 1,234, 1,312 |
+| As a job again | 5.9, 5.2, 5.0 | 768, 665, 657 |
+| By the script again | 6.0, 5.7, 5.4 | 725, 747, 700 |
+| A row, as a job | 3.1, 2.8, 3.0 | 332, 308, 338 |
+| By the script | 4.7, 4.4, 4.7 | 466, 407, 368 |
+
+A job now keeps 9 to 10.6 of the 12 cores busy. With all 12 it would take 4.4 s for the column and 2.2 s for the row, where the target allows 1.9 and 1.6.
+So only less work for each database could reach it. These are shares of a lone host's samples, without its compilers, for 8,000 databases on a busy machine.
+
+| Part | A column and a row | A row | Does a script pay it? |
+|---|---|---|---|
+| Reading the sleeping database from the store | 22% | 34% | Yes |
+| Reading and loading its schema | 14% | 7% | Yes |
+| Compiling and running the statements | 27% | 24% | Yes |
+| The loop | 16% | 17% | Yes, and more |
+
+Half of the first row is seeks. A lot could read its databases in one pass, but that would save at most those 12 to 16%, and was not built.
+
+Beside `bin/load usual` at 7,400 queries a second, steps of 12 s without and with a job took turns. No answer was wrong. The first pair, in which the load started, had 251 and 39 ms.
+
+| | Each later step |
+|---|---|
+| Read p99 in ms, without a job | 14.8, 11.4, 11.4, 6.9, 7.1, 8.5, 5.4 |
+| With a job, between those | 13.6, 13.7, 10.4, 9.2, 13.1, 9.8 |
+| Over the better of its two neighbours | 1.2, 1.2, 1.5, 1.3, 1.8, 1.8 |
+| Databases migrated | 1,386, 1,206, 1,401, 1,486, 1,269, 1,481 |
+
+The ratio rises as the nodes warm up, and leaves no room for a faster pace. So `JobPace.ONE_PLACE_PER_SECOND` stays, and 80,000 databases take about 12 minutes on three such hosts.
+
 ## What remains
 
-- Time the fourth version, run one job to its end beside the usual load, and choose `JobPace.ONE_PLACE_PER_SECOND` by that.
+- No job has run to its end beside the usual load.
 - The leader builds a database's whole record on its loop at each look at the marks. That is about 1% of a host's CPU.

@@ -31,7 +31,9 @@ async function openAccount(edge, adminToken) {
   return async function create(seed) {
     const name = `db-${made++}`;
     await post(`${root}/databases`, api_token, { name, group: "default", seed });
-    return { name, url: `${edge}/db/${slug}/${name}/`, authToken: jwt, create };
+    const from = new Date(Date.now() - 3_600_000).toISOString();
+    const usage = () => send(`${root}/databases/${name}/usage?from=${from}`, api_token);
+    return { name, url: `${edge}/db/${slug}/${name}/`, authToken: jwt, create, usage };
   };
 }
 
@@ -178,6 +180,13 @@ const FEATURES = [
     3,
     (size, database) => async () => {
       for (let i = 0; i < size; i++) await database.create();
+    },
+  ],
+  [
+    "usage calls in turn",
+    10,
+    (size, database) => async () => {
+      for (let i = 0; i < size; i++) await database.usage();
     },
   ],
 ];
