@@ -229,8 +229,7 @@ final class Engine {
     long version = beginTurn(request).number;
     long oldest = Longs.min(request.connection.heldVersion(), version, pages.stored().number);
     request.moveTo(new OnWorker(oldest));
-    boolean isPaced = pages.stored().header == null && database.shard.isNewStandIn();
-    (isPaced ? node.wakes.of(database.tenant) : node.workers.of(database.tenant)).execute(() -> work(request));
+    node.workers.of(database.tenant).execute(() -> work(request));
   }
 
   /** This and {@link #offerLock} are the methods here that run on a worker. */

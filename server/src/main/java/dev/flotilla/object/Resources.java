@@ -24,7 +24,6 @@ final class Resources {
   final TurnRunners workers;
   final SessionViews connections;
   final BriefPace briefPace;
-  final WakePacer wakes;
   final PipelinePeek peek = new PipelinePeek();
   final Insights insights = new Insights(MemoryBudget.HEAP.bytes() / HEAP_PER_INSIGHTS);
   final PageCache cache;
@@ -41,7 +40,6 @@ final class Resources {
     this.loop = context.loop();
     this.workers = workers;
     this.connections = new SessionViews(sessions, workers, context);
-    this.wakes = new WakePacer(loop, workers);
     this.briefPace = new BriefPace(loop, workers);
     this.cache = new PageCache(cacheBytes);
     this.balance =

@@ -32,9 +32,6 @@ public interface ShardPort {
   /** Whether {@link #confirmLeadership} would complete at once. For any thread. */
   boolean leadsAlone();
 
-  /** Whether this node has just taken the shard from the host that is meant to lead it. */
-  boolean isNewStandIn();
-
   /** Completes once no other leader can have committed anything before this call. */
   void confirmLeadership(Completion outcome);
 

@@ -215,11 +215,6 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
-  public boolean isPreferredLeader() {
-    return true;
-  }
-
-  @Override
   public boolean leadsAlone() {
     return isLeading();
   }

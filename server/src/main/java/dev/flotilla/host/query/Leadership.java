@@ -83,9 +83,6 @@ public final class Leadership implements ShardPort, ShardLeader {
   private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(20);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
 
-  /** After this long, a new leader has woken the databases that are busy. */
-  private static final long WAKING_NANOS = Duration.ofSeconds(10).toNanos();
-
   public final Restrictions restrictions;
   public final TotalReports totals;
   public final Reclaimer reclaimer;
@@ -110,7 +107,6 @@ public final class Leadership implements ShardPort, ShardLeader {
   private final Services services;
   private final Shard shard;
   private final ShardState state;
-  private final long sinceNanos;
   private final DateLog dates;
   private final SharedRun<Long> catchUp;
   private final DeleteCeilings deleteCeilings = new DeleteCeilings();
@@ -133,7 +129,6 @@ public final class Leadership implements ShardPort, ShardLeader {
     this.services = services;
     this.shard = shard;
     this.state = state;
-    this.sinceNanos = services.context().loop().nanoTime();
     this.dates =
         new DateLog(
             services.context().loop(),
@@ -524,12 +519,6 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public boolean leadsAlone() {
     return shard.replica().leadsAlone();
-  }
-
-  @Override
-  public boolean isNewStandIn() {
-    return !shard.replica().isPreferredLeader()
-        && services.context().loop().nanoTime() - sinceNanos < WAKING_NANOS;
   }
 
   @Override

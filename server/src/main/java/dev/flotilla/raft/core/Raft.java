@@ -377,7 +377,7 @@ public final class Raft {
     return now < coldUntil;
   }
 
-  public boolean isPreferredLeader() {
+  boolean isPreferredLeader() {
     return log.membership().getPreferredLeader().equals(node.name());
   }
 

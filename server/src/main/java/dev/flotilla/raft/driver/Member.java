@@ -234,11 +234,6 @@ public final class Member implements Replica {
   }
 
   @Override
-  public boolean isPreferredLeader() {
-    return raft.isPreferredLeader();
-  }
-
-  @Override
   public boolean leadsAlone() {
     LeaderWaiters current = currentWaiters();
     return current != null && current.isOwnQuorum();

@@ -115,9 +115,6 @@ public interface Replica {
    */
   boolean leadsAlone();
 
-  /** Whether this member is the one that leads while all is well. */
-  boolean isPreferredLeader();
-
   /**
    * For the next minutes, leaves leading to any other member that is fit for it and has not asked
    * the same.
