@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Duration AWAITED_POLL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
@@ -78,7 +79,8 @@ public final class Scrubber {
       boolean isAwaited = leader.awaitsScrub() && !disputed.containsKey(member.shard());
       if (isAwaited) {
         // The pause lets the last scrub's verdict arrive.
-        due = endedNanos.computeIfAbsent(member.shard(), _ -> now) + POLL.toNanos();
+        Long ended = endedNanos.get(member.shard());
+        due = ended == null ? now - 1 : ended + POLL.toNanos();
       }
       boolean goesFirst = isAwaited == isNextAwaited ? due < earliest : isAwaited && due < now;
       if (!busy && goesFirst && !begunNanos.containsKey(member.shard()) && isReady(member)) {
@@ -152,7 +154,7 @@ public final class Scrubber {
       if (hasEnded || member.leader() != leader || !member.members().contains(voter)) {
         end();
       } else if (hash.getHash().isEmpty()) {
-        context.loop().schedule(POLL, () -> ask(voter));
+        context.loop().schedule(leader.awaitsScrub() ? AWAITED_POLL : POLL, () -> ask(voter));
       } else {
         hashes.put(voter, hash);
         if (hashes.size() == voters.size()) {

@@ -155,6 +155,15 @@ final class HealingTest {
   }
 
   @Test
+  void aSmallShardsMoveWaitsLittleForItsScrub() {
+    long start = rig.world.nanos();
+    rig.moveTo(SHARD, List.of("a", "d", "e"));
+
+    assertThat(rig.counter("a", "scrubs")).isEqualTo(1);
+    assertThat(Duration.ofNanos(rig.world.nanos() - start)).isLessThan(Duration.ofMillis(2_500));
+  }
+
+  @Test
   void aRemovedMemberCanJoinAgain() {
     rig.moveTo(SHARD, List.of("a", "b", "d"));
     rig.runSeconds(5);
