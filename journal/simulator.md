@@ -137,14 +137,49 @@ Seeds 24,000 to 77,999 ran in the same way, from 4b860bc0 to 45c1d70e, on cores 
 | 36324 | The one lost disk had an override's heir, and the operator never repeated the order as the status asked. | The same |
 | 30920 | A shard rightly halted, and the judge missed its fork, whose term was the lower one. | The same |
 | 26 seeds, such as 28331 | A fleet of one host [waits for the centre](bugs/lone-host-waits-for-centre.md). Four were replayed, and the others have that layout. | Known issue |
-| 77604 | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | Known issue |
-| 10 seeds, such as 28884 | A branch from the past got 400, "a clock jumped". In the one that was replayed, a host's monotonic clock had stood still, which looks the same to it. | Open |
-| 68607, 69617 | After an override, databases were marked as lost. They are probably creates that the leaderless shard never had, which a new sequencer cannot tell from lost ones. We did not confirm that. | Open |
-| 35116, 52148, 53668 | A read took 502 to 658 ms, where 500 are allowed. The first chased a name through moves and deletes, and the last ended with a change of leader. | Open |
-| 59128 | An old copy of a disk ended in a torn frame, under a later mark. The store called it corrupt. A real node then sets it aside, which the set-back run does not model. | Open |
-| 71485 | A transaction was rolled back for lack of time after a pause, and the judge did not expect its next request to say so. | Open |
+| The others | They are explained [below](#the-seeds-that-were-left-open). | |
 
-We left the judges as they are for the open ones.
+Seeds 78,000 to 99,999 ran from 961f4bae to 5b3eeca0. None lost data or answered wrongly, as far as the judges show, and 25 failed. Eighteen have a fleet of one host.
 
-Seeds 78,000 to 99,999 ran from 961f4bae to 5b3eeca0. None lost data or answered wrongly, as far as the judges show, and 25 failed. Eighteen have a fleet of one host, and three failed like open ones above: 91012, 94388 and 99392.
-Four have no cause found. In 78244, shards kept two members in one site. In 81004 a drain did not end, in 84620 a read waited for the centre, and in 89972 a routing replica stayed behind the feed.
+## The seeds that were left open
+
+This table has the open seeds from above, and the failures of seeds 100,000 to 132,999. Where a row names several seeds, we read the replay of those in bold, and the others only fail with the same words.
+A fix changes every run, so it is shown by a named test, and not by its seed.
+
+| Seeds | Cause | State |
+|---|---|---|
+| **115876**, 123004 | [One crash during a change of voters left no sequencer for good](bugs/takeover-ignores-far-voters.md). | Fixed |
+| **91012**, **28884** and 14 more | A host's sleep was taken for a jump of its clock. The replay also showed that [commits could be backdated](bugs/sleep-in-clock-comparison.md). | Fixed |
+| **78244**, **89972**, **111908**, **125220** | Shards that had two members in one site were spread too slowly. In two of them the judge blamed a routing replica, which only trailed a feed that kept growing. | Faster, see below |
+| **81004** | A drain was not stuck. Each of its steps waited up to 70 s for a scrub, whose voters were told to hurry one after another. | All are now told at once. |
+| **94388**, 35116, 52148, 113596, 116548 | In a fleet's first seconds, a read chased a name that was deleted and made again, in steps of 65 ms between regions. In 94388, three of the ten steps were a wait to hear of a shard that the edge's own routing replica knew. | That wait is gone. A long chase can still take over 500 ms. |
+| **53668** | A leader was handing over, and waited 1 s for an abandoned transaction. It held the audit's read meanwhile, because a batch of pragmas may commit several times. | By design. The guarantee is 3 s, and the seed still fails the judge's 500 ms. |
+| **84620** | An override was closed in the catalog. Its leader was lost while it waited for the leases of read regions to end, and then the centre was. The next leader has to ask a sequencer again. | Known issue |
+| **77604** | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | The same known issue |
+| **68607**, **69617**, **99392** | An override marked five creates as lost. Each had got 504, and no query on it was ever answered. That is [a known cost](bugs/ops3-override-serves-empty.md), and the runbook says to delete them. | The operator now does, and the seed fails if a caller had seen one. |
+| **59128** | An old copy of a disk ended in a torn frame, under a later mark. A real node then starts empty, and the simulated one threw. | The disk now does so too, in that case alone. |
+| **71485** | The simulated client went on with a transaction that a limit had rolled back, and got the documented `TRANSACTION_LOST`. | It now sends `ROLLBACK`, which must succeed. |
+
+We applied the three changes of the simulator to the seeds' own commits. Seeds 99392 and 59128 were then clean, and 71485 went on to fail as a fleet of one host.
+
+The moves were slow for three reasons. These times are simulated:
+
+| Change | Test | Before | After |
+|---|---|---|---|
+| The placer starts the next copy when one ends. It forgot that it was repairing whenever a look found all turns taken. | `PlacementTest`: 27 copies of 2 s, four at a time | 27.0 s | Under 20 s |
+| All voters hear at once that a move waits for their hashes. | `raft.core.HealingTest` | One after another | Not timed by itself |
+| That scrub begins without a pause, and is looked at every 100 ms, where it was every second. | The same: two members of a small shard are replaced | 3.6 s | 1.8 s |
+
+A new sequencer still waits 10 s before it trusts a host with such copies, which is a third of the judge's patience.
+
+For 84620 we thought of logging what the sequencer had told before the wait for the leases. A delete would then be in the log while a read region still serves the database, and the store's format would need a new state.
+That is a risk of a wrong answer, against a wait after three faults, so we left it.
+
+**The operator is strict again.** For seed 36324 it had been made to wait up to 60 s for any open override after a lost disk, and to repeat any that asked. That could have hidden a healing that was stuck.
+Now it only watches the overrides that were open when the storm ended, on shards of the lost disk. It repeats one once, if the status says that the best copy cannot take part while every node answers, and no judge waits for it.
+
+**A fleet of one host.** We checked [the argument](bugs/lone-host-waits-for-centre.md) again, and it holds. Of 111 fresh seeds with one host, three failed. In each, the host had rebooted, and no sequencer had been in office between that and the centre's loss.
+The one design that it leaves is a fleet that can never grow, and growing from one host is promised. So about one seed in 1,300 will go on failing, and **100,000 clean seeds cannot be had while the judge demands both promises**.
+
+**Wrong guesses.** We took 89972 for a stuck routing replica and 81004 for a stuck drain, as their messages said, and both were only slow.
+The first tests of the sleep passed without the fix. In two that used whole hosts we never found out why, and the third did not let the old comparison end.

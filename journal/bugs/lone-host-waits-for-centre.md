@@ -5,7 +5,7 @@
 - **Test:** `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail
 - **Cost:** In a fleet of one host, one call from each standby after its start.
 
-The simulator's seeds 1234 and 2285 show it. It is the price of [the fix for an old disk from a fleet of one](disk-known-lone-old-disk.md): the host must learn whether the fleet has grown.
+The simulator's seeds 1234 and 2285 showed it. It is the price of [the fix for an old disk from a fleet of one](disk-known-lone-old-disk.md): the host must learn whether the fleet has grown.
 
 **Cause.** Only a sequencer in office could tell it, and there is none once a call to the central store has failed.
 

@@ -15,7 +15,7 @@ It fitted the last verdict, the host's own clock seemed to have jumped, and the 
 
 ## The needless 400
 
-Eleven seeds, such as 28884 and 91012, had a branch from the past refused because "a clock jumped", though none had. A sleep looks like a jump ahead to the sleeper,
+Sixteen seeds, such as 28884 and 91012, had a branch from the past refused because "a clock jumped", though none had. A sleep looks like a jump ahead to the sleeper,
 and the time that was jumped over stayed in doubt even when the members agreed. Each answer now says since when that clock has run steadily. If a member that agrees has counted the whole span, nothing is in doubt.
 In 91012 no member answered in the first second, so the leader now asks again for up to 3 s. It also asks the commit's own shard, and not whichever the host compared last.
 
