@@ -151,7 +151,10 @@ it("times events, from the write's answer, as p50 / p99", async () => {
     const written = await create("CREATE TABLE t (v)");
     const databases = [written];
     while (databases.length < count) {
-      databases.push(...(await times(Math.min(50, count - databases.length), () => create(""))));
+      // No one account may take all of an edge's places.
+      const owner = await cluster.newAccount();
+      const more = Math.min(50, count - databases.length);
+      databases.push(...(await times(more, (index) => owner.create(`db-${index}`, "", 1))));
     }
     const dismiss = await gather(listeners - 1, databases);
     await timeEvents(`${listeners} listeners of ${count} databases`, written, "t", writes);
