@@ -16,6 +16,7 @@ import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Heartbeat;
+import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
@@ -174,6 +175,21 @@ final class RaftTest {
     step("b", message(0).setProbe(Probe.newBuilder().setNonce(5)));
     assertThat(early).isEmpty();
     assertThat(late.getFirst().getStatus().getNonce()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void aLateFirstSuccessorStandsWhenARivalAsks(boolean standsFirst, boolean supportsRival) {
+    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setCommit(raft.log.last());
+    step("b", message(2).setHeartbeat(heartbeat.setStandFirst(standsFirst)));
+    ((Follower) raft.role()).doubtLeader();
+    now += Timing.VOTE_HOLD_NANOS + Timing.HEAD_START_NANOS;
+
+    VoteRequest.Builder preVote = VoteRequest.newBuilder().setPreVote(true);
+    step("c", message(2).setVoteRequest(preVote.setLast(raft.log.last())));
+
+    assertThat(early.getLast().getVoteReply().getGranted()).isEqualTo(supportsRival);
+    assertThat(raft.role() instanceof Candidate).isEqualTo(standsFirst);
   }
 
   private void start(long incarnation) {
