@@ -16,7 +16,6 @@ import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.ChangeMembers;
 import dev.flotilla.wire.raft.Heartbeat;
-import dev.flotilla.wire.raft.Heartbeat;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.MemberStatus;
 import dev.flotilla.wire.raft.Membership;
