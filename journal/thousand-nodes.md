@@ -11,6 +11,7 @@ The [first try](many-machines.md#a-thousand-machines) of 1,000 nodes with a core
 
 The smallest cluster that gives each node a core has four machines of eight cores for each site. A rehearsal with three such sites comes first. It proves the scripts,
 and asks what a node of one core does with the fleet's hottest database.
+Eight of its machines then play the eight regions, to show why distant edges answer 503 after the centre's return. That needs real TCP over long round trips, since our imitation does not show it.
 
 One question remains for the customer's 40 sites, which [last ran](slowest-percent-of-a-fleet.md#the-third-full-run) before this release's last changes:
 
