@@ -13,6 +13,10 @@ The smallest cluster that gives each node a core has four machines of eight core
 and asks what a node of one core does with the fleet's hottest database.
 Eight of its machines then play the eight regions, to show why distant edges answer 503 after the centre's return. That needs real TCP over long round trips, since our imitation does not show it.
 
+The first run answered the first and third with yes. But it refused 1.5% of the queries, and its generator spoiled the site's loss. The suspected causes need some 900 edges to show, so a second run asks:
+
+4. Are those refusals and the slowest waits gone once edges connect in advance, and does the fleet then get through a site's loss?
+
 One question remains for the customer's 40 sites, which [last ran](slowest-percent-of-a-fleet.md#the-third-full-run) before this release's last changes:
 
-4. What are the released code's waits at the full load, does it recover from the four faults in time, and what limits it at twice the load?
+5. What are the released code's waits at the full load, does it recover from the four faults in time, and what limits it at twice the load?
