@@ -26,8 +26,11 @@ final class CatchUpRounds {
   /** The pause between rounds grows with the fleet, to keep a replica's calls at this rate. */
   private static final Duration PAUSE_PER_PEER = Duration.ofMillis(1);
 
-  /** A replica that needs longer to catch up gives what it has, and reads on. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  /**
+   * A replica that needs longer to catch up gives what it has, and reads on. A second's entries can
+   * take seven round trips on a connection that has been idle.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private static final Duration FEED_LAG = Duration.ofMillis(50);
 
@@ -39,7 +42,10 @@ final class CatchUpRounds {
   private final CatalogLog log;
   private final Voter voter;
   private final FeedReader reader;
-  private final SharedRun<Round> runs;
+
+  /** A run ends with its poll, so a caller never waits for an earlier round's entries. */
+  private final SharedRun<CompletableFuture<Round>> runs;
+
   private final Counter started;
 
   CatchUpRounds(NodeContext context, CatalogLog log, Voter voter, FeedReader reader) {
@@ -56,7 +62,7 @@ final class CatchUpRounds {
    * entry that had been published before the call.
    */
   CompletableFuture<Boolean> join() {
-    return runs.join().thenApply(Round::complete);
+    return nextRound().thenApply(Round::complete);
   }
 
   /**
@@ -64,7 +70,7 @@ final class CatchUpRounds {
    * that the sequencer had announced.
    */
   CompletableFuture<Boolean> joinToLearnPublished() {
-    return runs.join()
+    return nextRound()
         .thenCompose(round ->
             readUntil(() -> knowsPublished(round.poll()), round.poll())
                 .thenApply(_ -> round.complete() && knowsPublished(round.poll())));
@@ -94,7 +100,11 @@ final class CatchUpRounds {
     return PAUSE_PER_PEER.multipliedBy(peersToAsk().size());
   }
 
-  private CompletableFuture<Round> run() {
+  private CompletableFuture<Round> nextRound() {
+    return runs.join().thenCompose(round -> round);
+  }
+
+  private CompletableFuture<CompletableFuture<Round>> run() {
     started.increment();
     Quorums before = quorums();
     Position own = log.last();
@@ -106,17 +116,19 @@ final class CatchUpRounds {
             /* fence= */ 0,
             poll -> isEnough(before, poll, counted),
             this::offerUnlessFedSoon)
-        .thenCompose(poll -> {
-          Position best = CatalogPositions.later(own, poll.best());
-          return readUntil(() -> hasReached(best), poll)
-              .thenCompose(_ -> {
-                // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
-                boolean reached = best.getEpoch() > 0 && hasReached(best);
-                boolean enough = isEnough(quorums(), poll, counted);
-                return reached && !enough && !quorums().equals(before)
-                    ? run()
-                    : completedFuture(new Round(poll, reached && enough));
-              });
+        .thenApply(poll -> catchUp(poll, CatalogPositions.later(own, poll.best()), before, counted));
+  }
+
+  private CompletableFuture<Round> catchUp(
+      QuorumPoll poll, Position best, Quorums before, String counted) {
+    return readUntil(() -> hasReached(best), poll)
+        .thenCompose(_ -> {
+          // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
+          boolean reached = best.getEpoch() > 0 && hasReached(best);
+          boolean enough = isEnough(quorums(), poll, counted);
+          return reached && !enough && !quorums().equals(before)
+              ? nextRound()
+              : completedFuture(new Round(poll, reached && enough));
         });
   }
 

@@ -23,19 +23,51 @@ class DistantFeedTest {
   /** A sixth of TCP's, so that 1,000 changes a second stand for 6,000. */
   private static final int FIRST_WINDOW_BYTES = 14_600 / 6;
 
-  @Test
-  void farReplicasStaySureOfMissingNamesWhenChangesBeginAtOnce() {
-    CatalogRig rig = new CatalogRig(1, Topologies.regions(1, 3, 3, 3, 3, 5, 5), 3_000);
-    World world = rig.world;
+  private final CatalogRig rig = new CatalogRig(1, Topologies.regions(1, 3, 3, 3, 3, 5, 5), 3_000);
+  private final World world = rig.world;
+  private final List<CompletableFuture<Candidates>> lookups = new ArrayList<>();
+  private final LongSummaryStatistics millis = new LongSummaryStatistics();
+  private final String sequencer;
+  private int created;
+
+  DistantFeedTest() {
     world.network().setLatency(DistantFeedTest::oneWayNanos);
     rig.withAccount().runSeconds(5);
-    String sequencer = rig.sequencer();
+    sequencer = rig.sequencer();
     SlowStart.begin(world, FIRST_WINDOW_BYTES, DistantFeedTest::oneWayNanos);
+  }
 
-    List<CompletableFuture<Candidates>> lookups = new ArrayList<>();
-    LongSummaryStatistics millis = new LongSummaryStatistics();
-    for (int tick = 0; tick < 3_000; tick++) {
-      String name = "preview-of-a-branch-" + tick;
+  @Test
+  void farReplicasStaySureOfMissingNamesWhenChangesBeginAtOnce() {
+    createAndLookUp(3_000);
+
+    assertAllWereSureWithin(1_000);
+  }
+
+  @Test
+  void regionThatTheCentreReachesLastStaysSure() {
+    List<String> farthest = rig.replicas.subList(rig.replicas.size() - 5, rig.replicas.size());
+    farthest.forEach(replica -> world.network().cut(sequencer, replica));
+    rig.runSeconds(2);
+    createAndLookUp(1_000);
+    world.network().heal();
+    createAndLookUp(3_000);
+
+    assertAllWereSureWithin(1_500);
+  }
+
+  @Test
+  void farReplicasStaySureWhenTheCentreIsLostInFullFlow() {
+    createAndLookUp(2_000);
+    world.network().isolate(sequencer);
+    createAndLookUp(1_500);
+
+    assertAllWereSureWithin(1_500);
+  }
+
+  private void createAndLookUp(int forMillis) {
+    for (int tick = 0; tick < forMillis; tick++) {
+      String name = "preview-of-a-branch-" + created++;
       rig.call(
           sequencer,
           ControlCalls.CREATE_DATABASE,
@@ -49,10 +81,12 @@ class DistantFeedTest {
       }
       world.runFor(ofMillis(1));
     }
-    rig.runSeconds(3);
+  }
 
-    assertThat(lookups).allMatch(lookup -> lookup.join().getComplete());
-    assertThat(millis.getMax()).isLessThan(1_000);
+  private void assertAllWereSureWithin(long mostMillis) {
+    rig.runSeconds(4);
+    assertThat(lookups).allMatch(lookup -> lookup.resultNow().getComplete());
+    assertThat(millis.getMax()).isLessThan(mostMillis);
   }
 
   private static long oneWayNanos(Node from, Node to) {

@@ -1,5 +1,6 @@
 package dev.flotilla.sim;
 
+import com.google.common.math.DoubleMath;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.transport.Method.Lane;
@@ -50,9 +51,12 @@ public final class SlowStart {
     Node from = world.topology().node(message.from());
     long roundTripNanos = 2 * oneWayNanos.applyAsLong(from, world.topology().node(message.to()));
     long bytes = message.body().getSerializedSize();
+    double windows = (double) bytes / sender.windowBytes;
+    // The window also doubles while one large message is leaving.
+    double roundTrips = Math.min(windows, DoubleMath.log2(1 + windows));
     sender.busyUntilNanos =
         Math.max(sender.busyUntilNanos, world.nanos())
-            + bytes * roundTripNanos / sender.windowBytes;
+            + (long) (roundTrips * roundTripNanos);
     long backlogNanos = sender.busyUntilNanos - world.nanos();
     // One window leaves without waiting.
     waitNanos = Math.max(0, backlogNanos - roundTripNanos);

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,9 @@ public final class FeedReader {
   private final Map<Source, FeedStatus> offers = new LinkedHashMap<>();
   private boolean closed;
   private long progressNanos;
+
+  /** The distant source that answered last. Its connection is up to speed, and another's is not. */
+  private @Nullable Source lastDistant;
 
   /** What the sources that are being read have published, or 0. */
   private long target;
@@ -134,7 +138,9 @@ public final class FeedReader {
     List<Map.Entry<Source, FeedStatus>> nearestFirst =
         offers.entrySet().stream()
             .map(Map.Entry::copyOf)
-            .sorted(comparingInt(offer -> distanceTo(offer.getKey())))
+            .sorted(
+                Map.Entry.comparingByKey(
+                    comparingInt(this::distanceTo).thenComparing(it -> !it.equals(lastDistant))))
             .toList();
     offers.clear();
     CompletableFuture<Void> pass = completedFuture(null);
@@ -170,6 +176,7 @@ public final class FeedReader {
         context.network().call(source.node().name(), source.method(), read, timeout),
         segment -> onPage(source, read, segment, done),
         _ -> {
+          lastDistant = null;
           if (!closed && !log.isWhole() && failures < RETRIES_IN_COPY) {
             context.loop().schedule(RETRY_PAUSE, () -> readPage(source, failures + 1, done));
           } else {
@@ -186,6 +193,9 @@ public final class FeedReader {
       return;
     }
     progressNanos = context.loop().nanoTime();
+    if (read.getDistant()) {
+      lastDistant = source;
+    }
     if (segment.hasPruneTo()) {
       LOG.info(
           "Going on from entry {} of the catalog, with the gaps of {}",
