@@ -25,6 +25,7 @@ import dev.flotilla.check.history.RecordedCall;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The fleet answers, and in time, unless a fault excuses it. */
 final class LivenessRules {
@@ -38,6 +39,9 @@ final class LivenessRules {
 
   /** Of each kind of operation, one in this many must succeed. */
   private static final int LEAST_SHARE = 10;
+
+  /** The same for reads, without those that rightly find a deleted database gone. */
+  private static final int LEAST_SHARE_OF_READS = 4;
 
   private static final int LEAST_SUCCESSES = 5;
 
@@ -152,15 +156,19 @@ final class LivenessRules {
         verdict.expect(audited.containsAll(life.ids()), "%s could not be read at the end", life);
       }
     }
-    for (boolean writes : List.of(true, false)) {
-      enoughSucceeded(
-          writes ? "writes" : "reads",
-          evidence.all(Transaction.class).stream()
-              .filter(transaction -> transaction.appends().isEmpty() != writes)
-              .map(transaction -> transaction.outcome() == Outcome.COMMITTED)
-              .toList(),
-          verdict);
-    }
+    List<Transaction> transactions = evidence.all(Transaction.class);
+    enoughSucceeded(
+        "writes",
+        committed(transactions.stream().filter(it -> !it.appends().isEmpty())),
+        LEAST_SHARE,
+        verdict);
+    enoughSucceeded(
+        "reads",
+        committed(
+            transactions.stream()
+                .filter(it -> it.appends().isEmpty() && !isRightlyNotFound(it, evidence))),
+        LEAST_SHARE_OF_READS,
+        verdict);
     for (Class<? extends Operation.Call> kind :
         List.of(
             Create.class,
@@ -172,8 +180,20 @@ final class LivenessRules {
       enoughSucceeded(
           kind.getSimpleName() + " calls",
           evidence.all(kind).stream().map(call -> call.exchange().ok()).toList(),
+          LEAST_SHARE,
           verdict);
     }
+  }
+
+  private static List<Boolean> committed(Stream<Transaction> transactions) {
+    return transactions.map(it -> it.outcome() == Outcome.COMMITTED).toList();
+  }
+
+  /** Each edge is asked for each deleted database, so these grow with the fleet. */
+  private static boolean isRightlyNotFound(Transaction read, Evidence evidence) {
+    Life life = evidence.lives().withId(read.id());
+    RecordedCall call = read.exchanges().getFirst();
+    return life != null && life.surelyDeadBefore(call) && call.notFound();
   }
 
   /** The other judges say nothing of moves unless some came to an end. */
@@ -187,10 +207,10 @@ final class LivenessRules {
     }
   }
 
-  private static void enoughSucceeded(String what, List<Boolean> outcomes, JudgeVerdict verdict) {
+  private static void enoughSucceeded(String what, List<Boolean> outcomes, int leastShare, JudgeVerdict verdict) {
     long successes = outcomes.stream().filter(success -> success).count();
     verdict.expect(
-        successes >= Math.max(LEAST_SUCCESSES, outcomes.size() / LEAST_SHARE),
+        successes >= Math.max(LEAST_SUCCESSES, outcomes.size() / leastShare),
         "only %s of %s %s succeeded",
         successes,
         outcomes.size(),

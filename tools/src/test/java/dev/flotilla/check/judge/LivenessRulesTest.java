@@ -116,6 +116,25 @@ class LivenessRulesTest {
   }
 
   @Test
+  void fourOfFiveReadsAreRefused() {
+    story.fault(SITES, 0, 200);
+    for (long i = 2; i < 102; i++) {
+      story.attempt(status(i, i < 22 ? 200 : 503), i < 22 ? COMMITTED : TURNED_AWAY);
+    }
+    story.breaks(Judge.PROGRESS, "only 20 of 100 reads");
+  }
+
+  @Test
+  void onlyReadsThatFindADeletedDatabaseGoneAreNoFailures() {
+    story
+        .attempt(status(2, 404), TURNED_AWAY)
+        .delete(ok(3), 0, "delete")
+        .attempt(status(4, 404), TURNED_AWAY)
+        .attempt(status(5, 503), TURNED_AWAY)
+        .breaks(Judge.PROGRESS, "only 0 of 2 reads");
+  }
+
+  @Test
   void noMoveEverEnds() {
     for (int i = 2; i < 100; i++) {
       story.add(new Move(ok(i), NAME, 1000, /* arrived= */ false, ""));
