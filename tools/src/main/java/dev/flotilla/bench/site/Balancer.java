@@ -26,7 +26,9 @@ import java.util.stream.IntStream;
 final class Balancer implements Doors, AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final int FAILURES = 2;
-  private static final int STAND_INS = 8;
+
+  /** More than one, since the generator may open fewer connections to them than to its own. */
+  private static final int STAND_INS_PER_EDGE = 3;
 
   /** What the checks have found, for other threads to read. */
   private record View(int[] homes, int[] others, Map<String, Long> detourNanos) {}
@@ -131,7 +133,7 @@ final class Balancer implements Doors, AutoCloseable {
           Arrays.stream(elsewhere)
               .boxed()
               .sorted(Comparator.comparingLong(edge -> leastRoundTripNanos[edge]))
-              .limit(STAND_INS)
+              .limit((long) STAND_INS_PER_EDGE * own.length)
               .mapToInt(Integer::intValue)
               .toArray();
     }
