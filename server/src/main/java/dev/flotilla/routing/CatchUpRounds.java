@@ -116,7 +116,8 @@ final class CatchUpRounds {
             /* fence= */ 0,
             poll -> isEnough(before, poll, counted),
             this::offerUnlessFedSoon)
-        .thenApply(poll -> catchUp(poll, CatalogPositions.later(own, poll.best()), before, counted));
+        .thenApply(
+            poll -> catchUp(poll, CatalogPositions.later(own, poll.best()), before, counted));
   }
 
   private CompletableFuture<Round> catchUp(

@@ -207,6 +207,14 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void connect(String node, Method.Lane lane) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.connect(lane);
+    }
+  }
+
+  @Override
   public void flush(String node) {
     Peer peer = peers.get(node);
     if (peer != null) {

@@ -70,6 +70,9 @@ public interface Network extends Caller {
    */
   boolean isConnected(String node);
 
+  /** Opens a lane before it is needed, unless the node is down. */
+  void connect(String node, Method.Lane lane);
+
   /** Sends a node the requests and answers that would otherwise leave at the end of this turn. */
   void flush(String node);
 

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
+  /** A peer that is down is dialled often for this long after it was last missed. */
+  private static final int MISSED_TICKS = 20;
+
   private final LocalEnd endpoint;
   private final Watch watch;
   private final String name;
@@ -41,7 +44,10 @@ final class Peer {
 
   private boolean isWatched;
   private boolean hasLeft;
-  private long downTicks;
+  private int ticksSinceRedial;
+
+  /** When it went down, or a message was last meant for it. */
+  private long missedAtTick;
 
   Peer(LocalEnd endpoint, Watch watch, String name, InetSocketAddress address) {
     this.endpoint = endpoint;
@@ -78,6 +84,12 @@ final class Peer {
     return !isCutOff && Iterables.any(links.values(), Link::hasSocket);
   }
 
+  void connect(Lane lane) {
+    if (!isDown()) {
+      link(lane).dial();
+    }
+  }
+
   /** See {@link Network#flush}. */
   void flush() {
     Link link = links.get(Lane.REQUEST);
@@ -106,6 +118,7 @@ final class Peer {
       }
       return;
     }
+    missedAtTick = watch.ticks();
     Link link = link(call.method().lane());
     if (trouble == null && link.hasRoom(call.account(), call.requestBytes())) {
       link.send(call);
@@ -123,6 +136,7 @@ final class Peer {
       }
       return;
     }
+    missedAtTick = watch.ticks();
     Link link = link(method.lane());
     if (trouble == null && link.hasRoom(Network.NOBODY, message.getSerializedSize())) {
       link.send(method, message);
@@ -169,7 +183,8 @@ final class Peer {
 
   /** Returns whether the peer needs the next tick too. */
   boolean tick(long nowNanos) {
-    if (isDown() && ++downTicks % link(Lane.URGENT).redialTicks() == 0) {
+    if (isDown() && ++ticksSinceRedial >= redialTicks()) {
+      ticksSinceRedial = 0;
       redial();
     }
     for (Link link : links.values()) {
@@ -180,6 +195,11 @@ final class Peer {
     }
     isWatched = !hasLeft && (isDown() || isAwaited());
     return isWatched;
+  }
+
+  private int redialTicks() {
+    boolean isMissed = watch.ticks() - missedAtTick <= MISSED_TICKS;
+    return Math.max(link(Lane.URGENT).redialTicks(), isMissed ? 0 : watch.idleRedialTicks());
   }
 
   private boolean isAwaited() {
@@ -198,6 +218,7 @@ final class Peer {
     } else if (!wasHeardLately()) {
       LOG.warn("Cannot reach node {}: {}", name, reason);
       trouble = reason;
+      missedAtTick = watch.ticks();
       watch();
       links.values().forEach(link -> link.suspend(reason));
       redialSoon();

@@ -16,6 +16,9 @@ final class Watch {
 
   private static final int IDLE_PINGS_PER_TICK = 2;
 
+  /** A node that is down gets about this many from the whole fleet, besides those who miss it. */
+  private static final int IDLE_DIALS_PER_TICK = 10;
+
   private final Collection<Peer> peers;
   private final Queue<Peer> awaited = new ArrayDeque<>();
   private long ticks;
@@ -26,6 +29,11 @@ final class Watch {
 
   long ticks() {
     return ticks;
+  }
+
+  /** How often to dial a peer that is down, while there is nothing to send it. */
+  int idleRedialTicks() {
+    return peers.size() / IDLE_DIALS_PER_TICK;
   }
 
   /** The peer gets every tick from now on, until it says that it needs no more. */

@@ -186,6 +186,11 @@ final class Endpoint implements Network {
 
   /** Nothing here waits for the end of a turn. */
   @Override
+  public void connect(String node, Lane lane) {
+    network.onConnect(node);
+  }
+
+  @Override
   public void flush(String node) {}
 
   @Override

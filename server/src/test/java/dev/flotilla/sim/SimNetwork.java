@@ -42,6 +42,7 @@ public final class SimNetwork {
   private final Map<Direction, Link> links = new LinkedHashMap<>();
   private final Multiset<Direction> cuts = HashMultiset.create();
   private final List<Consumer<Message>> observers = new ArrayList<>();
+  private final List<Consumer<String>> connectObservers = new ArrayList<>();
   private BiConsumer<Method<?, ?>, Long> onCharge = (_, _) -> {};
   private Predicate<Message> doomed = _ -> false;
   private ToLongBiFunction<Node, Node> latencyNanos =
@@ -58,6 +59,15 @@ public final class SimNetwork {
   /** Shows {@code observer} each message as it leaves its node. */
   public void observe(Consumer<Message> observer) {
     observers.add(observer);
+  }
+
+  /** Names each node that is connected to in advance. Here a first call costs no more without. */
+  public void observeConnects(Consumer<String> observer) {
+    connectObservers.add(observer);
+  }
+
+  void onConnect(String node) {
+    connectObservers.forEach(observer -> observer.accept(node));
   }
 
   /** Sees whose share of a connection each flat request and answer would take. */

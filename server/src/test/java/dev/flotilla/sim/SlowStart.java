@@ -55,8 +55,7 @@ public final class SlowStart {
     // The window also doubles while one large message is leaving.
     double roundTrips = Math.min(windows, DoubleMath.log2(1 + windows));
     sender.busyUntilNanos =
-        Math.max(sender.busyUntilNanos, world.nanos())
-            + (long) (roundTrips * roundTripNanos);
+        Math.max(sender.busyUntilNanos, world.nanos()) + (long) (roundTrips * roundTripNanos);
     long backlogNanos = sender.busyUntilNanos - world.nanos();
     // One window leaves without waiting.
     waitNanos = Math.max(0, backlogNanos - roundTripNanos);

@@ -393,6 +393,30 @@ class NettyNetworkTest {
   }
 
   @Test
+  void inALargeFleetADeadPeerIsDialledSeldomUntilItIsMissed() throws InterruptedException {
+    a.loop.execute(
+        () -> IntStream.range(0, 20_000).forEach(i -> a.network.admit("other-" + i, b.address)));
+    b.close();
+    failure(a.call("b", ECHO, HELLO));
+    Thread.sleep(NettyNetwork.TICK.multipliedBy(50));
+
+    startB(b.address.getPort());
+    Thread.sleep(NettyNetwork.TICK.multipliedBy(10));
+    assertThat(a.onLoop(() -> a.network.isConnected("b"))).isFalse();
+    awaitEcho();
+  }
+
+  @Test
+  void aLaneCanBeOpenedBeforeItIsNeeded() throws InterruptedException {
+    a.loop.execute(() -> a.network.connect("b", Method.Lane.REQUEST));
+
+    while (b.call("a", ECHO.on(Method.Lane.BACK), HELLO).handle((it, _) -> it == null).join()) {
+      Thread.sleep(10);
+    }
+    assertThat(a.onLoop(() -> a.network.isConnected("b"))).isTrue();
+  }
+
+  @Test
   void nodeOfAnotherFleetIsTurnedAway() {
     TestNode wrongSecret = start("a", "another secret", b.address);
     TestNode wrongName = start("stranger", SECRET, b.address);

@@ -28,6 +28,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
   final ShardClient shards;
   public final QueryPort port;
   final ReadPlans plans;
+  final HostLinks links;
   final PipelinePeek peek = new PipelinePeek();
   final Counter settlements;
   final long edge;
@@ -46,6 +47,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
     this.shards = shards;
     this.port = port;
     this.plans = new ReadPlans(context);
+    this.links = new HostLinks(context);
     this.timeoutNanos = SLACK.plusMillis(context.limits().requestMillis()).toNanos();
     this.settlements = context.metrics().counter("flotilla.edge.settlements");
     this.edge = context.random().nextLong();

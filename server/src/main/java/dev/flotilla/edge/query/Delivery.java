@@ -213,6 +213,7 @@ final class Delivery extends QueryCall implements Call {
       holder = Holder.NETWORK;
       deliveries.add(attempt, this);
       deliveries.context.network().call(node, this);
+      deliveries.links.onQueryTo(node, sentNanos);
     }
   }
 

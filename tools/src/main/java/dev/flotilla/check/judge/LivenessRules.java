@@ -207,7 +207,8 @@ final class LivenessRules {
     }
   }
 
-  private static void enoughSucceeded(String what, List<Boolean> outcomes, int leastShare, JudgeVerdict verdict) {
+  private static void enoughSucceeded(
+      String what, List<Boolean> outcomes, int leastShare, JudgeVerdict verdict) {
     long successes = outcomes.stream().filter(success -> success).count();
     verdict.expect(
         successes >= Math.max(LEAST_SUCCESSES, outcomes.size() / leastShare),
