@@ -451,7 +451,7 @@ public final class HostRig {
     Host host =
         new Host(
             context,
-            sessions,
+            sessions.measuredBy(context.metrics()),
             _ ->
                 turn -> {
                   if (holdsTurns) {

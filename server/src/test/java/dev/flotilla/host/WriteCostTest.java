@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.flotilla.wire.catalog.Database;
+import io.micrometer.core.instrument.FunctionCounter;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Test;
 class WriteCostTest extends OneDatabase {
   private static final int RUNS = 200;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private long messages;
 
   @Test
   void aLoneWriteMakesOneSyncOnEachReplica() {
@@ -43,7 +46,7 @@ class WriteCostTest extends OneDatabase {
 
   @Test
   void aWriteAllocatesLittleBeyondItsPages() {
-    assertAllocatesUnder(60 << 10, this::write);
+    assertAllocatesUnder(57 << 10, this::write);
   }
 
   @Test
@@ -67,9 +70,38 @@ class WriteCostTest extends OneDatabase {
 
   @Test
   void aReadMakesNoSyncAndAllocatesLittle() {
-    Runnable read = () -> rig.run(database, "SELECT count(*) FROM t");
-    assertThat(forEachRun(this::syncs, read)).isLessThan(0.1);
-    assertAllocatesUnder(16 << 10, read);
+    assertThat(forEachRun(this::syncs, this::read)).isLessThan(0.1);
+    assertAllocatesUnder(13 << 10, this::read);
+  }
+
+  @Test
+  void aLoneReadSendsOneQuestionAndALoneWriteOneAppendToEachFollower() {
+    world
+        .network()
+        .observe(it -> {
+          if (HostRig.HOSTS.containsAll(List.of(it.from(), it.to()))) {
+            messages++;
+          }
+        });
+
+    // Each has a reply, and the fraction is for heartbeats and usage.
+    assertThat(forEachRun(() -> messages, this::read)).isBetween(2.0, 2.5);
+    assertThat(forEachRun(() -> messages, this::write)).isBetween(4.0, 4.5);
+  }
+
+  @Test
+  void noWarmQueryOpensAConnectionOrLoadsASchema() {
+    FunctionCounter loads =
+        world.context("a").metrics().get("flotilla.sql.schema.loads").functionCounter();
+    read();
+
+    assertThat(loads.count()).isPositive();
+    assertThat(forEachRun(() -> (long) loads.count(), this::write)).isZero();
+    assertThat(forEachRun(() -> (long) loads.count(), this::read)).isZero();
+  }
+
+  private void read() {
+    rig.run(database, "SELECT count(*) FROM t");
   }
 
   private void write() {
