@@ -38,8 +38,8 @@ With the shards shared, two survivors still get half as much work again. Three h
 | Nothing, at 3,600 a second | 2,097 | 211 | |
 | A stand-in wakes one database every 3 ms, or less often if its loop is late | 2,897 | 143 | The woken databases' p99 rose from 512 ms to 916. |
 | Every 1 ms (897b4c83), at 3,000 a second | 1,552 | 175 | Reverted. The work is the same, and only comes later. |
-| No pacing, and no speculation by the second compiler (`PerMethodTrapLimit=0`), at 3,000 | 1,062 | 113 | It costs CPU all the time; see below. |
-| That, with workers, background threads and the first compiler at nice 6 | 1,153 | 132 | No gain. On the quiet machine, a young node's read p99 was 152 ms with it, and 53 without. |
+| No pacing, and no speculation by the second compiler (`PerMethodTrapLimit=0`), at 3,000 and with a smaller young generation | 1,062 | 113 | It costs CPU all the time; see below. |
+| No speculation, with workers, background threads and the first compiler at nice 6 | 1,153 | 132 | No gain. On the quiet machine, a young node's read p99 was 152 ms with it, and 53 without. |
 
 **Deoptimisation is real, and is the second cause.** A survivor hit about 120 traps in the 10 s after a kill, since the code for failures had never run. Its first compiler then took 13 to 19% of the core for 0.7 s.
 Without speculation it hit seven, and that compiler took 7 to 11%. But on six hosts a query then cost 464 µs against 447, and near the peak of three hosts a read's median was 19 ms against 12.
