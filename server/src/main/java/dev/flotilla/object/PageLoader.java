@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the pages that one turn of a worker misses, and reads ahead: all of a small database at
- * once, a page's neighbours while the cache is filling, and ever longer runs for a scan. A scan
- * that goes on becomes a {@link LongScan}.
+ * once, a page's neighbours while the cache is filling or the database has just become busy, and
+ * ever longer runs for a scan. A scan that goes on becomes a {@link LongScan}.
  */
 final class PageLoader {
   private static final int LONGEST_RUN = 128;
@@ -47,7 +47,7 @@ final class PageLoader {
     }
     boolean warms = isAwaited && version.pageCount <= WARMED_DATABASE_PAGES;
     if ((WorkingCopy.isSmall(version) && version.number <= pages.stored().number)
-        || (!follows && !warms && pages.hasRoomNear(version, number))) {
+        || (!follows && !warms && pages.wantsNeighbours(version, number))) {
       int start = number - (number - 1) % PageCache.NEIGHBOURS;
       run = pages.load(version, start, PageCache.NEIGHBOURS);
       first = start;

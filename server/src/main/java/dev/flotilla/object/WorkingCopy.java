@@ -29,6 +29,7 @@ final class WorkingCopy {
 
   final PageReader reader;
   private final PageCache cache;
+  private final MissPace misses = new MissPace();
 
   private volatile long cacheOwner;
   private volatile boolean isUncached;
@@ -199,11 +200,11 @@ final class WorkingCopy {
     return version.number <= stored.number && version.pageCount > cache.capacity() / 2;
   }
 
-  /** Whether the cache has free room for a page's neighbours, and could hold the whole database. */
-  boolean hasRoomNear(Version version, int number) {
+  /** Notes a miss, and says whether the page's neighbours are worth their room in the cache. */
+  boolean wantsNeighbours(Version version, int number) {
     return version.number <= stored.number
         && !isStreamed(version)
-        && cache.hasRoomNear(cacheOwner, number);
+        && (misses.onMiss(cache, version.pageCount) || cache.hasRoomNear(cacheOwner, number));
   }
 
   private synchronized void offer(Version readAt, int first, Page[] pages) {
