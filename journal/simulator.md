@@ -143,7 +143,7 @@ Seeds 78,000 to 99,999 ran from 961f4bae to 5b3eeca0. None lost data or answered
 
 ## The seeds that were left open
 
-This table has the open seeds from above, and the failures of seeds 100,000 to 132,999. Where a row names several seeds, we read the replay of those in bold, and the others only fail with the same words.
+This table has the open seeds from above, and the failures of seeds 100,000 to 154,999. Where a row names several seeds, we read the replay of those in bold, and the others only fail with the same words.
 A fix changes every run, so it is shown by a named test, and not by its seed.
 
 | Seeds | Cause | State |
@@ -153,9 +153,10 @@ A fix changes every run, so it is shown by a named test, and not by its seed.
 | **78244**, **89972**, **111908**, **125220** | Shards that had two members in one site were spread too slowly. In two of them the judge blamed a routing replica, which only trailed a feed that kept growing. | Faster, see below |
 | **81004** | A drain was not stuck. Each of its steps waited up to 70 s for a scrub, whose voters were told to hurry one after another. | All are now told at once. |
 | **94388**, 35116, 52148, 113596, 116548 | In a fleet's first seconds, a read chased a name that was deleted and made again, in steps of 65 ms between regions. In 94388, three of the ten steps were a wait to hear of a shard that the edge's own routing replica knew. | That wait is gone. A long chase can still take over 500 ms. |
-| **53668** | A leader was handing over, and waited 1 s for an abandoned transaction. It held the audit's read meanwhile, because a batch of pragmas may commit several times. | By design. The guarantee is 3 s, and the seed still fails the judge's 500 ms. |
+| **53668**, 133621 | A leader was handing over, and waited 1 s for an abandoned transaction. It held the audit's read meanwhile, because a batch of pragmas may commit several times. | By design. The guarantee is 3 s, and the seed still fails the judge's 500 ms. |
 | **84620** | An override was closed in the catalog. Its leader was lost while it waited for the leases of read regions to end, and then the centre was. The next leader has to ask a sequencer again. | Known issue |
-| **77604** | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | The same known issue |
+| **77604**, **136644** | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | The same known issue |
+| **152289** | An override went on from a newcomer's copy, which made that a fourth voter, in the leaver's site. An ordinary move lets the two stayers form a quorum then, and an override does not. Until the leaver has gone, that site's loss would stop the shard. | Open. Nothing is lost, and we did not change an override's quorums just before the release. |
 | **68607**, **69617**, **99392** | An override marked five creates as lost. Each had got 504, and no query on it was ever answered. That is [a known cost](bugs/ops3-override-serves-empty.md), and the runbook says to delete them. | The operator now does, and the seed fails if a caller had seen one. |
 | **59128** | An old copy of a disk ended in a torn frame, under a later mark. A real node then starts empty, and the simulated one threw. | The disk now does so too, in that case alone. |
 | **71485** | The simulated client went on with a transaction that a limit had rolled back, and got the documented `TRANSACTION_LOST`. | It now sends `ROLLBACK`, which must succeed. |
@@ -179,7 +180,7 @@ That is a risk of a wrong answer, against a wait after three faults, so we left 
 Now it only watches the overrides that were open when the storm ended, on shards of the lost disk. It repeats one once, if the status says that the best copy cannot take part while every node answers, and no judge waits for it.
 
 **A fleet of one host.** We checked [the argument](bugs/lone-host-waits-for-centre.md) again, and it holds. Of 111 fresh seeds with one host, three failed. In each, the host had rebooted, and no sequencer had been in office between that and the centre's loss.
-The one design that it leaves is a fleet that can never grow, and growing from one host is promised. So about one seed in 1,300 will go on failing, and **100,000 clean seeds cannot be had while the judge demands both promises**.
+The one design that it leaves is a fleet that can never grow, and growing from one host is promised. Thirty of seeds 100,000 to 154,999 failed with that layout. So about one seed in 1,800 will go on failing, and **100,000 clean seeds cannot be had while the judge demands both promises**.
 
 **Wrong guesses.** We took 89972 for a stuck routing replica and 81004 for a stuck drain, as their messages said, and both were only slow.
 The first tests of the sleep passed without the fix. In two that used whole hosts we never found out why, and the third did not let the old comparison end.
