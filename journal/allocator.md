@@ -79,3 +79,4 @@ Network buffers are bounded by the edge's and the links' own limits, and by no c
 
 A chase of pointers through 256 MiB took 355 ns a step on ordinary pages, and 196 on huge ones, on a busy machine. So we expected several percent from putting all native memory on them. It gave [about 1%](flat-overlay.md#what-each-change-gained), which is within the noise.
 The C library's one arena and the cache of pages keep them. For jemalloc they were taken back in 931d50fd, since it has an arena for each worker, and each would hold whole huge pages.
+They [came back](rare-and-cold.md) with fewer arenas.

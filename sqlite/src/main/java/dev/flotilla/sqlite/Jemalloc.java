@@ -65,7 +65,7 @@ final class Jemalloc {
     }
   }
 
-  /** jemalloc reads these as it is loaded. journal/allocator.md has what they gain. */
+  /** jemalloc reads these as it is loaded. journal/rare-and-cold.md has what they gain. */
   private static void setStartOptions() {
     String options =
         "thp:always,metadata_thp:auto,narenas:%s,tcache_gc_incr_bytes:%s"
