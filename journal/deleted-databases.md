@@ -56,8 +56,31 @@ An edge that sees neither the delete nor a 404 still keeps its entry, within the
 | A host's tables, MiB | 25 | 33 | 43 | 50 | 53 |
 | A group's usage under that load, the best of three calls, ms | 46 | 54 | 37 | 38 | 48 |
 
-**A host's tables have not been seen to level.** The audit list grows until each ledger shard has 128 MiB of it, and no run was that long.
+A host's tables had not levelled by then. The audit list grows until each ledger shard has 128 MiB of it, and no run was that long.
 The last two runs were stopped before their check of the answers. In the first, all 302,374 writes were in usage.
+
+## What stays in the tables
+
+`ChurnTest` has a simulated fleet create, write, read, branch and delete databases, and then counts every node's keys by their tags. With a shard keeping one deleted database of an account, each count was the very same after 300 deletes and after 1,500.
+So we found no leak, and changed nothing. These are the kinds that deleted databases leave.
+
+| Kind | Its bound |
+|---|---|
+| Pages, history, receipts, the record and its name | They go within seconds. |
+| The catalog's entries | They go after 30 s, but for half as many as there are live databases. One with an idempotency key stays for a day. |
+| The database's usage, tag `f` | An account's latest 1,000 in each shard, and a million in all there, plus a quarter between two passes. One that has moved is not folded, and stays for 10,000 hours. |
+| Folded usage, tag `g` | One key for each group and hour |
+| The audit list, tag `a` | 128 MiB in each ledger shard. The test's calls pass it by, and `AuditBlocksTest` holds the bound of a ring. |
+
+The audit list explains the rise above. A lifecycle adds about 360 bytes to it, so the three ledger shards of a host fill only after 1.1 million, and that run ended at 244,000.
+
+Counting keys says nothing of RocksDB's tombstones. So a program wrote 4 million lifecycles' keys to real tables, with their deletes, stays and blocks of the audit list. Its values were made up, and compressed to a third.
+
+| Lifecycles, in millions | 0.5 | 1 | 1.5 | 2 | 2.5 | 3 | 3.5 | 4 |
+|---|---|---|---|---|---|---|---|---|
+| The most MiB of tables since the last column | 68 | 134 | 156 | 153 | 153 | 156 | 153 | 156 |
+
+**No real cluster has been run as far as that plateau.**
 
 ## A run that measured the wrong thing
 
