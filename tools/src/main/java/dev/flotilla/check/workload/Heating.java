@@ -10,8 +10,10 @@ import java.util.function.Supplier;
  */
 final class Heating {
   private static final Duration SPELL = Duration.ofSeconds(4);
-  private static final int PAUSE_MILLIS = 60;
-  private static final int CLIENTS = 2;
+  private static final int PAUSE_MILLIS = 180;
+
+  /** With fewer, a database would not get hot where its sites are far apart. */
+  private static final int CLIENTS = 6;
 
   /** It needs no table of the tenant's. */
   private static final Sql HEAVY =
