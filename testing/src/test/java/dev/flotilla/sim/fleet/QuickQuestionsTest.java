@@ -3,52 +3,99 @@ package dev.flotilla.sim.fleet;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork.Message;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One hot database in a region of four hosts, one of which is no member of its shard. */
+/** A crowd reads at a copy whose host is no member of the shard. A round trip takes 4 to 6 ms. */
 class QuickQuestionsTest extends ReadRig {
+  private static final Duration UNDER_TWO_TRIPS = ofMillis(8);
+
+  private final List<String> members =
+      world
+          .await(fleet.edge(home).shards().directory().placement(database.getRoute().getShard()))
+          .getMembersList();
+  private final Machine copy =
+      fleet.edges().stream().filter(it -> !members.contains(it.name())).findFirst().orElseThrow();
+  private final Machine follower = world.machine(members.getLast());
+
   QuickQuestionsTest() {
-    super(new Globe(1, 4, 1, HOT_PER_SECOND));
+    super(new Globe(1, 7, 1, HOT_PER_SECOND));
   }
 
-  /**
-   * The leader answers the quick question at once, and the earlier plain one after its round, by
-   * when a write is stored. The witness is slow, so the copy takes the older news last.
-   */
-  @Test
-  void aCopyKeepsItsPagesWhenALaterQuestionBringsOlderNews() {
-    Machine copy = outsider();
+  @BeforeEach
+  void makeCopies() {
     heat();
     isHeating = false;
-    world.network().setLatency((from, to) -> latency(List.of(from.name(), to.name()), copy));
+    assertThat(fromCopy(copy, COUNT)).isEqualTo(1);
+    world.runFor(PAUSE);
+  }
+
+  @Test
+  void aCrowdWaitsForOneRoundTripThoughAQuestionIsUnderWay() {
+    send(copy, COUNT);
+    world.runFor(ofMillis(2));
+
+    assertThat(longestOfCrowd()).isLessThan(UNDER_TWO_TRIPS);
+  }
+
+  @Test
+  void answersThatRepeatCommitsKeepThePages() {
+    List<CompletableFuture<Reply<Queries.Result>>> reads = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      send(home, "INSERT INTO t VALUES (2)");
+      reads.addAll(sendCrowd());
+      world.runFor(ofMillis(1));
+    }
     world.runFor(ofMillis(100));
 
-    send(home, "INSERT INTO t VALUES (2)");
-    world.runFor(ofMillis(10));
-    var alone = send(copy, COUNT);
-    world.runFor(ofMillis(2));
-    var crowd = List.of(send(copy, COUNT), send(copy, COUNT));
-
-    assertThat(integerIn(world.await(alone).value())).isEqualTo(2);
-    for (var read : crowd) {
-      assertThat(world.await(read).value().servedBy()).isEqualTo(copy.name());
-      assertThat(integerIn(world.await(read).value())).isEqualTo(2);
-    }
+    assertThat(reads).allMatch(it -> it.resultNow().value().servedBy().equals(copy.name()));
+    assertThat(fromCopy(copy, COUNT)).isEqualTo(101);
   }
 
-  private long latency(List<String> ends, Machine copy) {
-    int millis = !ends.contains(copy.name()) ? 10 : ends.contains(home.name()) ? 1 : 20;
-    return ofMillis(millis).toNanos();
+  @Test
+  void aLeaderThatHasBeenReplacedConfirmsNoRead() {
+    world.runFor(Duration.ofMillis(200));
+    home.suspend();
+    world.network().dropIf(it -> touches(it, home) && !touches(it, copy));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(ask(follower, "INSERT INTO t VALUES (2)").ok()).isTrue();
+    home.resume();
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(sendCrowd())
+        .allSatisfy(it -> assertThat(integerIn(world.await(it).value())).isEqualTo(2));
   }
 
-  private Machine outsider() {
-    var placement = fleet.edge(home).shards().directory().placement(database.getRoute().getShard());
-    List<String> members = world.await(placement).getMembersList();
-    return fleet.edges().stream()
-        .filter(it -> !members.contains(it.name()))
-        .findAny()
-        .orElseThrow();
+  @Test
+  void aWitnessThatHangsIsLeftOut() {
+    follower.pause();
+
+    assertThat(Stream.generate(this::longestOfCrowd).limit(40))
+        .filteredOn(it -> it.toMillis() > 50)
+        .singleElement()
+        .matches(it -> it.toMillis() < 200);
+    assertThat(longestOfCrowd()).isLessThan(UNDER_TWO_TRIPS);
+  }
+
+  private static boolean touches(Message message, Machine end) {
+    return message.from().equals(end.name()) || message.to().equals(end.name());
+  }
+
+  private List<CompletableFuture<Reply<Queries.Result>>> sendCrowd() {
+    return Stream.generate(() -> send(copy, COUNT)).limit(5).toList();
+  }
+
+  private Duration longestOfCrowd() {
+    long startNanos = world.nanos();
+    assertThat(sendCrowd()).allMatch(it -> world.await(it).value().servedBy().equals(copy.name()));
+    return Duration.ofNanos(world.nanos() - startNanos);
   }
 }
