@@ -149,7 +149,7 @@ A fix changes every run, so it is shown by a named test, and not by its seed.
 | Seeds | Cause | State |
 |---|---|---|
 | **115876**, 123004 | [One crash during a change of voters left no sequencer for good](bugs/takeover-ignores-far-voters.md). | Fixed |
-| **91012**, **28884** and 14 more | A host's sleep was taken for a jump of its clock. The replay also showed that [commits could be backdated](bugs/sleep-in-clock-comparison.md). | Fixed |
+| **91012**, **28884** and 14 more | A host's sleep was taken for a jump of its clock. The replay also showed that [commits could be backdated](bugs/sleep-in-clock-comparison.md). | Fixed, but for one case: in **158516** the first member to answer had just restarted, and the 400 stayed. |
 | **78244**, **89972**, **111908**, **125220** | Shards that had two members in one site were spread too slowly. In two of them the judge blamed a routing replica, which only trailed a feed that kept growing. | Faster, see below |
 | **81004** | A drain was not stuck. Each of its steps waited up to 70 s for a scrub, whose voters were told to hurry one after another. | All are now told at once. |
 | **94388**, 35116, 52148, 113596, 116548 | In a fleet's first seconds, a read chased a name that was deleted and made again, in steps of 65 ms between regions. In 94388, three of the ten steps were a wait to hear of a shard that the edge's own routing replica knew. | That wait is gone. A long chase can still take over 500 ms. |
@@ -157,7 +157,7 @@ A fix changes every run, so it is shown by a named test, and not by its seed.
 | **84620** | An override was closed in the catalog. Its leader was lost while it waited for the leases of read regions to end, and then the centre was. The next leader has to ask a sequencer again. | Known issue |
 | **77604**, **136644** | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | The same known issue |
 | **152289** | An override went on from a newcomer's copy, which made that a fourth voter, in the leaver's site. An ordinary move lets the two stayers form a quorum then, and an override does not. Until the leaver has gone, that site's loss would stop the shard. | Open. Nothing is lost, and we did not change an override's quorums just before the release. |
-| **68607**, **69617**, **99392** | An override marked five creates as lost. Each had got 504, and no query on it was ever answered. That is [a known cost](bugs/ops3-override-serves-empty.md), and the runbook says to delete them. | The operator now does, and the seed fails if a caller had seen one. |
+| **68607**, **69617**, **99392** | An override marked five creates as lost. Each had got 504, and no query on it was ever answered. That is [a known cost](bugs/ops3-override-serves-empty.md), and the runbook says to delete them. | The operator now does. That is a new allowance, and the seed fails if a caller had seen one. |
 | **59128** | An old copy of a disk ended in a torn frame, under a later mark. A real node then starts empty, and the simulated one threw. | The disk now does so too, in that case alone. |
 | **71485** | The simulated client went on with a transaction that a limit had rolled back, and got the documented `TRANSACTION_LOST`. | It now sends `ROLLBACK`, which must succeed. |
 
