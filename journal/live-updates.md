@@ -57,5 +57,11 @@ So of the 13 µs of an event, about 8 are the kernel's. With one `send` for each
 A small piece of a stream now goes straight to the socket, as a small response does. That can save about Netty's tenth. With 99a16a67 and 5b3eeca0 in turn, an event's median for 1,000 listeners was 12.5, 14.9 and 13.2 ms before, and 10.8, 11.6 and 13.0 after.
 `io_uring` was not tried: it would save the entries into the kernel, but `tcp_sendmsg` itself has 55 of those 60 points. An audience that needs 20 ms has to be spread over edges.
 
-20,000 listeners have never been tried, since the machine lets a process open only 20,000 files. With 3,000 idle ones, the live heap grew from 22.6 to 37.3 MB, or 4.9 KB each,
-and the node's CPU from 3.5 to 3.7% of a core. At that rate 20,000 would take 100 MB, besides the kernel's memory for their sockets.
+A third profile, of 1,000 listeners on a busy machine, had 55% in `send`, 11% in the compilers, and 4% in building events. So sharing an event's bytes was again not built.
+It also showed the edge being preempted within `send`. The timing had let the listeners' threads and the other nodes run on the edge's core, and now keeps them off it.
+
+## Holding 20,000
+
+The machine lets a process open only 20,000 files, and an edge gives listeners 60% of its files. A trial build with 97% held **19,000 listeners** of 900 databases on one core, and dropped none.
+On a busy machine its live heap grew from 19 to 125 MB, or 5.6 KB each, and its idle CPU from 5 to 11% of the core. One database's events then had a median of 1.6 ms and a p99 of 14.
+The first try stopped at 16,626, because all listeners were of one account, which may take six sevenths of the places.

@@ -53,3 +53,21 @@ It picks a random rowid only while the table has a row with the greatest possibl
 | Set the flag in SQLite's cursor, as libSQL does | It is in a private structure, which differs among the libraries that an operator may choose. |
 | Mark the table with a comment, and rewrite each `INSERT` to give an id | This came nearest. But a trigger's inserts, a dump's and a replica's do not pass through the rewriting. SQLite also draws again if an id is taken, where a rewritten `REPLACE` would delete that row. Each needs a rule of its own, and libSQL would still not know the comment after an export. |
 | Refuse the option | Nobody is exposed, but such a database could not be imported without editing its schema. |
+
+## Small and large
+
+These are medians of five requests from `npm run wide`, in ms, on three cores of a busy machine. No time grows faster than its input.
+
+| Work | Small input | Small | Ten times as large |
+|---|---|---|---|
+| Calls of `uuid7` | 20,000 | 24 | 147 |
+| Of `sha256` | 20,000 | 28 | 193 |
+| Of `REGEXP` | 20,000 | 61 | 326 |
+| Of `levenshtein` | 20,000 | 75 | 542 |
+| Of `split_part` | 20,000 | 33 | 241 |
+| Rows in `stddev` | 20,000 | 14 | 66 |
+| Letters for `^(a+)+$` | 100,000 | 17 | 96 |
+| Rows inserted, and deleted with `LIMIT` | 20,000 | 51 | 280 |
+| Different reads, with a token for a database | 500 | 31 | 160 |
+| With a token for a table | 500 | 35 | 218 |
+| Rows of CSV, imported by the command | 50,000 | 3,295 | 7,295 |

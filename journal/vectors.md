@@ -76,9 +76,16 @@ Of a search's CPU, about 45% is now finding and copying pages, which mostly wait
 
 | Next lever | Trial |
 |---|---|
-| Multiply within the page, with no copy of the sketch | 78 ns a row against 109, in a small program. Not built. |
+| Multiply within the page, with no copy of the sketch | Built. In a small program a row took 72 ns against 92, which is 0.2 ms of a search. |
 | A loop for each width of code, with constant shifts | 63 ns against 82. Not built. |
+| Fold the shifts into the query's codes | 83 ns against 72, and 65 with a loop for 8 bits alone. Not built. |
 | A pass for each of a word's four codes | 114 ns against 82. |
+
+After that change, finding and copying pages is 46% of a search's CPU, and the products 21%. Each page costs three misses of the processor's cache in a row: its slot in the cache's index, its record's head, and its bytes.
+The cache is on huge pages already, and its lock keeps one page's misses from overlapping the next one's. That is the main distance from the roofline.
+
+The nodes' youth is another part. By the larger tables, 10,000 vectors cost about 5 ms, and yet a request took 11. On a busy machine, the first three rounds beside libSQL's index took 17.3, 13.6 and 12.4 ms
+against its 20.2, 23.3 and 21.6. After 2,500 more searches they took 10.7, 12.0 and 11.0, against 18.9, 18.9 and 17.9. The timing now prints both sets.
 
 ## How the index knows its column
 
