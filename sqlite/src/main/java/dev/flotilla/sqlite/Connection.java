@@ -214,13 +214,11 @@ public final class Connection implements AutoCloseable {
   /**
    * Admits what dumps hold: direct writes to the schema and to the tables behind virtual ones, with
    * which SQL can corrupt its own database, and {@code unistr()}, which SQLite has only from 3.50.
-   * It defines every function, which costs less than searching a dump for their names.
    */
   public void admitDumps() {
     enter();
     configure(DBCONFIG_DEFENSIVE, false);
     defineFunction(Unistr.NAME, 1, Unistr.BODY);
-    defineIfNew(supervisor.functions().all());
   }
 
   /**

@@ -46,8 +46,8 @@ public final class Script implements AutoCloseable {
   }
 
   /**
-   * A part of a dump, for a connection that {@linkplain Connection#admitDumps admits dumps}. That
-   * has every function already, so the text is not searched for their names.
+   * A part of a file. It is not searched for the names of functions, so it suits only a connection
+   * that has them all, as {@link Supervisor#functionsOfSchema} by default sees to.
    */
   public static Script read(VfsFile file, long offset, long bytes) throws IOException {
     Script script = new Script(bytes);

@@ -122,7 +122,10 @@ public final class Sqlite {
   public Connection open(Supervisor supervisor) {
     Connection connection = connect(supervisor);
     try {
+      // Loading defines the supervisor's functions, which would keep every block for good.
+      connection.setLookaside(Lookaside.NONE);
       connection.loadSchema();
+      connection.setLookaside(Lookaside.FOR_COMPILING);
       connection.withoutAuthorizer(() -> {
         connection.execute("PRAGMA journal_mode = MEMORY");
         return true;
