@@ -4,7 +4,7 @@
 
 **Method.** `e2e/measure/two-builds.mjs` starts a fleet of three nodes from each of two checkouts, and one client takes turns between them. So both meet the same noise.
 
-**Result.** One gap was clear: a dump's import took 1.3 times as long. The other rows lie between 0.6 and 1.2 of old, and one run cannot tell which of those differences are real.
+**Result.** One gap was clear: a dump's import took 1.3 times as long. [Its two causes](#a-dumps-import) are fixed. The other rows lie between 0.6 and 1.2 of old, and one run cannot tell which of those differences are real.
 
 ## The run
 
@@ -54,4 +54,4 @@ Both causes came with Turso's functions. These figures are from a busy machine.
 | A table in place of the tests for letters and digits | No gain by itself. The guess was mispredicted branches in hexadecimal text, but the next profile had each byte's `MemorySegment.get` as virtual calls. Queries' text is now searched in an array. |
 | A dump is not searched | Those 18% are gone. An import's connection has every function anyway. The loader still took 1,303 and 1,515 samples, against old's 1,107 and 875. |
 | A larger lookaside, set just before the dump runs | No effect. SQLite refused, since blocks were in use. A sample of the allocations showed even those of 2 bytes calling into Java. |
-| LASTROW
+| The lookaside is set after the functions are defined | Their definitions had taken every block. The loader now took 1,025 and 1,023 samples, as old's does. |
