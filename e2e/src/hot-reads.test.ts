@@ -4,6 +4,7 @@ import { type Client, createClient } from "@libsql/client";
 import { sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/libsql";
 import type { Database } from "./support/account.js";
+import { inConsole, signIn } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { eventually } from "./support/wait.js";
 
@@ -32,6 +33,15 @@ async function servedByCopies(cluster: Cluster): Promise<number> {
   const pages = await Promise.all(cluster.withRole("host").map((node) => node.metrics()));
   const lines = pages.flatMap((page) => page.split("\n")).filter((it) => it.startsWith(BY_COPY));
   return lines.reduce((total, line) => total + Number(line.split(" ").at(-1)), 0);
+}
+
+function seeCopiesInConsole(cluster: Cluster, database: Database): Promise<void> {
+  return inConsole(cluster, async (page) => {
+    const query = `organization=${database.account.slug}&name=${database.name}`;
+    await page.goto(`${cluster.edge(0)}/console#database?${query}`);
+    await signIn(page, cluster.file.admin_token);
+    await page.getByText(/\([\d,]+ a second\), \S+ \([\d,]+ a second\)/).waitFor();
+  });
 }
 
 const ways: Record<string, (client: Client) => Promise<unknown>> = {
@@ -74,6 +84,7 @@ for (const loops of [0, 2]) {
         client.close();
       }
       assert.ok((await servedByCopies(cluster)) > 0);
+      await seeCopiesInConsole(cluster, database);
 
       assert.equal((await database.account.tryDelete(database.name)).status, 200);
       for (const edge of [0, 1, 2]) {
