@@ -139,6 +139,61 @@ We then profiled such a leader on a busy machine, with 7 hosts, 3,000 clients an
 
 **Reusing answers was not built.** The SQL is a tenth of a copy's time for these reads, and under writes the page changes between any two questions. It would pay only for dear queries on quiet tables.
 
+## Keeping every host busy
+
+**We expected a copy's read to do more work than the leader's. It does not.** Profiles of a lone leader, a leader with copies and a follower had the same shape.
+Messages between the hosts took about 9% of such a leader and 5% of the follower. The larger loss was that each host idled for about a tenth of the time.
+
+| Find | Change |
+|---|---|
+| A read queued twice: to be routed, and once it was confirmed. New reads stood behind the confirmed ones, so a host asked its next question only when it had run out of work. | 971c4131 asks when the read arrives. |
+| A busy loop ran queries for up to 5 ms before it read its sockets, and other hosts' questions waited there. | 8417d9df ends the slice after 48 such reads. |
+| Under writes, a copy that was no follower left about 7% of its reads to the leader. The leader had answered a quick question before an earlier plain one, so the copy went back a version and dropped all its pages. Every answer was still right, so no judge noticed. | 063782d9 keeps the later version. On 8 hosts, five copies had passed 2,500 reads a second on, and now pass none. Its gain in the rate was not timed alone. |
+
+This machine was busy, and single runs differed by a third. So the variants were switched every 0.3 s in one warm cluster, 20 to 40 times each, with a client that checks only the status.
+
+| Queries a second, busy machine | Before | Asking on arrival | And 48 reads a slice | That, with no pause between questions | And 24 a slice |
+|---|---|---|---|---|---|
+| Reads on 3 hosts | 119,788 | 125,984 | 128,927 | 129,147 | 127,445 |
+| 60 clients, four fifths of them at the leader | 51,078 | 52,818 | 53,652 | 51,625 | 54,439 |
+| The leader alone | 41,989 | 43,217 | 41,894 | | |
+| 25% writes on 8 hosts, before 063782d9 | 61,420 | 60,053 | 63,103 | | |
+
+So on three hosts the first change gains 5%, and the second 2%. Neither costs a lone leader or the writes anything that this could show. The last two variants were not kept.
+Nor were one quick question at a time (62,692 in the last row) and a pause three times as long (61,372).
+
+Two things failed on the way:
+
+- The first version of 971c4131 judged a call without its baton, so a transaction's `COMMIT` ran on a copy. The simulator failed 17 runs before it landed. 21618f25 is that repair.
+- A host's second compiler gets a tenth of a full core, so short runs measure slow code. Resting for every other second of the warm-up did not help: the compilers still had 17% afterward, and that hid every variant in one benchmark.
+  Now the compilers may use all of the comparison's cores until the warm-up ends.
+
+These are the runs of 753b7e3d behind the [manual's table](../docs/reference/performance.md#one-hot-database). In the runs of 12 hosts, the machine's cores waited 43, 6 and 20 s for their host's.
+
+| On an idle machine | A second | CPU µs each |
+|---|---|---|
+| Reads at the leader alone | 42,218; 43,140; 44,049 | 26 to 27 |
+| On 3 hosts | 86,899; 99,327; 123,401 | 34; 31; 24 |
+| On 12 hosts | 286,162; 342,392; 313,666 | 40; 35; 37 |
+| With 10% writes, 1,440 clients | 136,261; 124,592; 153,629 | 50 to 54 |
+| Old | 46,354; 46,625; 52,892 | 84 to 94 |
+| With 10% writes, 3,072 clients | 128,307; 139,444; 148,680 | 52 to 56 |
+| Old | 37,263; 35,312; 36,453 | 159 to 178 |
+| 64 clients on 4 shared cores | 44,516; 42,934; 55,729 | 42; 42; 34 |
+| PostgreSQL | 112,266; 118,834; 107,726 | 33 to 37 |
+
+**The rates of reads are no higher than the earlier ones above.** Their two ratios pass because the leader alone was a fifth slower in this benchmark than in that one, as the other clusters may have been.
+Only the switched trials show a gain. Old was also less warm than the new build: its compilers still took 22 to 30% at the end of the warm-up, against 3 to 4%.
+
+| Still missed | Roofline | Profile, on a busy machine | Cause |
+|---|---|---|---|
+| 10% writes: 2.9 times old, for 3 | A leader's core that did nothing else stored 23,000 writes a second, which would allow 230,000 queries. | On 8 hosts, its own edge's clients took about a quarter of the leader, and questions a tenth. The writes' own profile is flat. | The leader is 92% busy and the copies 50%. Its edge's clients cannot be sent elsewhere. |
+| 0.40 of PostgreSQL, for 0.5 | The kernel needs about 11 µs for each read at the leader's edge, which has four fifths of them. That allows about 110,000 a second. | The kernel has 55% of the leader's loop, the SQL 12%, and JSON 12%. | That one loop is full, while PostgreSQL uses four cores at about the same CPU for a read. A second thread for sending was set aside, since a socket could be closed and its number reused under it. |
+| The neighbour: 10.7 ms, for 10 | Up to five turns of loops, which would be well under 1 ms on idle hosts | Its median is 2.9 ms, and its waits equal those of the hot database's own reads. No profile was taken at that load. | Smaller batches cost more, so at 70% of the peak the hosts are still nearly 80% busy. Its read probably waits for a turn at each hop. |
+
+**A surge can still overwhelm a leader.** On 1,000 machines of one core, with these changes, a database that got 17,500 queries a second at once had 23 copies. In about half of those surges the copies
+left half of their reads to the leader for all 5 s. The likely cause is that reads go to a leader which is late with its answers, and so keep it late. It was not traced or mended.
+
 ## A database that turns hot at once
 
 In the customer's load, a cold database becomes the hottest every 5 s. Its leader needed 500 answers and then a whole window to notice, about 230 ms at twice what it can serve.
@@ -171,7 +226,7 @@ cbaf5614 removes most of them. Its gain was not timed.
 |---|---|
 | A hot database's writes | They wait for no copy. At about 5,000 a second on 3 hosts, keeping their entries took 0.4% of the leader's CPU, and applying them 1.2% of a copy's. That is by profile, on a busy machine. |
 | Its leader | Building the answers took 0.9%, and counting and planning 0.3%. The messages cost more: with reads alone, 2,000 questions a second and their rounds took about 13%. |
-| A cold database | One look-up in an empty map at the edge and one at the leader, and a comparison of its counts. It sends no message and keeps no memory for this. That is read from the code, and was not timed. |
+| A cold database | Two look-ups in an empty map at the edge and one at the leader, and a comparison of its counts. It sends no message and keeps no memory for this. That is read from the code, and was not timed. |
 
 Eleven copies that ask as fast as those two did would take most of the leader's core. So a database's copies together ask at most 5,000 times a second.
 That figure is computed, and what the pace gains by itself has not been measured. A trial with 12 hosts on four cores never reached the limit.
@@ -188,9 +243,9 @@ That figure is computed, and what the pace gains by itself has not been measured
 
 | Planted bug | The simulator | `flotilla check`, with no faults |
 |---|---|---|
-| A read joins a question that was already sent | Seed 8 | Not caught in 45 s, with sites 10 ms apart. It needs an answer that is slower than a whole write. |
-| A copy keeps an old page | Seed 8 | `linearizable` |
-| A copy outlives a delete | Seed 14 | `deleted-stays-deleted` |
-| A copy ignores a rotation | Seed 8 | Not tried |
+| A read joins a question that was already sent | Seed 4 | `linearizable`, in both of two runs of 70 s with `--rate 80 --databases 6` and sites 40 ms apart. It escaped three runs while only two clients heated the database, which is probably too few at a distance. Now six do. |
+| A copy keeps an old page | Seed 2 | `linearizable` |
+| A copy outlives a delete | Seed 4 | `deleted-stays-deleted` |
+| A copy ignores a rotation | Seed 15 | Not tried |
 | A question is answered with no confirmation | Seed 187 | Not tried |
 | A page misses a commit that came during its fetch | Not in 400 seeds, so `HotReadsTest` has that race | Not tried |

@@ -75,7 +75,7 @@ So that edge's loop was short of time, 4 s after a host lost power, with eight n
 |---|---|---|
 | A hidden page is shown | Seed 2 | `linearizable` |
 | SQLite's cache keeps a hidden page | Seed 2 | Not tried |
-| A commit waits for one region only, so one region sees a write that another then lacks | Seed 39 | Not tried |
+| A commit waits for one region only, so one region sees a write that another then lacks | Seed 11 | Not caught in 40 s on three regions. `flotilla up` puts them equally far apart, so they hear of a commit together. |
 | An outpost outlives a delete | Seed 16 | `deleted-stays-deleted` |
 | It ignores a rotation | Seed 25 | Not tried |
 | It outlives its leader | Seed 7 | Not tried |
