@@ -451,7 +451,7 @@ public final class HostRig {
     Host host =
         new Host(
             context,
-            sessions.measuredBy(context.metrics()),
+            sessions,
             _ ->
                 turn -> {
                   if (holdsTurns) {

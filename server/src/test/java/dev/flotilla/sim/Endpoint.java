@@ -184,12 +184,12 @@ final class Endpoint implements Network {
     return network.link(machine, node).isConnected();
   }
 
-  /** Nothing here waits for the end of a turn. */
   @Override
   public void connect(String node, Lane lane) {
     network.onConnect(node);
   }
 
+  /** Nothing here waits for the end of a turn. */
   @Override
   public void flush(String node) {}
 
