@@ -370,3 +370,31 @@ No judge of `flotilla check` changed, and no test was deleted.
 
 The rewrite of the manual changed no judge's promise, but **bent four facts**, which are restored. It said that a used key with other statements gets 400, where that request runs; a reader of the manual found this.
 It took a repeat's 409 for a write that was wholly applied, and a repeat's 503 for one that needs no key. And it had a group's rotation hold at its answer. Several smaller facts had been lost, and are back too.
+
+## Tests changed after 55925714, up to the release of 0.4.0
+
+A review by a non-author read every change to an existing test, rig, judge or promise. It ran only what is marked *run*, on a busy machine.
+
+| Test, rig or judge | Verdict |
+|---|---|
+| `QuickQuestionsTest` | **Deleted by mistake, and restored.** In 063782d9 a new test was written over the file. That removed four tests, one of which shows that a replaced leader confirms no read. The suite cannot notice such a loss, and only the diff did. All four pass unchanged (*run*). The new test is now `OvertakenNewsTest`. |
+| The simulator's `SlowStart`, in `DistantFeedTest` | **Easier**, and closer to TCP: the window now doubles during one large message. The old case keeps its limit, passes on the old model too, and still fails without the fix in `FeedTree` (*run*). The two new cases pass only on the new model (*run*). |
+| The judge `progress` | It leaves out the right 404s of deleted databases, and wants a quarter of the other reads, where it wanted a tenth of all. That is stricter while such 404s are under 60% of the reads, and **weaker** beyond, where the old rule could fail a faultless run. |
+| The simulator's `LostCreates`, which is new | **A new allowance.** After an override it deletes a database that is marked as lost, as the runbook says, so a status that was stuck now clears. The seed still fails if any caller saw that database exist. A tester's keyed repeat did get 200 for such a database on real processes. |
+| The simulator's `Disk` | **A narrow allowance.** An old copy with a torn frame under a later mark starts empty, as a real node with peers does. Any other refusal of a store still fails the seed. |
+| The simulator's `Operator` | Stricter. It undoes the weakening that the last review found: there is one repeat, and no extra time. |
+| The simulator's `Transactions` | As strict. It sends the documented `ROLLBACK`, and allows no new error. |
+| `KnownBugsTest` | It shows the same bug by a scenario, and no longer by a seed. |
+| `WriteCostTest`, `ElectionTest` | Stricter: two limits are lower, and both have more cases. |
+| All others | They have new helpers or cases. No expectation changed. |
+| The last reviewer's own changes, in 83823032 | Sound. `ConfirmedAnswers` accepts only some of the words that it did before. It still does not check the testimony in a copy's plain question, and never forgets a summons. `SharedPlacesTest` and `LargeMessageLimiterTest` keep their old cases (*run*). |
+
+| Benchmark or promise | Verdict |
+|---|---|
+| `bin/compare` | It now also checks every row of the busiest database. With `--small-hosts`, compilers use all cores during a warm-up, so older figures have another method. |
+| `bench site` | A lost site's users now go to three times as many edges as it had, and not to eight. Its figures for a lost site do not compare with older ones. |
+| The timings of vectors and live updates | Their checks are the same. Searches are also timed after a longer warm-up, and the listeners' edge has its core to itself. |
+| A call that names an organization with the admin token gets 503 at an edge that is cut off | **Narrower**, and the price of the fix for [reused names](bugs/organization-name-reused.md). |
+
+The rewrite of the pages on internals **bent five facts**, which are restored. It had usage's hours go by the steady clock, and a ledger that recounts give no answer, where it only makes questions wait.
+It let two copies from one source outvote a third, and had a stopping leader wait for long statements. And it let a transaction wait in place for the lock. What a deleted account leaves behind had been dropped, and is back.
