@@ -38,7 +38,7 @@ Loading schemas and compiling took 19%. The suspects that it did not confirm wer
 |---|---|
 | Connections [get the memory that pages cannot fill](rare-and-cold.md), and pages now count by their room in the cache (48204e35). At 4 KiB each, this load's had seemed to need all of it. | The pool grew from 320 MiB to 560. With the next row's smaller connections, schema loads fell from 0.22 for each query to 0.15. |
 | A connection has its lookaside only while it is in use (4cf0a8d2). One that will soon drop its schema gets 32 KiB and compiles there, with few calls into Java. | An idle connection is 6 KiB smaller. Quiet, a join that misses took 46.9, 50.7 and 58.4 µs, against 73.7, 54.5 and 54.3 in the runs between. So the medians differ by 7%, which is within the noise. Taking turns in one process on the busy machine, it was 16%. |
-| The first read after a migration runs on the loop (97951f09). Its pages are in memory, but it had gone to a worker. | About a tenth of this load's early queries were such reads. The gain was not timed. |
+| The first read after a migration runs on the loop (97951f09). Its pages are in memory, but it had gone to a worker. | After the fill, that is most databases' first query. The gain was not timed. |
 
 After the first two, the loop's loads and compilations took 6.4% of the CPU, for 12.2%. Changing the lookaside took 1.1%, so a connection keeps its own while the pool has room.
 
@@ -79,7 +79,7 @@ Most of either load is [what a usual query costs](rare-and-cold.md#the-profile-b
 - **Wide.** A missed schema costs about 50 µs with warm caches, so 0.15 of them should add 8 µs to a query. On the busy machine, that row was 57 µs, of which the lifecycles had about 10. Statements that are compiled for the first time are a part of the gap, and cold caches are the rest.
 - **Full.** A load costs about 15 µs with warm caches, so 0.12 of them should add 2 µs and the copying of further pages. They took 26. A seek then passed over 20 files of level 0, and the fill's compactions took another 37 µs.
   With that debt paid, and before these changes, loading had fallen from 15% to 8% and compactions to under 1%. 702dbc66 is also at its best on this load, since its 1,000 databases need few connections.
-- **A lifecycle.** Its floor is [about 2 ms](cost-of-a-lifecycle.md#the-roofline). Outside SQLite, the kernel, TLS and RocksDB, no method of ours but the allocator's takes 1%. The cause is still how much distinct code runs, each piece of it cold.
+- **A lifecycle.** Its floor is [about 2 ms](cost-of-a-lifecycle.md#the-roofline). Outside SQLite, the kernel, TLS and RocksDB, no method of ours takes 2%. The cause is still how much distinct code runs, each piece of it cold.
 
 ## One quiet run
 
