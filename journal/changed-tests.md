@@ -386,6 +386,7 @@ A review by a non-author read every change to an existing test, rig, judge or pr
 | The simulator's `Transactions` | As strict. It sends the documented `ROLLBACK`, and allows no new error. |
 | `KnownBugsTest` | It shows the same bug by a scenario, and no longer by a seed. |
 | `WriteCostTest`, `ElectionTest` | Stricter: two limits are lower, and both have more cases. |
+| The checker's `Heating` | Stricter: with six clients, a database also gets hot where its sites are far apart. |
 | All others | They have new helpers or cases. No expectation changed. |
 | The last reviewer's own changes, in 83823032 | Sound. `ConfirmedAnswers` accepts only some of the words that it did before. It still does not check the testimony in a copy's plain question, and never forgets a summons. `SharedPlacesTest` and `LargeMessageLimiterTest` keep their old cases (*run*). |
 
