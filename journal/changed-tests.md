@@ -371,7 +371,7 @@ No judge of `flotilla check` changed, and no test was deleted.
 The rewrite of the manual changed no judge's promise, but **bent four facts**, which are restored. It said that a used key with other statements gets 400, where that request runs; a reader of the manual found this.
 It took a repeat's 409 for a write that was wholly applied, and a repeat's 503 for one that needs no key. And it had a group's rotation hold at its answer. Several smaller facts had been lost, and are back too.
 
-## Tests changed after 55925714, up to the release of 0.4.0
+## Tests changed after 55925714, up to 000a358a
 
 A review by a non-author read every change to an existing test, rig, judge or promise. It ran only what is marked *run*, on a busy machine.
 
