@@ -59,6 +59,10 @@ Each file gives the state of things when it was written, under the names that th
 - [Taking layers out of a query's path](thinner-path.md)
 - [Fewer packets and wake-ups](fewer-packets.md)
 - [Why the wide and full loads failed erratically](long-pauses.md)
+- [The wide and full loads, once more](wide-and-full.md)
+- [What is rare is cold](rare-and-cold.md)
+- [Losing one host of six](losing-a-host.md)
+- [Every feature through every interface](every-feature.md)
 - [A host that comes back under load](coming-back.md)
 - [The work beside the queries](background-work.md)
 - [Answering far users in their own region](read-regions.md)
@@ -157,5 +161,6 @@ Each file gives the state of things when it was written, under the names that th
 - [The first run at full load](first-full-load.md)
 - [Names, packages and modules](structure.md)
 - [The customer's run](customers-run.md)
+- [A thousand nodes, and the last run of forty sites](thousand-nodes.md)
 - [The slowest 1% of a fleet](slowest-percent-of-a-fleet.md)
 - [The scale of earlier releases](scale-of-earlier-releases.md)

@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 447 files: 397 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
+There are 449 files: 399 fixed, 16 that leave only a limit which the manual states, 21 partly fixed and 13 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -369,6 +369,7 @@ There are 447 files: 397 fixed, 16 that leave only a limit which the manual stat
 | [One hung follower stopped all of a leader's scrubs](scrub-waits-for-ever.md) | O23, F3 | fixed | `HealingTest.aFollowerThatNeverFinishesItsHashHoldsUpNoOtherShardsScrub` | a second scrub may start beside one that has taken over an hour |
 | [Three more bounds could be used up by one or two accounts](shared-places.md) | S15, S16, D9 | fixed | `SharedPlacesTest`, `LookupsTest` | an account gets fewer than 4 of an edge's uploads and dumps while others run some; twice as many names may wait for a look-up |
 | [A shell argument that starts with a comment was taken for an option](shell-argument-starts-with-comment.md) | P30 | fixed | `e2e/src/api/cli.ts`, "takes SQL that starts with a comment, and fails if it cannot print" | none |
+| [A host that slept in the middle of a clock comparison backdated its commits](sleep-in-clock-comparison.md) | C17, C21 | fixed | `CommitClockTest.anAnswerFromBeforeTheSleepBackdatesNothing` | After its clock jumps ahead, a leader that most members do not answer holds its commits for 3 s, where it was 1 s. It could not commit them meanwhile. |
 | [History that slow clocks had dated expired early on other hosts](slow-clocks-then-new-hosts.md) | U25, F2 | fixed | `SlowSpellsTest`, `WrongClocksTest.newHostsExpireNothingEarlyThatSlowClocksHaveDated` | A leader asks its members for the time every 10 s, and logs an entry after most of them have jumped ahead or been down. History then outstays its period by that much, or by one period at most, on new hosts too. Format 3 has a new command, and a new field in a shard's summary and in a volume. |
 | [A WebSocket with a large answer unread did not send its transaction's COMMIT](socket-backed-up-holds-commit.md) | D9, D20 | fixed | `SocketTest.butTheLocksHolderCommitsBehindALargeAnswer`, `whileItsOwnAnswersStayBounded` | a socket that is backed up may hold 1 MiB and one pipeline's answer more |
 | [A hot database's read stopped a sound shard](spread-read-keeps-an-era.md) | B1 | fixed | `HotReadsTest.aReadNeverGivesOneShardTheEraOfAnother` | One look-up for each read of a hot database that the edge's own host serves. |
@@ -436,6 +437,7 @@ There are 447 files: 397 fixed, 16 that leave only a limit which the manual stat
 | [Rows that a trigger left under `OR FAIL` escaped a key in a transaction](streams8-key-misses-trigger-rows.md) | D24 | fixed | `KeysInTransactionsTest.soDoesOneOnAStatementThatFailedAndLeftItsTriggersRows` | none |
 | [Moves that could not cut over kept other accounts' moves waiting](stuck-moves-delay-others.md) | S15, C30 | fixed | `MovesTest.movesThatCannotCutOverHoldUpNoOther` | a shard may poll for more than 8 moves at once, ten times a second each |
 | [A table named pragma_index_list stopped a database after an upgrade of SQLite](table-named-as-pragma.md) | O19, D4 | fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `AlterColumnTest.tablesMayHaveTheNamesOfPragmaFunctionsOrOfNumbers` | none |
+| [One crash during a change of voters left the fleet with no sequencer for good](takeover-ignores-far-voters.md) | A standby takes over from a sequencer that fails. | fixed | `VotersTest.aSequencerWaitsForFarVotersOnceTheStoreShowsAChangeThatNeedsThem` | None. |
 | [A small cursor kept the large buffer that it was built in](tenant-cursor-pins-answer.md) | S15, O26 | fixed | `SocketTest.aCursorKeepsOnlyItsOwnPartOfAnAnswer`, which measures the heap | one copy of a cursor that fills under two thirds of its buffer; not measured |
 | [Short errors were counted nowhere, and ran a leader out of memory](tenant-errors-uncounted.md) | S15, U17, O26 | fixed | `LimitsTest.shortErrorsCountTowardsTheAnswerInBytes` | an error that finds no room loses its message |
 | [Each waiting repeat got its own copy of a large answer](tenant-repeats-copy-answer.md) | S15, O26 | fixed | `WaitingRequestsTest.repeatsGetNoCopyOfALargeAnswer` | a repeat that waited gets 409 for an answer over 64 KiB, as a later one always did |
