@@ -20,3 +20,5 @@ The first run answered the first and third with yes. But it refused 1.5% of the 
 One question remains for the customer's 40 sites, which [last ran](slowest-percent-of-a-fleet.md#the-third-full-run) before this release's last changes:
 
 5. What are the released code's waits at the full load, does it recover from the four faults in time, and what limits it at twice the load?
+
+Five sites come first. Queries and hot reads have become cheaper since three hosts a site were chosen, so one or two larger hosts may now be quicker.
