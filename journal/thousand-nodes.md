@@ -22,3 +22,68 @@ One question remains for the customer's 40 sites, which [last ran](slowest-perce
 5. What are the released code's waits at the full load, does it recover from the four faults in time, and what limits it at twice the load?
 
 Five sites come first. Queries and hot reads have become cheaper since three hosts a site were chosen, so one or two larger hosts may now be quicker.
+
+Every figure below is from a single run on [shared virtual machines](../docs/operate/scale.md#the-machines), unless it says otherwise. Waits are in ms, less the round trip to a database's site.
+
+## A thousand nodes, twice
+
+Seven nodes on each of 160 machines started in 2 minutes, and had their program 45 s later. A machine for each node had needed 18 minutes.
+The first run was of 55925714. The second had b1978a99 and an hour of other people's work, other machines, and 80 s of warm-up where the first had 50. So its gains cannot be shared out exactly.
+
+| | First | Second |
+|---|---|---|
+| Ready: the sites' nodes; the control nodes | 23 s; 67 s | 21 s; 68 s |
+| Failed, in the four minutes before the site's loss | 1.5% | 0.9% |
+| Median wait then | 12.5 | 8.9 |
+| p99 of a read of a database that had rested | 881 | 239 |
+| Failed at half of the load, from second 20 on | 1.9% | None |
+| The sequencer's core, on average before the outage | 65% | 67% |
+| Right answers; wrong ones | 82,273,070; 0 | 88,009,126; 0 |
+
+**An edge's first query to a host waited for a handshake.** That takes three round trips. With 120 edges every pair is connected within seconds, but 920 have 845,000 pairs.
+So the p99 of a rested database's read was 900 at a quarter of the load, and still 500 after four minutes. A database that turned hot was worse off. Its leader and each copy were dialled by up to 900 edges at once,
+and the leader dialled them all back to send its plan.
+
+| Option | Verdict |
+|---|---|
+| Send the first query through a connected neighbour | Reasoned only. It needs a second path for every query, and the hot leader would still be dialled. |
+| Every edge connects to every host at its start | Reasoned only. A fleet whose queries stay at home would pay for links that it never uses, just when it is busiest. |
+| Each query that leaves the site opens one more link, at most 20 a second | Chosen. In the second run that p99 fell from 942 to 668, 245 and 35, in spans of 20 s at one rate. |
+
+**Every node dialled each dead peer ten times a second, for ever.** By the logs, nearly all of 900 edges had been connected to each of the lost site's 23 hosts, which makes about 200,000 dials a second.
+The nodes' cores rose from 264 to 298 with the loss. A peer for which nothing has been meant in the last second is now dialled so seldom that the whole fleet sends it 200 a second. The cores then rose from 241 to 248.
+
+**The generator spoiled the first run's loss of a site.** That site's users went to eight neighbouring edges, to each of which it could open 27 connections. They then waited in the generator for 10 s.
+It now takes three such edges for each of its own. In the second run those users failed for 4 s, which is how long its imitation of a load balancer takes to notice.
+
+**We took the handshakes for the whole cause of the refusals, and were wrong.** In the second run, about half of the databases that reached the top of the ranking were spread within a second or two, and then answered in 20 ms.
+The others stayed overloaded for all of their 5 s. In three such cases, each of the site's 23 edges had a copy. The copies passed nearly half of their reads on to the leader, and asked few questions.
+One such leader's core was full: 18% went to the compilers, 16% to sending and 10% to SQL. A copy whose question is not answered in 1 s gives its reads to the leader, which keeps a late leader late.
+And the leader sends each of its 1,750 commits a second to 23 copies that have 550 reads each. Those causes are read from the code and from counters 15 s apart.
+Fewer copies for a database with many writes, or copies that refuse reads while their leader is overloaded, are the things to try. The rehearsal, with three sites, collapsed in one surge of ten, so it can test them.
+
+**The sequencer is at its limit.** Its loop took 52 to 57% of the core, its calls to PostgreSQL 5%, and compaction and checkpoints 6 to 7%. The profile is flat.
+In its busiest minute it had 73%. A large compaction fills the core of any node that holds the map for some 10 s, at low priority. A host spent 29% of its core on 285 queries a second, since almost no packet is shared at that rate.
+
+One attempt at the load was lost, at a cost of 55 core-hours. Its generators were not ready by their start, and we looked only after 80 s.
+
+## The 503s at distant edges
+
+Forty small sites on eight machines lost their centre three times, at 3,000 lifecycles a second. No look-up failed at its returns, but two or more did at two of its three *losses*.
+In the logs of the [third full run](slowest-percent-of-a-fleet.md#the-third-full-run), one of the two failing sites had reached the centre a second after the others. Both cases leave a region to read from distant peers while it is not fed.
+
+`DistantFeedTest` now has both. Its trace showed that each read went to another peer, and so over another connection that had been idle. A round also gave up after 1 s, and the next could not begin meanwhile.
+
+| Look-ups in one seed, in virtual time | The centre reaches a region 1 s late: unsure of 400; longest wait | It is lost in full flow: of 350 |
+|---|---|---|
+| Before | 3; 2,264 | 0; 1,291 |
+| A round waits 2 s for its entries, and the next need not wait for that | 0; 1,964 | 0; 1,195 |
+| And the distant peer that answered last is asked first | 0; 1,219 | 0; 923 |
+
+At first 85 were unsure, and no change helped. The imitation of TCP was at fault: its window did not grow while one large message left, so 28 KB took eleven round trips and not four.
+The older test passes with either imitation. Reading from a neighbour while a distant read is under way was the earlier suspect, and was not built.
+
+## The judge of progress
+
+It wanted a tenth of all reads to succeed. The checker reads each deleted database at every edge, so 31,383 of the third run's 35,455 reads got 404.
+It now leaves out a read that began after a confirmed delete and got 404, and wants a quarter of the rest. That is stricter wherever such reads are under 60%, and in a soak they are about 11%. An independent tester reviewed it.
