@@ -1,5 +1,6 @@
 package dev.flotilla.edge.query;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Buffer;
@@ -22,11 +23,11 @@ final class SpreadRead extends QueryCall implements Call {
 
   private final Deliveries deliveries;
   private final Delivery toLeader;
-  private final Delivery.Sender sender;
+  private final RoutedQuery sender;
   private String host = "";
   private long deadlineNanos;
 
-  SpreadRead(Deliveries deliveries, Delivery toLeader, Delivery.Sender sender) {
+  SpreadRead(Deliveries deliveries, Delivery toLeader, RoutedQuery sender) {
     this.deliveries = deliveries;
     this.toLeader = toLeader;
     this.sender = sender;
@@ -60,6 +61,12 @@ final class SpreadRead extends QueryCall implements Call {
     idempotencyKey = toLeader.idempotencyKey;
     requests = toLeader.requests;
     toLeader.route = destination;
+  }
+
+  /** It waits in the line by which its edge admits queries, or that would never refuse one. */
+  @Override
+  public Tenant tenant() {
+    return sender.tenant();
   }
 
   @Override
