@@ -15,7 +15,7 @@ It proves the scripts, and asks whether a site's five cores are best used by fou
 The first full run left a further question, again for three sites a layout: the hottest database overloads its leader's loop, while half of its site's cores idle.
 Do more hosts on the same cores help, or longer turns of the loop? Loopback cannot say, since a packet or a wake-up costs several times less there.
 
-[Scale](../docs/operate/scale.md) describes the machines. It had the second full run's figures until commit 99a16a67, and now has [the third's](slowest-percent-of-a-fleet.md#the-third-full-run). Every figure here is from a single run on such machines.
+[Scale](../docs/operate/scale.md) describes the machines. It had the second full run's figures until commit 99a16a67, and now has [the last one's](thousand-nodes.md#the-last-run-of-forty-sites). Every figure here is from a single run on such machines.
 
 ## The layout
 

@@ -93,7 +93,7 @@ With the fix, at 7313cd7d, the seed passed with 217,061 operations and 42 faults
 
 ## The third full run
 
-It was of 99a16a67, and [Scale](../docs/operate/scale.md) has its figures. It differs from the second in its machines, its layout, the generator's early connections, and others' work on hot reads,
+It was of 99a16a67, and [Scale](../docs/operate/scale.md) had its figures until commit 536051a3. It differs from the second in its machines, its layout, the generator's early connections, and others' work on hot reads,
 packets, pauses and lifecycles. So the gains cannot be shared out. Both runs' machines lost 0.7 cores to other guests on average.
 
 | | Second | Third |

@@ -29,7 +29,7 @@ Every figure below is from a single run on [shared virtual machines](../docs/ope
 ## A thousand nodes, twice
 
 Seven nodes on each of 160 machines started in 2 minutes, and had their program 45 s later. A machine for each node had needed 18 minutes.
-The first run was of 55925714. The second had b1978a99 and an hour of other people's work, other machines, and 80 s of warm-up where the first had 50. So its gains cannot be shared out exactly.
+The first run was of 55925714. The second had b1978a99 and 40 minutes of other people's work, other machines, and 80 s of warm-up where the first had 50. So its gains cannot be shared out exactly.
 
 | | First | Second |
 |---|---|---|
@@ -70,7 +70,7 @@ One attempt at the load was lost, at a cost of 55 core-hours. Its generators wer
 
 ## The 503s at distant edges
 
-Forty small sites on eight machines lost their centre three times, at 3,000 lifecycles a second. No look-up failed at its returns, but two or more did at two of its three *losses*.
+Forty small sites on eight machines lost their centre three times, at 3,000 lifecycles a second. No look-up failed at its returns, but nine did at its *losses*.
 In the logs of the [third full run](slowest-percent-of-a-fleet.md#the-third-full-run), one of the two failing sites had reached the centre a second after the others. Both cases leave a region to read from distant peers while it is not fed.
 
 `DistantFeedTest` now has both. Its trace showed that each read went to another peer, and so over another connection that had been idle. A round also gave up after 1 s, and the next could not begin meanwhile.
@@ -88,3 +88,15 @@ The older test passes with either imitation. Reading from a neighbour while a di
 
 It wanted a tenth of all reads to succeed. The checker reads each deleted database at every edge, so 31,383 of the third run's 35,455 reads got 404.
 It now leaves out a read that began after a confirmed delete and got 404, and wants a quarter of the rest. That is stricter wherever such reads are under 60%, and in a soak they are about 11%. An independent tester reviewed it.
+
+## The layout, once more
+
+Five sites took 22,500 ordinary queries, 375 lifecycles and one hot database's 17,500 queries a second. The layouts took turns on the same machines, and the trial decided little.
+
+| Hosts on a site's five cores | Cores used | Ordinary reads' p50; p99 | Note |
+|---|---|---|---|
+| One, with three client loops | 1.9 | 4.4; 35 | Its main loop was 82% busy on sound machines. |
+| Two, with one each | 2.4 | 5.0; 2,346 | One machine lost 2.9 cores to other guests, and 8% of the hot queries were refused. |
+| Three, with none | | | That machine's fill made the generators miss their start. |
+
+One host is the cheapest, and was the quickest that we have seen. But some machine among forty is always slow, and that loop has nothing to spare for it. So the last run kept three hosts a site.
