@@ -100,3 +100,38 @@ Five sites took 22,500 ordinary queries, 375 lifecycles and one hot database's 1
 | Three, with none | | | That machine's fill made the generators miss their start. |
 
 One host is the cheapest, and was the quickest that we have seen. But some machine among forty is always slow, and that loop has nothing to spare for it. So the last run kept three hosts a site.
+
+## The last run of forty sites
+
+It had the third run's layout, on an older kind of processor. The generator, whose work had not changed, took 140 µs for a query where it had taken 108. The nodes' cores rose by less than that, from 69 to 81.
+But a hot database's leader had had little to spare before, and now had none. **We could not run both builds on the same machines, so a loss in the code is not ruled out.**
+
+The ten minutes ran twice, because the first time found a fault.
+
+| | Third run, 99a16a67 | 4acc4764, after the fill | With 536051a3, after the faults |
+|---|---|---|---|
+| Answered | 99.995% | 99.87% | 99.60% |
+| Refused reads; writes | | 82,722; 107,971 | 524,156; 71,193 |
+| p50 | 4.9 | 7.6 | 8.8 |
+| p99 of a read; a write; a new database | 56; 62; 297 | 557; 1,229; 1,663 | 401; 561; 1,090 |
+| Of an empty request | 14 | 74 | 41 |
+| A read's p99 in the last 210 s | 41 | 68 | 125 |
+| Cores: without lifecycles; with them | 71; 96 | 80; 106 | 82; 116 |
+| Answered at twice the load | 94.1% | 98.6%, but many creates got 504 | 90.8% |
+
+**A full leader refused every write that came through another edge.** The warm-up showed thousands of refused writes at sites whose reads passed.
+We first blamed the new short turns after 48 spread reads. Three more sites changed that rule every 5 s under 21,000 hot queries a second, for nine surges each.
+With the rule, 1,664 queries failed. Without it 1,628 did, and with it only for short queues none. Two surges made each count, so that shows nothing.
+
+The records then gave the cause. Failures stayed level at about 1,280 a second, which is exactly the hot database's writes from other edges. Since 971c4131, an edge's own hot reads had waited in the line of the database's id,
+while the edge admitted them by the line of its name. So it never refused one, and they crowded out all that was forwarded. They now wait under the name again, and `SpreadReadTest` holds that.
+
+**That fix has a price.** It about halved the refused writes and their p99, but three times as many queries were refused in all. A write costs a leader as much as many reads, so refusing writes frees its loop sooner.
+The last column also had databases that began asleep, and JVMs that had started under load, so its loss is not all the fix's. We kept the fix, since a database that takes no writes from most edges is unusable,
+and [admission](admission.md) had chosen to refuse both alike. Refusing by cost might do better than either, and was not tried.
+
+**A starved machine sets the whole fleet's waits.** In the first ten minutes, three of the forty sites had 58% of the reads over 100 ms. Two of them had lost 2.4 and 1.8 cores on average.
+A host that gave up its shards when its loop stays late would help most, and is still not built.
+
+No look-up of the checker failed at the centre's return, and `progress` passed. The new program was copied to the machines in seconds 215 to 246 of the faults, which added some load there.
+The scaling curve was not run again, since the second ten minutes took its time.
