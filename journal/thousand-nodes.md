@@ -126,7 +126,7 @@ With the rule, 1,664 queries failed. Without it 1,628 did, and with it only for 
 The records then gave the cause. Failures stayed level at about 1,280 a second, which is exactly the hot database's writes from other edges. Since 971c4131, an edge's own hot reads had waited in the line of the database's id,
 while the edge admitted them by the line of its name. So it never refused one, and they crowded out all that was forwarded. They now wait under the name again, and `SpreadReadTest` holds that.
 
-**That fix has a price.** It about halved the refused writes and their p99, but three times as many queries were refused in all. A write costs a leader as much as many reads, so refusing writes frees its loop sooner.
+**That fix has a price.** A third fewer writes were refused, and their p99 halved, but three times as many queries were refused in all. A write costs a leader as much as many reads, so refusing writes frees its loop sooner.
 The last column also had databases that began asleep, and JVMs that had started under load, so its loss is not all the fix's. We kept the fix, since a database that takes no writes from most edges is unusable,
 and [admission](admission.md) had chosen to refuse both alike. Refusing by cost might do better than either, and was not tried.
 
