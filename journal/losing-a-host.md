@@ -29,6 +29,9 @@ With any even number of hosts, they all went the same way. The test had the numb
 
 A first successor whose loop is late could also read its rival's pre-vote before its own timer ran, and give way. It now stands at that moment. That was found by reading, and has a test.
 
+In the [final runs](final-runs.md) the p99 was 32, 77 and 24 ms, against 89, 49 and 88 before. For the lost host's databases it was 116, 280 and 115, against 304, 391 and 513.
+The second run lost CPU time to the machine's host. Those runs hold all of the day's work, and their nodes were 20 s older, so the gain is not this change's alone.
+
 ## What lost
 
 With the shards shared, two survivors still get half as much work again. Three hosts show the same, so these were tried on three, on a busy machine, in single runs.
