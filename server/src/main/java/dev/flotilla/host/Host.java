@@ -25,6 +25,7 @@ import dev.flotilla.host.read.Readers;
 import dev.flotilla.host.region.LeaseWait;
 import dev.flotilla.host.services.HostUsageGate;
 import dev.flotilla.host.services.Services;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.TurnRunners;
@@ -44,6 +45,7 @@ import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.raft.driver.StateMachine;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.pipeline.Session;
@@ -55,6 +57,7 @@ import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.AwaitEntry;
@@ -394,7 +397,17 @@ public final class Host {
     replicas.enterEra(awaited.getShard(), awaited.getEra());
     return shard(awaited.getShard(), Shard.class)
         .applying(awaited.getSequence())
+        .thenRun(() -> checkNotLost(awaited))
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** An override can take a shard past a create without making the database. */
+  private void checkNotLost(AwaitEntry awaited) {
+    ShardState state = shard(awaited.getShard(), DataShard.class).state;
+    if (state.summary().getLost() > 0
+        && state.records.get(awaited.getSequence()).filter(ObjectRecord::getLost).isPresent()) {
+      throw Forwarding.lost();
+    }
   }
 
   /** A host whose disk hangs is absent to the placer, which gives it nothing and replaces it. */

@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.AwaitEntry;
 import java.time.Duration;
@@ -50,7 +51,14 @@ final class ShardCommits {
     Duration timeout = Comparators.min(TIMEOUT, deadline.untilLastReply());
     return shards
         .call(shard, ShardCalls.AWAIT_ENTRY, request, timeout)
-        .handle((_, thrown) -> thrown == null)
+        .handle((_, thrown) -> {
+          if (thrown != null && Forwarding.isLost(Failure.of(thrown))) {
+            throw Code.OUTCOME_UNKNOWN.because(
+                "the database was created, but its shard has lost it; delete it and create it"
+                    + " again");
+          }
+          return thrown == null;
+        })
         .thenCompose(committed ->
             committed
                 ? completedFuture(null)

@@ -89,6 +89,21 @@ class OverrideTest {
   }
 
   @Test
+  void aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    stopOneMember();
+    var keyed = NewDatabases.empty("app", "key");
+    world.await(NewDatabases.create(edge("site-7-a"), account, keyed));
+
+    loseDisksAndOverride(AHEAD);
+
+    assertThat(world.awaitFailure(NewDatabases.create(edge(HOME), account, keyed)))
+        .hasMessageContaining("its shard has lost it");
+    world.await(NewDatabases.delete(edge(HOME), account, "app", ""));
+    write(create("site-7-a", account, "app"), 1);
+  }
+
+  @Test
   void writesBeforeAndAfterAnOverrideAreEachCountedOnce() {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
     Database database = create("site-7-a", account, "app");
