@@ -59,6 +59,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Taking layers out of a query's path](thinner-path.md)
 - [Fewer packets and wake-ups](fewer-packets.md)
 - [Why the wide and full loads failed erratically](long-pauses.md)
+- [The final runs of 0.4.0 on small hosts](final-runs.md)
 - [The wide and full loads, once more](wide-and-full.md)
 - [What is rare is cold](rare-and-cold.md)
 - [Losing one host of six](losing-a-host.md)
@@ -154,6 +155,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Distance and large fleets on one machine](imitating-distance.md)
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
+- [The last check of release 0.4.0](last-check.md)
 - [Where the manual disagreed with itself](manual-disagreements.md)
 - [Tests that were changed, and their review](changed-tests.md)
 - [The figures of the first release](first-release-figures.md)

@@ -93,3 +93,16 @@ That record lacked the statuses, so this cause is inferred. The judge now record
 - A region's restore, rate limits, vector search, insights, quarantine, the rotation of signing keys, the ORMs and the console.
 - Writes through embedded replicas. Tokens for tables were tried only on plain reads and writes.
 - Data and backups of 0.1.0 and 0.2.0, which only the project's own tests opened.
+
+## Programs of earlier releases
+
+The release's lead added these checks. Each earlier release's own tests of the API, which include its example app and Turso's clients, ran unchanged against c9bb743f.
+
+| Release | Tests | Passed | The others |
+|---|---|---|---|
+| 0.3.0 | 139 | 137 | Two compare a whole answer, which now has more fields. |
+| 0.2.0 | 136 | 134 | The same two |
+| 0.1.0 | 107 | 104 | The same two, and one that expects a limit which has been raised |
+
+The testers' 133 scripts ran on that commit too, and 128 held. Of the 120 that hold on 702dbc66, only `disk-known-override-delete` did not, since it [cannot run](changed-tests.md).
+The four others show known issues. The data folders of all three releases, and the backups of the last two, are opened by the test suite.
