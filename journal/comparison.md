@@ -244,6 +244,63 @@ Two separate runs of [`bin/compare`](figures-of-earlier-releases.md#a-million-da
 | 10,000 active | 86,050; 73,393; 62,234 | 48,659; 46,179; 58,032; 56,306; 57,676; 54,865 |
 | 400,000 active | 41,192; 41,638; 33,254; 35,393; 37,725 | 28,521; 30,862; 31,091; 23,888; 26,971; 30,644 |
 
+## 067f68e9 and e2f10575 beside PostgreSQL
+
+```sh
+bin/compare --systems flotilla,postgresql --databases 10000 --schemas mixed --open 0.7 --seconds 6 --warm-up 70
+```
+
+A cell has the median of three runs, and their range.
+
+| 10,000 databases with mixed schemas, on 4 cores | Commit | Flotilla | PostgreSQL |
+|---|---|---|---|
+| CPU µs a query, 256 clients | e2f10575 | 75 (62 to 77) | 108 (80 to 125) |
+| With 32 clients | e2f10575 | 111 (109 to 134) | 124 (85 to 131) |
+| Queries a second, 256 clients | 067f68e9 | 38,865 (38,657 to 39,740) | 43,656 (41,996 to 44,035) |
+| With 32 clients | 067f68e9 | 21,567 (21,407 to 24,567) | 37,629 (37,574 to 38,279) |
+| Open loop at 70% of its own peak: p50 of reads, in ms | 067f68e9 | 1.8 (1.8 to 2.4) | 0.34 (0.30 to 0.37) |
+| p99 of reads | 067f68e9 | 12 (11 to 14) | 2.2 (1.6 to 3.3) |
+| p99 of writes | 067f68e9 | 14 (13 to 21) | 3.7 (3.1 to 5.2) |
+| Creates a second, from a cold start | 067f68e9 | 826 (705 to 829) | 1,064 (1,030 to 1,083) |
+
+At e2f10575, [the systems ran at the same time](fewer-packets.md#a-sync-thread-that-waits-for-the-loop), each with 4 cores for its client and 45 s of warm-up.
+The build was really c211c120's, with its threads' scheduling set back by hand to that of e2f10575.
+Two of the three runs lost CPU time to the machine's host, which hurt PostgreSQL more. So compare the lowest figures, which are from the third.
+At 067f68e9 the two ran in turn, with the command above, while three other clusters shared the disk.
+In that third run of e2f10575, a query took 0.78 of PostgreSQL's CPU with 256 clients, and 1.28 with 32.
+
+## fea6e48c beside PostgreSQL
+
+```sh
+bin/flotilla warm
+bin/compare --systems SYSTEM --databases 10000 --schemas mixed --clients 256,32,32 --open 0.7 --seconds 6 --warm-up 60
+```
+
+`postgresql` and `flotilla` took turns, in that order, alone on a virtual machine with 32 AMD EPYC cores. Its cores waited under 0.2 s a run for their host's.
+Every answer was checked, and none was wrong. Each cell has the three runs in order.
+
+| 10,000 databases with mixed schemas, on 4 cores | Flotilla | PostgreSQL | Ratio |
+|---|---|---|---|
+| CPU µs a query, 256 clients | 60.2; 64.6; 67.9 | 92.9; 75.0; 80.3 | 0.65; 0.86; 0.85 |
+| With 32 clients, first measure | 102.6; 93.9; 99.6 | 87.6; 78.3; 81.2 | 1.17; 1.20; 1.23 |
+| Second measure | 99.0; 87.6; 86.1 | 85.5; 72.1; 79.9 | 1.16; 1.21; 1.08 |
+| Queries a second, 256 clients | 52,757; 50,616; 47,997 | 38,337; 47,273; 44,428 | |
+| With 32 clients, first measure | 29,948; 32,799; 30,643 | 40,239; 45,061; 43,432 | |
+| Second measure | 31,311; 34,776; 35,486 | 41,482; 48,447; 44,520 | |
+| Open loop at 70% of its own peak: queries a second | 36,800; 35,406; 33,634 | 29,201; 33,889; 31,065 | |
+| CPU µs a query there | 84.3; 87.9; 89.7 | 89.1; 84.5; 91.0 | |
+| p50 of reads, in ms | 1.08; 0.93; 0.74 | 0.28; 0.28; 0.30 | |
+| p50 of writes | 2.82; 2.57; 2.23 | 0.82; 0.92; 0.97 | |
+| p99 of reads | 19.53; 6.95; 3.80 | 1.38; 1.74; 1.59 | |
+| p99 of writes | 23.33; 9.24; 6.29 | 2.59; 2.79; 2.77 | |
+| Creates a second, from a cold start | 1,080; 1,236; 1,150 | 826; 1,085; 1,126 | |
+| Seconds of warm-up | 56; 44; 50 | 2 | |
+
+- **Both targets are missed.** With 256 clients the median ratio is 0.85, against a target of 0.55. With 32 it is 1.16 against 1.1, which one run met. [The profile](rare-and-cold.md#the-profile-beside-the-roofline) of an earlier commit shows where the CPU goes.
+- We chose before the runs to divide pair by pair, and to count the second measure with 32 clients. Dividing the medians would give 0.80 and 1.10.
+- With 256 clients a query costs more than the 50 to 55 µs of 5fd3ab03. The two commits did not take turns.
+- A read's p99 in the open loop is 2 to 14 times PostgreSQL's, and varies fivefold between runs.
+
 ## What is still weak
 
 - A measure of 4 s catches or misses a collection or a flush, so Flotilla's p99 varies sevenfold between runs. Use longer ones for a claim.
