@@ -55,3 +55,33 @@ Both causes came with Turso's functions. These figures are from a busy machine.
 | A dump is not searched | Those 18% are gone. An import's connection has every function anyway. The loader still took 1,303 and 1,515 samples, against old's 1,107 and 875. |
 | A larger lookaside, set just before the dump runs | No effect. SQLite refused, since blocks were in use. A sample of the allocations showed even those of 2 bytes calling into Java. |
 | The lookaside is set after the functions are defined | Their definitions had taken every block. The loader now took 1,025 and 1,023 samples, as old's does. |
+
+## The last run
+
+Commit fea6e48c ran once more on the quiet machine, with six measurements side by side. Without TLS, these are medians of seven turns in ms, old first.
+
+| Feature, small size | HTTP | Ten times the size | WebSocket | Ten times the size |
+|---|---|---|---|---|
+| 50 reads in turn | 77, 71 | 716, 600 | 56, 51 | 499, 412 |
+| 10 writes in turn | 31, 25 | 342, 312 | 22, 20 | 206, 220 |
+| 100 writes at once | 73, 74 | 792, 635 | 24, 25 | 235, 196 |
+| A result of 10,000 rows | 42, 45 | 508, 484 | 59, 60 | 455, 457 |
+| A value of 700,000 bytes | 38, 41 | 582, 669 | 45, 46 | 435, 389 |
+| A batch of 1,000 | 18, 21 | 198, 187 | 21, 23 | 178, 178 |
+| A transaction of 30 | 58, 51 | 474, 407 | 23, 24 | 249, 213 |
+| A migration of 100 | 15, 16 | 179, 163 | 21, 17 | 153, 153 |
+| A protobuf cursor of 10,000 | 149, 121 | 1,269, 1,150 | 58, 48 | 523, 482 |
+| A JSON cursor of 10,000 | 48, 64 | 520, 525 | | |
+| A file's export, 10,000 rows | 12, 12 | 133, 102 | | |
+| Its import | 54, 43 | 463, 370 | | |
+| A dump's export | 32, 28 | 275, 258 | | |
+| Its import | 80, 91 | 693, 670 | | |
+| A branch | 56, 50 | 30, 22 | | |
+| 3 creates in turn | 110, 112 | 890, 868 | | |
+| 10 usage calls in turn | 40, 39 | 448, 396 | | |
+
+The large dump's import is no longer slower, with TLS either (828 and 718 ms). Several small cases still are, and the JSON cursor most. One run cannot tell that from noise.
+
+- A vector search took 15.3, 11.1 and 11.2 ms in a young node, and 10.8, 10.4 and 9.1 once warm. libSQL's index took 18.2, 19.3, 17.4, 20.2, 19.2 and 17.5. The warm ratio of 0.52 to 0.54 still misses 0.5.
+- An event's p99 was 22 and 23 ms with 1,000 listeners of one database, which misses 20. A trial build with 19,000 listeners of 900 databases had 5.5 ms, in 130 MB of heap.
+- `npm run timings:live` failed at its step with 11,900 listeners, since the edge did not count as many as the script expected. We think that the accounts' shares refuse the last of its 12,000 places, but did not confirm that.
