@@ -13,7 +13,7 @@ public record Release(String name, int oldestLevel, int newestLevel) {
   public static final int FIRST_LEVEL = 4;
 
   private static final int OLDEST_LEVEL = 4;
-  private static final int NEWEST_LEVEL = 4;
+  private static final int NEWEST_LEVEL = 5;
 
   public static final Release THIS =
       new Release(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.io.MoreFiles;
+import dev.flotilla.runtime.Release;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -344,7 +345,7 @@ class RecoveryTest {
 
   @Test
   void newerFormatIsRefused() throws IOException {
-    Files.createDirectory(root.resolve("disk/store-v5"));
+    Files.createDirectory(root.resolve("disk/store-v" + (Release.THIS.newestLevel() + 1)));
 
     assertRefused("newer release");
   }

@@ -92,7 +92,7 @@ abstract class JdbcCatalogStoreContract extends CatalogStoreContract {
   @Test
   void aLaterFormatIsRefused() throws SQLException {
     CatalogStore store = claimed(1);
-    execute("UPDATE flotilla_head SET format = format + 1");
+    execute("UPDATE flotilla_head SET format = " + (Release.THIS.newestLevel() + 1));
 
     assertThat(failureOf(store.head())).hasMessageContaining("later release");
   }
