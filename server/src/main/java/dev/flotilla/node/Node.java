@@ -274,6 +274,7 @@ public final class Node {
                     scratch,
                     ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
                     sqlMemory)
+                .keepingTo(context.level()::get)
                 .borrowingFrom(spareMemory, context.background())
                 .measuredBy(metrics),
         new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),

@@ -54,7 +54,7 @@ final class DatabaseCheck {
     if (file.size() > scratch.limits().databaseBytes()) {
       throw tooLarge(scratch.limits());
     }
-    FileHeader.setWriter(file, WriterMark.of(scratch.library()));
+    FileHeader.setWriter(file, scratch.writerMark());
     return file;
   }
 

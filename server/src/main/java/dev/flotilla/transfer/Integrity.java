@@ -46,7 +46,7 @@ final class Integrity {
     this.subject = subject;
     this.isDump = isDump;
     this.isAFleets = writer.mayBeAFleets();
-    this.isUpToDate = writer.equals(WriterMark.of(scratch.library()));
+    this.isUpToDate = writer.equals(scratch.writerMark());
   }
 
   /** It leaves the virtual tables out, one of which could stop the whole check. */

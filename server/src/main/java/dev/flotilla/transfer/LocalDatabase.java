@@ -14,6 +14,7 @@ import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.SqliteException;
@@ -230,6 +231,11 @@ final class LocalDatabase implements Supervisor, Closeable {
   @Override
   public FunctionLibrary functions() {
     return AddedFunctions.ALL;
+  }
+
+  @Override
+  public Edition edition() {
+    return scratch.edition();
   }
 
   @Override

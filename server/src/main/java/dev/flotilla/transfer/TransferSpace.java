@@ -7,7 +7,9 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.sqlite.WriterMark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -35,6 +37,7 @@ final class TransferSpace implements Closeable {
   private final Deque<Closeable> owned = new ArrayDeque<>();
   private @Nullable DiskFile input;
   private volatile @Nullable LocalDatabase watched;
+  private Edition edition = Edition.NEWEST;
   private long usedBytes;
   private long checkedBytes;
 
@@ -49,6 +52,20 @@ final class TransferSpace implements Closeable {
 
   Sqlite library() {
     return library;
+  }
+
+  /** Call it before any work, since all of a transfer must compute in one way. */
+  TransferSpace keepingTo(int fleetLevel) {
+    edition = Edition.atLevel(fleetLevel);
+    return this;
+  }
+
+  Edition edition() {
+    return edition;
+  }
+
+  WriterMark writerMark() {
+    return WriterMark.of(library, edition);
   }
 
   Limits limits() {

@@ -166,7 +166,8 @@ public final class Transfers {
     jobs.take(tenant);
     TransferSpace scratch =
         new TransferSpace(
-            library.get(), context.limits(), context.loop()::nanoTime, tempDir, sqlMemory);
+                library.get(), context.limits(), context.loop()::nanoTime, tempDir, sqlMemory)
+            .keepingTo(context.level().get());
     Subject subject =
         new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
     return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(tenant));

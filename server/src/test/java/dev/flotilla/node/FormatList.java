@@ -7,6 +7,8 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.flotilla.protocol.OrderMethod;
+import dev.flotilla.runtime.Release;
+import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.transport.Method;
@@ -43,7 +45,9 @@ final class FormatList {
 
   static SortedSet<String> ofThisBuild() throws IOException, ReflectiveOperationException {
     FormatList list = new FormatList();
-    list.facts.add("sqlite " + WriterMark.of(Sqlite.load()).value());
+    list.facts.add(
+        "sqlite "
+            + WriterMark.of(Sqlite.load(), Edition.atLevel(Release.THIS.newestLevel())).value());
     String product = Node.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     for (ClassPath.ClassInfo info :
         ClassPath.from(Node.class.getClassLoader()).getTopLevelClassesRecursive("dev.flotilla")) {

@@ -8,6 +8,7 @@ import com.google.common.primitives.Bytes;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.PatternIndexes;
+import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,7 +106,7 @@ class PatternUpgradeTest extends SessionFixture {
                     .map(row -> row.getValues(0).getText().toStringUtf8())
                     .toList());
 
-    assertThat(PatternIndexes.namesIn(definitions))
+    assertThat(PatternIndexes.namesIn(definitions, UpgradeNeed.PATTERNS))
         .containsExactly("by_kind", "texts", "kept", "sqlite_autoindex_u_1");
   }
 

@@ -28,6 +28,10 @@ public final class FunctionArguments {
     return count;
   }
 
+  public Edition edition() {
+    return connection.supervisor().edition();
+  }
+
   public Statement.Type type(int position) {
     return TYPES[(int) api.valueType.callLeaf(value(position), 0) - 1];
   }

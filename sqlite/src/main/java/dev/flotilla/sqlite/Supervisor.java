@@ -16,6 +16,11 @@ public interface Supervisor {
     return FunctionLibrary.EMPTY;
   }
 
+  /** It must not change while the database is locked. */
+  default Edition edition() {
+    return Edition.NEWEST;
+  }
+
   /** The functions that the schema may mention. Called each time the database has been locked. */
   default ImmutableSet<SqlFunction> functionsOfSchema() {
     return functions().all();

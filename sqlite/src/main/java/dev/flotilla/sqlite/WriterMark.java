@@ -1,18 +1,28 @@
 package dev.flotilla.sqlite;
 
 /**
- * The field of a database's header in which SQLite leaves its version. We add 600 to it, to say
- * that what was computed in the database is up to date for that version. Release 0.3.0, in which no
- * pattern matched a blob, added 500. Release 0.2.0 missed some of what was computed, and left the
- * plain version. No SQLite reads the field.
+ * The field of a database's header in which SQLite leaves its version. We add 700 to it, to say
+ * that what was computed in the database is up to date for that version, or 600 if that was by the
+ * first {@link Edition}. Release 0.3.0, in which no pattern matched a blob, added 500. Release
+ * 0.2.0 missed some of what was computed, and left the plain version. No SQLite reads the field.
  */
 public record WriterMark(int value) {
-  private static final int CHECKED = 600;
+  private static final int CHECKED = 700;
+  private static final int CHECKED_BY_FIRST_EDITION = 600;
   private static final int CHECKED_BY_RELEASE_0_3 = 500;
   private static final int SQLITE_OF_RELEASE_0_2 = 3_054_001;
 
   public static WriterMark of(Sqlite library) {
-    return new WriterMark(library.versionNumber() + CHECKED);
+    return of(library, Edition.NEWEST);
+  }
+
+  public static WriterMark of(Sqlite library, Edition edition) {
+    return new WriterMark(
+        library.versionNumber() + (edition == Edition.FIRST ? CHECKED_BY_FIRST_EDITION : CHECKED));
+  }
+
+  public Edition edition() {
+    return added() < CHECKED ? Edition.FIRST : Edition.SECOND;
   }
 
   /** As SQLite writes it: 3,040,001 for 3.40.1. */

@@ -46,18 +46,21 @@ public final class IndexUpgrade {
   public boolean run() {
     StreamState.Builder counters = StreamState.newBuilder();
     boolean isPacked = runner.pack(counters);
-    if (!isPacked && terms.isUpgradeDeferred()) {
-      // It is not tried again within a transaction, or under the stream's own settings.
+    boolean mayWait =
+        terms.isUpgradeDeferred()
+            || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS;
+    if (!isPacked && mayWait) {
+      // It is not tried within a transaction, or under the stream's own settings.
       return true;
     }
-    terms.setUpkeep(true);
+    runner.setUpgrading(true);
     try {
       return runIfDue();
     } catch (SqlFailure failure) {
       runner.rollBack();
       throw failure.during("rebuilding the indexes on expressions for a newer SQLite; try again");
     } finally {
-      terms.setUpkeep(false);
+      runner.setUpgrading(false);
       if (isPacked) {
         runner.unpack(counters.build());
       }
@@ -68,14 +71,15 @@ public final class IndexUpgrade {
     if (terms.isUpgradeDeferred()) {
       runner.reloadSchema();
     }
-    onlyPatterns = runner.schema().upgradeNeed() == UpgradeNeed.PATTERNS;
-    computed.setOnlyPatterns(onlyPatterns);
+    UpgradeNeed need = runner.schema().upgradeNeed();
+    onlyPatterns = need.isOnlyForPatterns();
+    computed.setNeed(need);
     List<String> indexes = computed.names();
     if (indexes.isEmpty() && fullTextInDoubt().isEmpty()) {
       runner.schema().onNoIndexToUpgrade();
     }
     // Another stream may have done it meanwhile.
-    if (!runner.schema().indexesMayBeStale()) {
+    if (!runner.isUpgradeDue()) {
       terms.endDeferral();
       return true;
     }

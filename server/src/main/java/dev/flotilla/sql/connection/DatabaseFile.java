@@ -15,6 +15,7 @@ import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.Schema;
+import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.VfsFile;
 import dev.flotilla.sqlite.WriterMark;
 import java.lang.foreign.MemorySegment;
@@ -55,6 +56,10 @@ final class DatabaseFile implements VfsFile {
   private int pageCount;
   private boolean sealed;
   private boolean keepsWriterMark;
+  private boolean isUpgrading;
+
+  /** Fixed as a snapshot is taken, so that a transaction computes in one way, and says which. */
+  private Edition snapshotEdition = Edition.FIRST;
 
   /** SQLite tells of no commit that has no pages, so the locks are kept until it is known. */
   private boolean commitsIfEmpty;
@@ -121,6 +126,7 @@ final class DatabaseFile implements VfsFile {
       cacheIsSuspect |= backing.contentId() != cachedContent;
       cachedContent = backing.contentId();
       pageCount = backing.pageCount();
+      snapshotEdition = editionOf(knownSchema());
     }
     if (wanted == Access.WRITE && !writing) {
       gate.beforeWrite();
@@ -136,6 +142,27 @@ final class DatabaseFile implements VfsFile {
     // By the contract, a lock never lowers the level, and an unlock never raises it.
     access = Comparators.max(access, wanted);
     return true;
+  }
+
+  private SchemaMemo knownSchema() {
+    var _ = bucketOf(backing, shared);
+    return backing.schema();
+  }
+
+  private Edition editionOf(SchemaMemo schema) {
+    return schema.keepsFirstEdition() && !isUpgrading ? Edition.FIRST : shared.edition();
+  }
+
+  Edition edition() {
+    return reading ? snapshotEdition : editionOf(seenSchema);
+  }
+
+  Edition editionOfFleet() {
+    return shared.edition();
+  }
+
+  void setUpgrading(boolean upgrading) {
+    isUpgrading = upgrading;
   }
 
   @Override
@@ -237,7 +264,7 @@ final class DatabaseFile implements VfsFile {
   private int writerMark() {
     return keepsWriterMark && backing.pageCount() > 0
         ? Header.writerVersion(backing.header())
-        : WriterMark.of(shared.library()).value();
+        : WriterMark.of(shared.library(), snapshotEdition).value();
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
+import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.Lookaside;
 import dev.flotilla.sqlite.ResultCode;
@@ -71,6 +72,7 @@ public final class Runner {
   /** Whether this stream began with the very content that the last one left. */
   private boolean foundSameContent;
 
+  private Edition lastEditionOfFleet = Edition.FIRST;
   private long firstContentId;
   private long lastStreamNanos;
 
@@ -132,6 +134,7 @@ public final class Runner {
     runner.sandbox.attach(backing, terms, memo);
     runner.foundSameContent = runner.file.lastRead(contentId);
     runner.firstContentId = contentId;
+    runner.lastEditionOfFleet = shared.edition();
     if (needsNew) {
       // Its like would never take it from the pool.
       runner.sandbox.guard().spend();
@@ -352,6 +355,22 @@ public final class Runner {
 
   public SchemaMemo schema() {
     return file.seenSchema();
+  }
+
+  public boolean isUpgradeDue() {
+    Edition ofFleet = file.editionOfFleet();
+    if (ofFleet != lastEditionOfFleet && !inTransaction()) {
+      // The schema may have changed since this stream's last statement.
+      reloadSchema();
+      lastEditionOfFleet = ofFleet;
+    }
+    return schema().isUpgradeDue(ofFleet);
+  }
+
+  /** Whether the next transactions are an upgrade's, which computes by the fleet's edition. */
+  public void setUpgrading(boolean upgrading) {
+    sandbox.terms().setUpkeep(upgrading);
+    file.setUpgrading(upgrading);
   }
 
   /** Gets a statement ready for {@link #advance}. */

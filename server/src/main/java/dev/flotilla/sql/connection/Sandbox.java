@@ -21,6 +21,7 @@ import dev.flotilla.sql.sandbox.TransactionTally;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.SqlFunction;
@@ -122,6 +123,11 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   public ImmutableSet<SqlFunction> functionsOfSchema() {
     Schema schema = file.schemaOfSnapshot();
     return schema.isUnknown() ? AddedFunctions.ALL.all() : schema.functions();
+  }
+
+  @Override
+  public Edition edition() {
+    return file.edition();
   }
 
   @Override

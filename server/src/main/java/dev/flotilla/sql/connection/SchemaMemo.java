@@ -7,6 +7,8 @@ import dev.flotilla.pages.Header;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.UpgradeNeed;
+import dev.flotilla.sqlite.Edition;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class SchemaMemo {
   private volatile ConnectionPool.@Nullable Bucket bucket;
   private volatile @Nullable ConnectionPool pool;
   private volatile UpgradeNeed upgradeNeed = UpgradeNeed.NONE;
+  private volatile boolean keepsFirstEdition;
   private volatile boolean hasUpgradeFailed;
   private volatile boolean hasBacklog;
   private volatile @Nullable Long backlogResumesNanos;
@@ -40,7 +43,12 @@ public final class SchemaMemo {
     ConnectionPool.Bucket known = bucket;
     if (known == null) {
       Schema schema = SchemaReader.read(backing);
-      upgradeNeed = upgradeNeedOf(backing, schema, WriterMark.of(shared.library()));
+      WriterMark writer =
+          backing.pageCount() == 0
+              ? WriterMark.of(shared.library())
+              : new WriterMark(Header.writerVersion(backing.header()));
+      upgradeNeed = upgradeNeedOf(writer, schema, shared.library());
+      keepsFirstEdition = mayStoreFirstEdition(writer, schema);
       ByteString format =
           backing.pageCount() == 0 ? ByteString.EMPTY : Header.format(backing.header());
       known = shared.connections().bucket(backing.account(), format, schema);
@@ -54,26 +62,42 @@ public final class SchemaMemo {
 
   /**
    * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
-   * replicas, branches and other shards. {@code backing} must hold a snapshot.
+   * replicas, branches and other shards.
    */
-  private static UpgradeNeed upgradeNeedOf(Backing backing, Schema schema, WriterMark own) {
-    WriterMark writer =
-        backing.pageCount() == 0 ? own : new WriterMark(Header.writerVersion(backing.header()));
+  private static UpgradeNeed upgradeNeedOf(WriterMark writer, Schema schema, Sqlite library) {
+    WriterMark own = WriterMark.of(library, writer.edition());
     if (writer.version() > own.version()) {
       throw new OlderSqliteException(writer.version(), own.version());
     }
     if (writer.version() < own.version()) {
       return UpgradeNeed.OLDER_SQLITE;
     }
-    if (writer.isOfRelease03()) {
-      return schema.mayStorePatterns() ? UpgradeNeed.PATTERNS : UpgradeNeed.NONE;
+    if (!writer.isOfRelease03() && !writer.equals(own)) {
+      return UpgradeNeed.SECOND_LOOK;
     }
-    return writer.equals(own) ? UpgradeNeed.NONE : UpgradeNeed.SECOND_LOOK;
+    if (writer.isOfRelease03() && schema.mayStorePatterns()) {
+      return UpgradeNeed.PATTERNS;
+    }
+    return mayStoreFirstEdition(writer, schema)
+        ? UpgradeNeed.REGULAR_EXPRESSIONS
+        : UpgradeNeed.NONE;
+  }
+
+  private static boolean mayStoreFirstEdition(WriterMark writer, Schema schema) {
+    return writer.edition() == Edition.FIRST && schema.mayStoreRegularExpressions();
+  }
+
+  /** Whether statements must compute as the indexes did, until an upgrade has rebuilt those. */
+  boolean keepsFirstEdition() {
+    return keepsFirstEdition;
   }
 
   /** Whether an {@code IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
-  public boolean indexesMayBeStale() {
-    return upgradeNeed != UpgradeNeed.NONE;
+  boolean isUpgradeDue(Edition ofFleet) {
+    UpgradeNeed need = upgradeNeed;
+    return need == UpgradeNeed.REGULAR_EXPRESSIONS
+        ? ofFleet != Edition.FIRST
+        : need != UpgradeNeed.NONE;
   }
 
   public UpgradeNeed upgradeNeed() {
@@ -109,6 +133,7 @@ public final class SchemaMemo {
   }
 
   public void onNoIndexToUpgrade() {
+    keepsFirstEdition = false;
     upgradeNeed = UpgradeNeed.NONE;
   }
 }

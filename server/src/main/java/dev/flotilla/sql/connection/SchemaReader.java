@@ -54,6 +54,7 @@ final class SchemaReader {
   private boolean mayHavePartialIndex;
   private boolean mayJoinByName;
   private boolean mayStorePatterns;
+  private boolean mayStoreRegularExpressions;
   private boolean mayIgnoreCase;
   private boolean hasBacklog;
 
@@ -112,6 +113,7 @@ final class SchemaReader {
         mayHavePartialIndex,
         mayJoinByName,
         mayStorePatterns,
+        mayStoreRegularExpressions,
         mayIgnoreCase,
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
         hasBacklog,
@@ -152,7 +154,10 @@ final class SchemaReader {
     String text = Ascii.toUpperCase(definition.sql());
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
     mayJoinByName |= UnreportedReads.mayJoinByName(text);
-    mayStorePatterns |= (kind.equals("table") || kind.equals("index")) && hasPattern(text);
+    if (kind.equals("table") || kind.equals("index")) {
+      mayStorePatterns |= hasPattern(text);
+      mayStoreRegularExpressions |= text.contains("REGEXP");
+    }
     functions.addAll(AddedFunctions.ALL.mentionedIn(text));
     mayIgnoreCase |= text.contains("NOCASE");
     hasBacklog |= kind.equals("view") && IndexLists.isList(text);

@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -34,6 +35,7 @@ public final class Sessions implements Session.Factory {
   private static final long STAGED_BYTES = 256 * MIB;
 
   private final SessionResources shared;
+  private IntSupplier level = () -> Integer.MAX_VALUE;
   private Loan.Lender spareMemory = Loan.Lender.NONE;
 
   // The pool is resized by one task at a time, and only those tasks use the two sizes.
@@ -77,6 +79,7 @@ public final class Sessions implements Session.Factory {
     shared =
         new SessionResources(
             library,
+            () -> level.getAsInt(),
             limits,
             nanoClock,
             tempDir,
@@ -130,6 +133,12 @@ public final class Sessions implements Session.Factory {
         .register(metrics);
     FunctionCounter.builder("flotilla.sql.opens", this, Sessions::opens).register(metrics);
     metrics.gauge("flotilla.sql.idle.bytes", this, Sessions::idleBytes);
+    return this;
+  }
+
+  /** Has SQL keep to the fleet's level. Call it before the first session. */
+  public Sessions keepingTo(IntSupplier fleetLevel) {
+    level = fleetLevel;
     return this;
   }
 

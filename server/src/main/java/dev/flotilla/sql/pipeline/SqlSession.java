@@ -104,7 +104,7 @@ final class SqlSession implements Session {
 
   /** Must come before a request's statements. False if it waits for the write lock. */
   boolean upgradeIndexes() {
-    if (!runner().schema().indexesMayBeStale() && !terms.isUpgradeDeferred()) {
+    if (!runner().isUpgradeDue() && !terms.isUpgradeDeferred()) {
       return true;
     }
     return new IndexUpgrade(runner(), terms).run();

@@ -37,7 +37,7 @@ public final class ComputedIndexes {
   private final UpkeepSql sql;
   private final boolean maySetAside;
   private boolean isWhole = true;
-  private boolean onlyPatterns;
+  private UpgradeNeed need = UpgradeNeed.OLDER_SQLITE;
 
   /** Unless it {@code maySetAside} an index that cannot be rebuilt, that fails the work. */
   public ComputedIndexes(UpkeepSql sql, boolean maySetAside) {
@@ -45,9 +45,9 @@ public final class ComputedIndexes {
     this.maySetAside = maySetAside;
   }
 
-  /** Whether only the {@link PatternIndexes} are to be listed and brought up to date. */
-  public void setOnlyPatterns(boolean only) {
-    onlyPatterns = only;
+  /** Decides which indexes are to be listed and brought up to date. */
+  public void setNeed(UpgradeNeed need) {
+    this.need = need;
   }
 
   public List<String> names() {
@@ -56,8 +56,8 @@ public final class ComputedIndexes {
 
   /** A condition for {@link #LIST}. */
   private String inDoubt() {
-    return onlyPatterns
-        ? PatternIndexes.namesIn(Definition.allOf("main", sql.query())).stream()
+    return need.isOnlyForPatterns()
+        ? PatternIndexes.namesIn(Definition.allOf("main", sql.query()), need).stream()
             .map(Quote::text)
             .collect(joining(", ", "s.name IN (", ")"))
         : "1";

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
  * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
  * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
+ * @param mayStoreRegularExpressions whether any such text says {@code REGEXP}
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param withStored the tables whose text says {@code STORED}, in any case
  * @param hasBacklog whether it has a view of the {@link IndexLists}
@@ -34,6 +35,7 @@ public record Schema(
     boolean mayHavePartialIndex,
     boolean mayJoinByName,
     boolean mayStorePatterns,
+    boolean mayStoreRegularExpressions,
     boolean mayIgnoreCase,
     ImmutableSortedSet<String> withStored,
     boolean hasBacklog,
@@ -45,6 +47,7 @@ public record Schema(
           ImmutableSet.of(),
           ImmutableSet.of(),
           _ -> true,
+          true,
           true,
           true,
           true,

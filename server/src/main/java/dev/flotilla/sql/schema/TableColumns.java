@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the text of a CREATE TABLE says of its columns: which are generated, and from what, and
@@ -26,6 +28,7 @@ import java.util.Set;
 public final class TableColumns {
   private final String table;
   private final List<String> names = new ArrayList<>();
+  private final Map<Integer, String> expressions = new HashMap<>();
 
   // All names from here on are in lower case.
   private final Map<String, Integer> positions = new HashMap<>();
@@ -34,7 +37,6 @@ public final class TableColumns {
   private final SetMultimap<String, String> keyColumns = HashMultimap.create();
 
   private final BitSet stored = new BitSet();
-  private final BitSet withPattern = new BitSet();
   private boolean hasUpdatingKey;
   private boolean mayEmbedJson;
 
@@ -82,9 +84,8 @@ public final class TableColumns {
     String expression = bracket(sql, tokens);
     inputs.put(names.size() - 1, ColumnNames.in(expression));
     stored.set(names.size() - 1, tokens.isAt("STORED"));
-    Set<String> words = SqlTokens.words(expression);
-    withPattern.set(names.size() - 1, PatternIndexes.hasPattern(words));
-    mayEmbedJson |= JsonInputs.mayEmbed(words);
+    expressions.put(names.size() - 1, expression);
+    mayEmbedJson |= JsonInputs.mayEmbed(SqlTokens.words(expression));
   }
 
   /** Moves past the brackets that come next, if any, and gives their text. */
@@ -161,9 +162,9 @@ public final class TableColumns {
     return storedAmong(withInputs(named(words)));
   }
 
-  /** Whether a column that these words name is computed with a pattern, if only through others. */
-  boolean hasPatternBehind(Collection<String> words) {
-    return withInputs(named(words)).intersects(withPattern);
+  /** What the columns that these words name are computed with, if only through others. */
+  Stream<String> expressionsBehind(Collection<String> words) {
+    return withInputs(named(words)).stream().mapToObj(expressions::get).filter(Objects::nonNull);
   }
 
   /** The stored columns that are computed from this one, and the stored inputs of those. */

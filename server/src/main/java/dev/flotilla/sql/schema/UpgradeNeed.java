@@ -10,5 +10,11 @@ public enum UpgradeNeed {
   SECOND_LOOK,
   /** Release 0.3.0 wrote it with this very SQLite, so only {@link PatternIndexes} are in doubt. */
   PATTERNS,
-  OLDER_SQLITE
+  /** Its regular expressions were computed by their first edition, and nothing else is in doubt. */
+  REGULAR_EXPRESSIONS,
+  OLDER_SQLITE;
+
+  public boolean isOnlyForPatterns() {
+    return this == PATTERNS || this == REGULAR_EXPRESSIONS;
+  }
 }

@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.flotilla.sqlite.Edition;
 
 /** Compiles regular expressions for RE2, whose time to match is linear, and keeps the latest. */
 final class CompiledPatterns {
@@ -19,26 +20,38 @@ final class CompiledPatterns {
   private static final Pattern COUNT =
       Pattern.compile("(\\)|\\\\E)?\\{(\\d{1,9})(?:,(\\d{0,9}))?\\}");
 
-  /** A matcher keeps every group's place for each instruction, and a pattern keeps its matchers. */
-  private static final Cache<String, Pattern> LATEST =
+  private record Source(String expression, Edition edition) {}
+
+  private record Compiled(Pattern pattern, int ranges) {
+    /**
+     * A matcher keeps every group's place for each instruction, and a pattern keeps its matchers.
+     */
+    int weight() {
+      return pattern.programSize() * (1 + pattern.groupCount()) + ranges;
+    }
+  }
+
+  private static final Cache<Source, Compiled> LATEST =
       CacheBuilder.newBuilder()
           .maximumWeight(400_000)
-          .<String, Pattern>weigher(
-              (_, pattern) -> pattern.programSize() * (1 + pattern.groupCount()))
+          .<Source, Compiled>weigher((_, compiled) -> compiled.weight())
           .build();
 
   private CompiledPatterns() {}
 
   static Matcher matcher(Operands given, String expression, String text) {
-    Pattern pattern = LATEST.getIfPresent(expression);
-    if (pattern == null) {
-      pattern = compile(given, expression);
-      LATEST.put(expression, pattern);
+    Source source = new Source(expression, given.arguments().edition());
+    Compiled compiled = LATEST.getIfPresent(source);
+    if (compiled == null) {
+      compiled = compile(given, expression, source.edition());
+      LATEST.put(source, compiled);
+      given.arguments().beforeWork(compiled.weight());
     }
+    Pattern pattern = compiled.pattern();
     return pattern.matcher(new WatchedText(text, given.arguments(), pattern.programSize()));
   }
 
-  private static Pattern compile(Operands given, String expression) {
+  private static Compiled compile(Operands given, String expression, Edition edition) {
     if (expression.length() > MAX_LENGTH) {
       throw given.error("the limit on a pattern is " + MAX_LENGTH + " characters");
     }
@@ -50,9 +63,14 @@ final class CompiledPatterns {
     }
     given.arguments().beforeLongWork();
     try {
-      return Pattern.compile(expression);
+      PatternReader reader = new PatternReader(expression);
+      // The first edition gave no result where it hung, so no index holds one.
+      return edition == Edition.FIRST && !reader.hangsLibrary()
+          ? new Compiled(Pattern.compile(expression), 0)
+          : new Compiled(reader.outline().compile(), reader.outline().rangeCount());
     } catch (PatternSyntaxException e) {
-      throw given.error(e.getDescription() + ": " + e.getPattern());
+      String part = expression.contains(e.getPattern()) ? e.getPattern() : expression;
+      throw given.error(e.getDescription() + ": " + part);
     }
   }
 
