@@ -189,10 +189,12 @@ describe("an organization", { concurrency: true }, () => {
       }),
     );
     assert.deepEqual(await database.account.names(), ["app"]);
+    assertError(await database.account.tryDelete("app", "refused"), 403, /suspended/);
     ok(await set({ suspended: false }));
     await soon(async () => {
       assert.deepEqual(await database.column(SCAN), [500_500]);
     });
+    assertError(await database.account.tryDelete("app", "refused"), 403, /suspended/);
   });
 
   it("that is deleted frees its name, and its tokens open nothing of the next", async () => {
@@ -207,6 +209,9 @@ describe("an organization", { concurrency: true }, () => {
     ok(await database.probe());
 
     ok(await cluster.admin(`${path}?force=true`, { method: "DELETE" }));
+    assertError(await database.probe(0), 403);
+    assertError(await byGroup.probe(0), 403);
+    assertError(await account.call("", {}, 0), 401);
     assertError(await account.tryCreate("late"), [401, 403, 404]);
     await eventually(async () => {
       assertError(await cluster.admin(path), 404);

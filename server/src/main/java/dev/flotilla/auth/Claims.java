@@ -16,9 +16,20 @@ public sealed interface Claims {
    * @param serial which of the account's API tokens this is
    */
   record Api(long account, String slug, int ledgerShard, long serial) implements Claims {
+    private static final long NO_SERIAL = -1;
+
     /** As the token that the account was born with has them. */
     public Api(long account, String slug, int ledgerShard) {
       this(account, slug, ledgerShard, 0);
+    }
+
+    /** For the operator, who acts in the account with none of its tokens. */
+    public static Api ofOperator(long account, String slug, int ledgerShard) {
+      return new Api(account, slug, ledgerShard, NO_SERIAL);
+    }
+
+    public boolean isTenant() {
+      return serial != NO_SERIAL;
     }
   }
 

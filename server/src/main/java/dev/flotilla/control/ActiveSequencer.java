@@ -6,6 +6,7 @@ import dev.flotilla.control.commands.BirthClock;
 import dev.flotilla.control.commands.DatabaseCommands;
 import dev.flotilla.control.commands.Expiries;
 import dev.flotilla.control.commands.MoveCommands;
+import dev.flotilla.control.commands.Suspensions;
 import dev.flotilla.control.placement.HostReports;
 import dev.flotilla.control.placement.Pins;
 import dev.flotilla.control.placement.Placer;
@@ -58,10 +59,11 @@ final class ActiveSequencer {
     this.sequencer = sequencer;
     this.admission = new Admission(epoch, sequencer, operationsPerSecond);
     this.handover = new SequencerHandover(epoch, admission);
-    this.accounts = new AccountCommands(epoch, sequencer, chooser, pins);
+    Suspensions suspensions = new Suspensions(epoch.log.map().accounts());
+    this.accounts = new AccountCommands(epoch, sequencer, chooser, pins, suspensions);
     this.moves = new MoveCommands(epoch, sequencer, pins);
     this.births = births;
-    this.databases = new DatabaseCommands(epoch, sequencer, chooser, moves, births);
+    this.databases = new DatabaseCommands(epoch, sequencer, chooser, moves, births, suspensions);
     this.deletions = new AccountDeletions(epoch, sequencer, admission, accounts, databases);
     this.repairs = new Repairs(epoch, sequencer);
 

@@ -35,10 +35,10 @@ import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.Drift;
@@ -119,7 +119,8 @@ public final class Control {
     serve(ControlCalls.CREATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::create);
     serve(ControlCalls.UPDATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::update);
     serve(ControlCalls.DELETE_ACCOUNT, _ -> OPERATOR, active -> active.deletions::begin, _ -> true);
-    serve(ControlCalls.CREATE_GROUP, Group::getAccount, active -> active.accounts::createGroup);
+    serve(
+        ControlCalls.CREATE_GROUP, CreateGroup::getAccount, active -> active.accounts::createGroup);
     serve(
         ControlCalls.DELETE_GROUP, DeleteGroup::getAccount, active -> active.accounts::deleteGroup);
     serve(

@@ -10,6 +10,7 @@ import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteAccount;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.DeleteGroup;
@@ -42,8 +43,8 @@ public final class ControlCalls {
       new OrderMethod<>(110, "control.delete_account", DeleteAccount.parser(), Account.parser());
 
   /** The sequencer chooses the id. */
-  public static final OrderMethod<Group, Group> CREATE_GROUP =
-      new OrderMethod<>(104, "control.create_group", Group.parser(), Group.parser());
+  public static final OrderMethod<CreateGroup, Group> CREATE_GROUP =
+      new OrderMethod<>(104, "control.create_group", CreateGroup.parser(), Group.parser());
 
   /** Refused while the group has databases. */
   public static final OrderMethod<DeleteGroup, Group> DELETE_GROUP =

@@ -9,6 +9,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
@@ -63,7 +64,8 @@ class AccountViewsTest {
   void aDeletedGroupIsGoneThoughTheCentreDiesAtTheAcknowledgement() {
     long account = rig.account.getId();
     rig.manage(
-        ControlCalls.CREATE_GROUP, Group.newBuilder().setAccount(account).setName("eu").build());
+        ControlCalls.CREATE_GROUP,
+        CreateGroup.newBuilder().setAccount(account).setName("eu").build());
     rig.manage(
         ControlCalls.DELETE_GROUP,
         DeleteGroup.newBuilder().setAccount(account).setName("eu").build());

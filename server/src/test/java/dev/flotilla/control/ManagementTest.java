@@ -17,6 +17,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
@@ -221,7 +222,7 @@ class ManagementTest {
   }
 
   private Group manageGroup(String name, String location) {
-    Group.Builder group = Group.newBuilder().setAccount(rig.account.getId());
+    CreateGroup.Builder group = CreateGroup.newBuilder().setAccount(rig.account.getId());
     return rig.manage(ControlCalls.CREATE_GROUP, group.setName(name).setLocation(location).build());
   }
 

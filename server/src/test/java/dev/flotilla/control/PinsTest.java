@@ -11,11 +11,11 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.CreateDatabase;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,7 @@ class PinsTest {
   private void pin(String site) {
     rig.manage(
         ControlCalls.CREATE_GROUP,
-        Group.newBuilder()
+        CreateGroup.newBuilder()
             .setAccount(rig.account.getId())
             .setName("pinned")
             .setLocation(site)

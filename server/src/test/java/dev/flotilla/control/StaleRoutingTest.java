@@ -16,6 +16,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Lookup;
@@ -92,7 +93,8 @@ class StaleRoutingTest {
   void aReplicaThatIsOlderThanAGroupDoesNotUndoItsRotation() {
     cutOffNear();
     rig.manage(
-        ControlCalls.CREATE_GROUP, Group.newBuilder().setAccount(account).setName("apps").build());
+        ControlCalls.CREATE_GROUP,
+        CreateGroup.newBuilder().setAccount(account).setName("apps").build());
     cache.learn(rotate("apps"));
     FAR.forEach(replica -> world.network().cut(CatalogRig.CLIENT, replica));
     rig.runSeconds(10);
@@ -146,6 +148,22 @@ class StaleRoutingTest {
     lookup.addNamesBuilder().setAccount(account).setName("app");
     var located = routing.call(RoutingCalls.LOOKUP, lookup.build(), Duration.ofSeconds(1));
     assertThat(world.await(located).getAnswers(0).getDatabasesList()).hasSize(1);
+  }
+
+  @Test
+  void aReplicaThatIsOlderThanAnAccountDoesNotUndoTheRotationOfItsDefaultGroup() {
+    rig.runSeconds(3);
+    cutOffNear();
+    world.network().dropIf(it -> it.body() instanceof Recall);
+    long young = rig.createAccount("young").getId();
+    cache.learn(
+        rig.manage(
+            ControlCalls.ROTATE_GROUP,
+            RotateGroup.newBuilder().setAccount(young).setName("default").build()));
+    FAR.forEach(replica -> world.network().cut(CatalogRig.CLIENT, replica));
+    rig.runSeconds(10);
+
+    assertThat(world.await(cache.group(young, "default")).getTokenGeneration()).isOne();
   }
 
   private void cutOffNear() {

@@ -22,6 +22,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.CreateAccount;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
@@ -41,8 +42,11 @@ public final class AccountCommands {
   private final Sequencer sequencer;
   private final ShardChooser chooser;
   private final Pins pins;
+  private final Suspensions suspensions;
 
-  public AccountCommands(Epoch epoch, Sequencer sequencer, ShardChooser chooser, Pins pins) {
+  public AccountCommands(
+      Epoch epoch, Sequencer sequencer, ShardChooser chooser, Pins pins, Suspensions suspensions) {
+    this.suspensions = suspensions;
     this.pins = pins;
     this.epoch = epoch;
     this.map = epoch.log.map();
@@ -102,13 +106,14 @@ public final class AccountCommands {
                 account.setLimits(limits).setLimitedAtMillis(epoch.context.loop().wallMillis()),
             account::clearLimits);
     save(request, account.build(), existing);
+    suspensions.onChanged(account.getId());
   }
 
   public void createToken(AdmittedCall<Account> request, ApiTokenName wanted) {
     String name = wanted.getName();
     changeTokens(
         request,
-        wanted.getAccount(),
+        wanted,
         tokens -> {
           if (TokenLists.find(tokens, name).isPresent()) {
             throw Code.CONFLICT.because("an API token named " + name + " already exists");
@@ -126,7 +131,7 @@ public final class AccountCommands {
     String name = revoked.getName();
     changeTokens(
         request,
-        revoked.getAccount(),
+        revoked,
         tokens ->
             TokenLists.find(tokens, name)
                 .map(token -> TokenLists.without(tokens, token))
@@ -139,7 +144,11 @@ public final class AccountCommands {
 
   /** {@code change} refuses by throwing. */
   private void changeTokens(
-      AdmittedCall<Account> request, long id, UnaryOperator<ApiTokens> change) {
+      AdmittedCall<Account> request, ApiTokenName call, UnaryOperator<ApiTokens> change) {
+    long id = call.getAccount();
+    if (suspensions.refuses(request, id, call.getByTenant())) {
+      return;
+    }
     Entry existing = live(id);
     if (existing == null) {
       request.refuse(accounts.account(id), noSuchAccount());
@@ -167,7 +176,10 @@ public final class AccountCommands {
         account);
   }
 
-  public void createGroup(AdmittedCall<Group> request, Group wanted) {
+  public void createGroup(AdmittedCall<Group> request, CreateGroup wanted) {
+    if (suspensions.refuses(request, wanted.getAccount(), wanted.getByTenant())) {
+      return;
+    }
     String name = wanted.getName();
     List<String> sites = epoch.context.topology().sitesWith(Role.HOST);
     if (!wanted.getLocation().isEmpty() && !sites.contains(wanted.getLocation())) {
@@ -185,13 +197,22 @@ public final class AccountCommands {
       if (!wanted.getLocation().isEmpty()) {
         pins.check(wanted.getLocation());
       }
-      Group group = wanted.toBuilder().setId(Ids.random(epoch.context.random())).build();
+      Group group =
+          Group.newBuilder()
+              .setAccount(wanted.getAccount())
+              .setName(name)
+              .setLocation(wanted.getLocation())
+              .setId(Ids.random(epoch.context.random()))
+              .build();
       save(request, Entry.newBuilder().setGroupCreated(group), group);
       pins.add(group.getLocation());
     }
   }
 
   public void rotateGroup(AdmittedCall<Group> request, RotateGroup rotate) {
+    if (suspensions.refuses(request, rotate.getAccount(), rotate.getByTenant())) {
+      return;
+    }
     Entry latest = accounts.groupEntry(rotate.getAccount(), rotate.getName());
     Group group = accounts.group(rotate.getAccount(), rotate.getName());
     if (group == null || live(rotate.getAccount()) == null) {
@@ -199,6 +220,7 @@ public final class AccountCommands {
     } else {
       Group rotated =
           group.toBuilder()
+              .setSequence(sequencer.nextSequence())
               .setTokenGeneration(
                   Generations.after(group.getTokenGeneration(), sequencer.nextSequence()))
               .build();
@@ -207,6 +229,9 @@ public final class AccountCommands {
   }
 
   public void deleteGroup(AdmittedCall<Group> request, DeleteGroup delete) {
+    if (suspensions.refuses(request, delete.getAccount(), delete.getByTenant())) {
+      return;
+    }
     String name = delete.getName();
     if (name.equals(AccountMap.DEFAULT_GROUP)) {
       throw Code.BAD_REQUEST.because("the default group cannot be deleted");

@@ -48,6 +48,7 @@ public final class DatabaseCommands {
   private final MoveCommands moves;
   private final BirthClock births;
   private final KeptRefusals refusals;
+  private final Suspensions suspensions;
 
   /** By account. An account keeps its ledger shard, so only its deletion makes one stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
@@ -58,7 +59,9 @@ public final class DatabaseCommands {
       Sequencer sequencer,
       ShardChooser chooser,
       MoveCommands moves,
-      BirthClock births) {
+      BirthClock births,
+      Suspensions suspensions) {
+    this.suspensions = suspensions;
     this.births = births;
     this.epoch = epoch;
     this.map = epoch.log.map();
@@ -76,10 +79,13 @@ public final class DatabaseCommands {
     CompletableFuture<Void> settled =
         latest == null ? completedFuture(null) : sequencer.settling(latest);
     CompletableFuture<Void> clock = births.settling();
+    Entry suspension = suspensions.barring(create.getAccount(), create.getByTenant());
     if (first != null && first.hasRefusal()) {
       refusals.repeat(request, first);
     } else if (first != null && !first.getUnborn()) {
       answerOnceBorn(request, first);
+    } else if (suspension != null) {
+      refuse(request, create, suspension, Suspensions.verdict());
     } else if (!settled.isDone()) {
       // Until then a deleted object can still answer to the name, and a new one may yet be unborn.
       request.decideAfter(settled, () -> create(request, create));
@@ -174,6 +180,7 @@ public final class DatabaseCommands {
 
   void onAccountGoing(long account) {
     ledgerShards.invalidate(account);
+    suspensions.onChanged(account);
   }
 
   private Database newDatabase(CreateDatabase create, int ledgerShard, Group group) {
@@ -242,8 +249,10 @@ public final class DatabaseCommands {
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
     Entry latest = map.database(delete.getAccount(), name);
+    Entry suspension = suspensions.barring(delete.getAccount(), delete.getByTenant());
+    Entry basis = suspension == null ? latest : suspension;
     Consumer<Failure> refuse =
-        verdict -> refusals.refuse(request, key, latest, verdict, () -> delete(request, delete));
+        verdict -> refusals.refuse(request, key, basis, verdict, () -> delete(request, delete));
     if (first != null && first.hasRefusal()) {
       refusals.repeat(request, first);
     } else if (first != null) {
@@ -253,6 +262,8 @@ public final class DatabaseCommands {
               .setReplayed(true)
               .build();
       request.onceSettled(first, () -> request.answer().complete(replayed));
+    } else if (suspension != null) {
+      refuse.accept(Suspensions.verdict());
     } else if (latest == null || latest.hasDatabaseDeleted()) {
       refuse.accept(noSuchDatabase(name));
     } else if (mayBeUnborn(latest)) {
@@ -296,6 +307,9 @@ public final class DatabaseCommands {
   }
 
   public void change(AdmittedCall<Database> request, ChangeDatabase change) {
+    if (suspensions.refuses(request, change.getAccount(), change.getByTenant())) {
+      return;
+    }
     Entry latest = map.database(change.getAccount(), change.getName());
     if (latest == null || latest.hasDatabaseDeleted()) {
       request.refuse(latest, noSuchDatabase(change.getName()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Caches;
@@ -48,6 +49,7 @@ public final class AccountCache {
   private final Reads reads;
   private final Cache<Long, KnownAccount> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
 
+  private final Cache<Long, Boolean> deleted = Caches.bounded(CACHED_ACCOUNTS).build();
   private @Nullable Renewals renewals;
 
   /** When the last wait for a current replica began. */
@@ -170,6 +172,14 @@ public final class AccountCache {
   /** Notes the API tokens of an account that this edge has just read or changed. */
   public void learn(Account account) {
     of(account.getId()).learn(account.getApiTokens());
+    if (AccountMap.isGoing(account)) {
+      deleted.put(account.getId(), true);
+    }
+  }
+
+  /** Whether this edge has acknowledged the account's deletion. Any thread may ask. */
+  public boolean isDeleted(long account) {
+    return deleted.asMap().containsKey(account);
   }
 
   /** Notes a change that this edge has just acknowledged. */

@@ -120,16 +120,17 @@ final class KnownAccount {
 
   /** Takes the answer to a question that was asked at {@code askedNanos}. */
   void learn(AccountView view, long askedNanos) {
-    Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
-    groups
-        .values()
-        .removeIf(it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
-    view.getGroupsList().forEach(this::learn);
-    hasAllGroups = true;
     if (!view.getPredatesAccount()) {
+      Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
+      groups
+          .values()
+          .removeIf(
+              it -> !listed.contains(it.getName()) && it.getSequence() <= view.getPublished());
+      view.getGroupsList().forEach(this::learn);
       learn(view.getAccount().getApiTokens());
       confirm(Renewals.confirmedBy(view, askedNanos));
     }
+    hasAllGroups = true;
   }
 
   private static Failure unheard() {

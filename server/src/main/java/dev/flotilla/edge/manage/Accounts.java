@@ -1,6 +1,7 @@
 package dev.flotilla.edge.manage;
 
 import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.ControlCalls;
@@ -22,8 +23,10 @@ import java.util.concurrent.CompletableFuture;
 public final class Accounts {
   private final SequencerClient sequencer;
   private final Reads reads;
+  private final AccountCache cache;
 
-  Accounts(SequencerClient sequencer, Reads reads) {
+  Accounts(SequencerClient sequencer, Reads reads, AccountCache cache) {
+    this.cache = cache;
     this.sequencer = sequencer;
     this.reads = reads;
   }
@@ -56,10 +59,16 @@ public final class Accounts {
     return sequencer.call(ControlCalls.UPDATE_ACCOUNT, change, deadline);
   }
 
+  /** Its tokens fail here at once, and on other edges within a few seconds. */
   public CompletableFuture<Account> delete(Claims.Api account, boolean force, Deadline deadline) {
     DeleteAccount request =
         DeleteAccount.newBuilder().setAccount(account.account()).setForce(force).build();
-    return sequencer.call(ControlCalls.DELETE_ACCOUNT, request, deadline);
+    return sequencer
+        .call(ControlCalls.DELETE_ACCOUNT, request, deadline)
+        .thenApply(closed -> {
+          cache.learn(closed);
+          return closed;
+        });
   }
 
   /** The account with every acknowledged change. */
@@ -98,6 +107,6 @@ public final class Accounts {
   }
 
   static Claims.Api claims(Account account) {
-    return new Claims.Api(account.getId(), account.getSlug(), account.getLedgerShard());
+    return Claims.Api.ofOperator(account.getId(), account.getSlug(), account.getLedgerShard());
   }
 }

@@ -71,13 +71,13 @@ public final class ApiTokenRegistry {
   }
 
   public CompletableFuture<Minted> create(Claims.Api account, String name, Deadline deadline) {
-    return change(ControlCalls.CREATE_API_TOKEN, account.account(), name, deadline)
+    return change(ControlCalls.CREATE_API_TOKEN, account, name, deadline)
         .thenApply(changed -> mint(changed, name).orElseThrow());
   }
 
   /** It holds here at once, and on other edges within a few seconds. */
   public CompletableFuture<?> revoke(Claims.Api account, String name, Deadline deadline) {
-    return change(ControlCalls.REVOKE_API_TOKEN, account.account(), name, deadline);
+    return change(ControlCalls.REVOKE_API_TOKEN, account, name, deadline);
   }
 
   /** The token named {@code default}, which is made anew if it has been revoked. */
@@ -87,7 +87,7 @@ public final class ApiTokenRegistry {
     return mint(account, name)
         .map(minted -> completedFuture(minted.jwt()))
         .orElseGet(() ->
-            change(ControlCalls.CREATE_API_TOKEN, account.getId(), name, deadline)
+            change(ControlCalls.CREATE_API_TOKEN, Accounts.claims(account), name, deadline)
                 .exceptionallyCompose(thrown ->
                     Failure.of(thrown).code() == Code.CONFLICT
                         ? accounts.get(Accounts.claims(account))
@@ -96,10 +96,14 @@ public final class ApiTokenRegistry {
   }
 
   private CompletableFuture<Account> change(
-      OrderMethod<ApiTokenName, Account> method, long account, String name, Deadline deadline) {
+      OrderMethod<ApiTokenName, Account> method,
+      Claims.Api account,
+      String name,
+      Deadline deadline) {
     ApiTokenName request =
         ApiTokenName.newBuilder()
-            .setAccount(account)
+            .setAccount(account.account())
+            .setByTenant(account.isTenant())
             .setName(Names.check("an API token's name", name))
             .build();
     return sequencer

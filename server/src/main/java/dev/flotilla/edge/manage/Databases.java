@@ -112,6 +112,7 @@ public final class Databases {
     CreateDatabase.Builder request =
         CreateDatabase.newBuilder()
             .setAccount(name.account())
+            .setByTenant(account.isTenant())
             .setName(name.name())
             .setGroup(wanted.group().map(Groups::checkName).orElse(""))
             .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
@@ -192,7 +193,11 @@ public final class Databases {
     return sequencer
         .call(
             ControlCalls.CHANGE_DATABASE,
-            change.setAccount(key.account()).setName(key.name()).build(),
+            change
+                .setAccount(key.account())
+                .setByTenant(account.isTenant())
+                .setName(key.name())
+                .build(),
             deadline)
         .thenCompose(changed -> forbids ? enforce(changed, deadline) : completedFuture(changed));
   }
@@ -229,6 +234,7 @@ public final class Databases {
     DeleteDatabase request =
         DeleteDatabase.newBuilder()
             .setAccount(account.account())
+            .setByTenant(account.isTenant())
             .setName(name)
             .setIdempotencyKey(checkKey(idempotencyKey))
             .setAwaitsShard(true)

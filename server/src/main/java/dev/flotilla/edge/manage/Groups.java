@@ -10,6 +10,7 @@ import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.routing.AccountQuery;
@@ -43,8 +44,9 @@ public final class Groups {
     }
     return sequencer.call(
         ControlCalls.CREATE_GROUP,
-        Group.newBuilder()
+        CreateGroup.newBuilder()
             .setAccount(account.account())
+            .setByTenant(account.isTenant())
             .setName(checkName(name))
             .setLocation(location)
             .build(),
@@ -54,7 +56,11 @@ public final class Groups {
   public CompletableFuture<Group> delete(Claims.Api account, String name, Deadline deadline) {
     return sequencer.call(
         ControlCalls.DELETE_GROUP,
-        DeleteGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build(),
+        DeleteGroup.newBuilder()
+            .setAccount(account.account())
+            .setByTenant(account.isTenant())
+            .setName(checkName(name))
+            .build(),
         deadline);
   }
 
@@ -92,7 +98,11 @@ public final class Groups {
   /** Voids the group's tokens: here at once, and on other edges within a few seconds. */
   public CompletableFuture<Void> rotate(Claims.Api account, String name, Deadline deadline) {
     RotateGroup request =
-        RotateGroup.newBuilder().setAccount(account.account()).setName(checkName(name)).build();
+        RotateGroup.newBuilder()
+            .setAccount(account.account())
+            .setByTenant(account.isTenant())
+            .setName(checkName(name))
+            .build();
     return sequencer.call(ControlCalls.ROTATE_GROUP, request, deadline).thenAccept(cache::learn);
   }
 

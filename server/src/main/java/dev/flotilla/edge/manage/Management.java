@@ -9,13 +9,18 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.usage.Quotas;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The management API. Use it on the loop only. A call throws a failure for bad arguments, and
  * otherwise reports through its future.
  */
 public final class Management {
+  private static final int JUDGED_SUSPENSION_LEVEL = 5;
+
+  private final FleetLevel level;
   private final AdminToken adminToken;
   private final Tokens tokens;
   private final Accounts accounts;
@@ -38,6 +43,7 @@ public final class Management {
       AccountCache cache,
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
+    this.level = context.level();
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.quotas = quotas;
@@ -45,7 +51,7 @@ public final class Management {
     this.regionRestores = new RegionRestores(context, reads, sequencer);
     this.bills = new Bills(reads);
     this.finder = new Finder(reads);
-    this.accounts = new Accounts(sequencer, reads);
+    this.accounts = new Accounts(sequencer, reads, cache);
     this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
     this.restores = new RestoreCalls(context, reads, locator);
@@ -76,11 +82,23 @@ public final class Management {
         "this call needs the organization's API token, not a database or group token");
   }
 
+  public boolean sequencerJudgesSuspensions() {
+    return level.get() >= JUDGED_SUSPENSION_LEVEL;
+  }
+
+  /** By what this edge last heard. */
   public void checkNotSuspended(Claims.Api account) {
     Failure suspension = quotas.suspension(account.account());
     if (suspension != null) {
       throw suspension;
     }
+  }
+
+  /** The same, but an edge that has just started or been paused first asks the ledger. */
+  public CompletableFuture<Void> checkNotSuspendedNow(Claims.Api account) {
+    return quotas
+        .isOverLimitNow(account.account(), account.ledgerShard())
+        .thenRun(() -> checkNotSuspended(account));
   }
 
   public RestoreCalls restores() {

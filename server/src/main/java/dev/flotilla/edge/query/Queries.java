@@ -180,6 +180,9 @@ public final class Queries {
    * with its group's. Any thread may ask.
    */
   public @Nullable Route readyRoute(Access access) {
+    if (accounts.isDeleted(access.grant().getAccount())) {
+      return null;
+    }
     if (!access.grant().hasGroup()) {
       return access.lastRoute;
     }
@@ -256,6 +259,9 @@ public final class Queries {
     Failure suspension = quotas.suspension(grant.getAccount());
     if (suspension != null) {
       return failedFuture(suspension);
+    }
+    if (accounts.isDeleted(grant.getAccount())) {
+      return failedFuture(Code.FORBIDDEN.because("the token's organization has been deleted"));
     }
     if (!grant.hasGroup()) {
       return completedFuture(null);

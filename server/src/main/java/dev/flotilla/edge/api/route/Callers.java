@@ -1,6 +1,9 @@
 package dev.flotilla.edge.api.route;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.audit.Caller;
@@ -30,7 +33,7 @@ public final class Callers {
    * Takes the account's API token, or the admin token, with which an operator acts in their own
    * name. The rest of the check is for the node's loop.
    */
-  Supplier<CompletableFuture<Claims.Api>> admitToAccount(ApiCall call, boolean changes) {
+  Supplier<CompletableFuture<Claims.Api>> admitToAccount(ApiCall call) {
     Optional<String> named =
         Optional.ofNullable(call.placeholders().get("org")).or(() -> call.parameter(ORGANIZATION));
     if (management.isOperator(call.token())) {
@@ -50,12 +53,25 @@ public final class Callers {
         management
             .apiTokens()
             .checkLive(account)
-            .thenApply(name -> {
+            .thenCompose(name -> {
               call.audit().setCaller(Caller.ACCOUNT).getApiTokenBuilder().setName(name);
-              if (changes) {
-                management.checkNotSuspended(account);
-              }
-              return account;
+              return checkNotSuspended(account, call).thenApply(_ -> account);
             });
+  }
+
+  /** The sequencer has the last word on a change of the catalog. No slow change passes it. */
+  private CompletableFuture<Void> checkNotSuspended(Claims.Api account, ApiCall call) {
+    Endpoint endpoint = call.endpoint();
+    if (endpoint.is(Trait.SLOW)) {
+      return management.checkNotSuspendedNow(account);
+    }
+    boolean isLeftToSequencer =
+        endpoint.is(Trait.SEQUENCED)
+            && !call.request().idempotencyKey().isEmpty()
+            && management.sequencerJudgesSuspensions();
+    if (!endpoint.method().equals("GET") && !isLeftToSequencer) {
+      management.checkNotSuspended(account);
+    }
+    return completedFuture(null);
   }
 }

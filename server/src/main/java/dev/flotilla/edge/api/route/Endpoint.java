@@ -33,6 +33,8 @@ public record Endpoint(
     SLOW,
     /** A repeat with the same {@code Idempotency-Key} gives the first answer. */
     KEYED,
+    /** The sequencer keeps its first answer under its key, even if a suspension refuses it. */
+    SEQUENCED,
     /** It changes nothing, so it is safe to repeat with a key or without. */
     HARMLESS
   }

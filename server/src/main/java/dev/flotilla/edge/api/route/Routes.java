@@ -83,8 +83,7 @@ public final class Routes {
     add(
         endpoint.pattern().contains("{org}") ? endpoint : endpoint.taking(Callers.ORGANIZATION),
         call -> {
-          Supplier<CompletableFuture<Claims.Api>> caller =
-              callers.admitToAccount(call, /* changes= */ !endpoint.method().equals("GET"));
+          Supplier<CompletableFuture<Claims.Api>> caller = callers.admitToAccount(call);
           return bytes ->
               caller
                   .get()
