@@ -175,6 +175,49 @@ for (const [name, open] of Object.entries({
   });
 }
 
+describe("a push", () => {
+  it("keeps nothing if one row fails, and loses nothing in the replica", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await openTurso(database, await newFile());
+    const swap = "INSERT INTO notes VALUES (2, zeroblob(9000000)); DELETE FROM notes WHERE id = 1";
+    await assert.rejects(replica.write(swap), /nothing was kept/);
+    await database.column("INSERT INTO notes VALUES (3, 'c')");
+    await replica.sync();
+    assert.deepEqual(await database.column(BODIES), ["a", "c"]);
+    assert.deepEqual(await replica.column("SELECT id FROM notes"), [2, 3]);
+  });
+
+  it("has a trigger's rows written once", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE TABLE log (body);
+       CREATE TRIGGER logs AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.body); END`,
+    );
+    let skipped = "";
+    const client = await connect({
+      path: await newFile(),
+      url: database.url(),
+      authToken: database.token,
+      transform: ({ tableName }) => (tableName === skipped ? { operation: "skip" } : null),
+    });
+    await client.exec("INSERT INTO notes (body) VALUES ('b'), ('c'), ('d')");
+    await database.column("UPDATE notes SET body = 'z'");
+    await client.pull();
+    await assert.rejects(client.push(), /the trigger logs/);
+    skipped = "log";
+    await client.push();
+    assert.deepEqual(await database.column("SELECT body FROM log"), ["b", "c", "d"]);
+  });
+
+  it("does not delete the children of a parent that it replaces", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`,
+    );
+    const replica = await openTurso(database, await newFile());
+    await assert.rejects(replica.write("REPLACE INTO notes VALUES (1, 'b')"), /ON DELETE/);
+    assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
+  });
+});
+
 describe("libSQL's log", () => {
   it("is emptied once it is long", async () => {
     const database = await cluster.newDatabase(SETUP);

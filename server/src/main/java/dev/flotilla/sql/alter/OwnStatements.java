@@ -18,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements of ours on a stream, under its rules, and keeps them out of its answer. */
-final class OwnStatements {
+public final class OwnStatements {
   /** Making and dropping it raises the schema's version, and leaves nothing else. */
   private static final String MARK = "main.\"flotilla: the schema has changed\"";
 
@@ -26,7 +26,7 @@ final class OwnStatements {
   private final AnswerWriter answer;
   private final StatementRequest request = new StatementRequest(new StoredSql(0));
 
-  OwnStatements(Runner runner, PipelineTerms terms) {
+  public OwnStatements(Runner runner, PipelineTerms terms) {
     this.runner = runner;
     this.answer = terms.answer();
   }
@@ -37,12 +37,12 @@ final class OwnStatements {
   }
 
   /** For a statement that needs no lock but those that are held. */
-  void run(String sql) {
+  public void run(String sql) {
     requireNonNull(attempt(sql));
   }
 
   /** The first column of a query's rows, which must be text. */
-  List<String> column(String sql) {
+  public List<String> column(String sql) {
     return requireNonNull(attempt(sql)).getRowsList().stream()
         .map(row -> row.getValues(0).getText().toStringUtf8())
         .toList();

@@ -24,6 +24,7 @@ final class BatchSteps {
   private final BitSet succeeded = new BitSet();
   private final BitSet failed = new BitSet();
   private boolean open;
+  private boolean isPush;
   private int index;
 
   /** Starts on the steps in a field. Refuses the whole batch if a condition makes no sense. */
@@ -36,8 +37,10 @@ final class BatchSteps {
     }
     succeeded.clear();
     failed.clear();
+    isPush = false;
     for (index = 0; steps.next(StepList.STEPS_FIELD_NUMBER); index++) {
       var _ = isWanted(/* autocommit= */ true);
+      isPush |= index == 1 && Push.isSecondStep(step.enter(steps));
     }
     steps.rewind();
     index = -1;
@@ -52,6 +55,10 @@ final class BatchSteps {
       }
     }
     return false;
+  }
+
+  boolean isPush() {
+    return isPush;
   }
 
   WireReader step() {

@@ -55,6 +55,7 @@ final class Pipeline {
   private @Nullable Buffer allRequests;
   private int requestBytes;
   private boolean closedStream;
+  private boolean hasPushed;
   private boolean hasSeenToBacklog;
 
   // The current request: its type, where its result and the fields within that start, and its work.
@@ -65,6 +66,7 @@ final class Pipeline {
   private int batchAt = NOWHERE;
   private @Nullable Script script;
   private @Nullable CompoundStatement compound;
+  private @Nullable Push push;
   private boolean waiting;
 
   private final Runnable startAgain = this::startAgain;
@@ -82,6 +84,7 @@ final class Pipeline {
     allRequests = encoded;
     requestBytes = encoded.size();
     closedStream = false;
+    hasPushed = false;
     hasSeenToBacklog = false;
   }
 
@@ -99,10 +102,15 @@ final class Pipeline {
         WireWriter.end(out, responseAt);
       } catch (SqlFailure failure) {
         out.truncate(resultAt);
-        answer.writeError(StreamResult.ERROR_FIELD_NUMBER, failure);
+        answer.writeError(
+            StreamResult.ERROR_FIELD_NUMBER, push == null ? failure : push.giveUp(failure));
       }
       WireWriter.end(out, resultAt);
       leaveRequest();
+    }
+    if (hasPushed) {
+      // Its client neither goes on with the stream nor closes it.
+      closeStream();
     }
     drop();
     return true;
@@ -150,13 +158,15 @@ final class Pipeline {
           WireWriter.number(out, Autocommit.IS_AUTOCOMMIT_FIELD_NUMBER, 1);
         }
       }
-      case StreamRequest.CLOSE_FIELD_NUMBER -> {
-        session.endStream();
-        closedStream = true;
-      }
+      case StreamRequest.CLOSE_FIELD_NUMBER -> closeStream();
       default -> throw PROTOCOL_ERROR.because("the request has no known type");
     }
     return true;
+  }
+
+  private void closeStream() {
+    session.endStream();
+    closedStream = true;
   }
 
   private DescribeResult describe() {
@@ -188,6 +198,9 @@ final class Pipeline {
     if (!keepsWaiting()) {
       try {
         session.runner().start(statement);
+        if (push != null) {
+          push.onStarted();
+        }
         compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
       } catch (SqlFailure failure) {
         compound = AlterColumn.inPlaceOf(failure, statement);
@@ -237,8 +250,16 @@ final class Pipeline {
     if (batchAt == NOWHERE) {
       batch.open(request, RunBatch.BATCH_FIELD_NUMBER);
       batchAt = WireWriter.begin(out, BatchRan.RESULT_FIELD_NUMBER);
+      if (batch.isPush()) {
+        terms.beforeLongWork();
+        push = new Push(session.runner(), terms);
+        hasPushed = true;
+      }
     }
     while (waiting || batch.nextStep(!session.inTransaction())) {
+      if (push != null && !waiting) {
+        push.beforeStep(batch.step());
+      }
       int before = out.size();
       int entry = beginEntry(out, BatchResult.STEP_RESULTS_FIELD_NUMBER);
       try {
@@ -246,8 +267,14 @@ final class Pipeline {
           out.truncate(before);
           return false;
         }
+        if (push != null) {
+          push.afterStep();
+        }
         batch.succeeded();
       } catch (SqlFailure failure) {
+        if (push != null && !push.goesOnAfter(failure)) {
+          throw failure;
+        }
         out.truncate(before);
         entry = beginEntry(out, BatchResult.STEP_ERRORS_FIELD_NUMBER);
         answer.writeError(MAP_VALUE, failure);
@@ -296,6 +323,7 @@ final class Pipeline {
   private void leaveRequest() {
     resultAt = NOWHERE;
     batchAt = NOWHERE;
+    push = null;
     compound = null;
     waiting = false;
     if (script != null) {

@@ -2,17 +2,19 @@ package dev.flotilla.sql.text;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The SET clause of an UPDATE or of an upsert. All names are in lower case.
  *
- * @param columns all that it sets
+ * @param values the text of each column's value, or of the row that has it
  * @param toThemselves those that it sets as in {@code price = price}
  */
-public record SetClause(String table, Set<String> columns, Set<String> toThemselves) {
+public record SetClause(String table, Map<String, String> values, Set<String> toThemselves) {
   private static final String[] ENDS = {
     "", ";", ",", "FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"
   };
@@ -25,11 +27,15 @@ public record SetClause(String table, Set<String> columns, Set<String> toThemsel
       switch (Ascii.toUpperCase(tokens.next())) {
         // An upsert's DO UPDATE has the table of its INSERT.
         case "INTO", "UPDATE" -> table = tokens.isAt("SET") ? table : readTable(tokens);
-        case "SET" -> clauses.add(read(table, tokens));
+        case "SET" -> clauses.add(read(table, tokens, sql));
         default -> {}
       }
     }
     return clauses;
+  }
+
+  public Set<String> columns() {
+    return values.keySet();
   }
 
   private static String readTable(SqlTokens tokens) {
@@ -40,18 +46,22 @@ public record SetClause(String table, Set<String> columns, Set<String> toThemsel
     return tokens.skip(".") ? tokens.nextName() : name;
   }
 
-  private static SetClause read(String table, SqlTokens tokens) {
-    Set<String> columns = new HashSet<>();
+  private static SetClause read(String table, SqlTokens tokens, String sql) {
+    Map<String, String> values = new HashMap<>();
     Set<String> toThemselves = new HashSet<>();
     do {
+      List<String> columns = new ArrayList<>();
+      int valueStart;
       if (tokens.skip("(")) {
         do {
           columns.add(tokens.nextName());
         } while (tokens.next().equals(","));
+        valueStart = tokens.previousEnd();
       } else {
         String column = tokens.nextName();
         columns.add(column);
         tokens.next();
+        valueStart = tokens.previousEnd();
         if (!tokens.isAt("(")
             && !tokens.isAtString()
             && tokens.nextName().equals(column)
@@ -60,8 +70,10 @@ public record SetClause(String table, Set<String> columns, Set<String> toThemsel
         }
       }
       skipValue(tokens);
+      String value = sql.substring(valueStart, tokens.previousEnd());
+      columns.forEach(column -> values.put(column, value));
     } while (tokens.skip(","));
-    return new SetClause(table, columns, toThemselves);
+    return new SetClause(table, values, toThemselves);
   }
 
   private static void skipValue(SqlTokens tokens) {

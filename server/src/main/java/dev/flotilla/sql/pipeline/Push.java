@@ -1,0 +1,134 @@
+package dev.flotilla.sql.pipeline;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.Runner;
+import dev.flotilla.sql.pipeline.PushedChange.Kind;
+import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.move.StreamState;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * A batch in which {@code @tursodatabase/sync} sends a replica's changes, a statement for each row.
+ *
+ * <p>Its steps ask only that the transaction be open, so it is we who end that at a failure. Its
+ * rows include some of those that the replica's triggers and foreign keys wrote, and not all. So
+ * these act here too, and a push is refused where that may give another result than the app's SQL.
+ */
+public final class Push {
+  /** Where a push notes how far its replica's changes have been applied. */
+  public static final String MARKS = "turso_sync_last_change_id";
+
+  /** A push's second step. */
+  public static final String CREATE_MARKS =
+      "CREATE TABLE IF NOT EXISTS "
+          + MARKS
+          + " (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
+
+  private static final byte[] SECOND_STEP = CREATE_MARKS.getBytes(US_ASCII);
+
+  private final Runner runner;
+  private final PipelineTerms terms;
+  private final OwnStatements sql;
+  private final DoubledWrites doubled;
+
+  /** The tables that were dropped, or had a row replaced, with an effect on other rows. */
+  private final Set<String> emptied = new LinkedHashSet<>();
+
+  private PushedChange change = PushedChange.NONE;
+  private Set<String> reach = Set.of();
+  private boolean hadSideEffect;
+  private long changesBefore;
+
+  Push(Runner runner, PipelineTerms terms) {
+    this.runner = runner;
+    this.terms = terms;
+    this.sql = new OwnStatements(runner, terms);
+    this.doubled = new DoubledWrites(runner::definitions);
+  }
+
+  static boolean isSecondStep(WireReader step) {
+    return step.next(BatchSteps.STMT_FIELD)
+        && step.enter(step).next(Stmt.SQL_FIELD_NUMBER)
+        && Arrays.equals(
+            step.array(), step.from(), step.until(), SECOND_STEP, 0, SECOND_STEP.length);
+  }
+
+  void beforeStep(WireReader step) {
+    PushedChange last = change;
+    change = PushedChange.in(step);
+    if (hadSideEffect && (last.kind() == Kind.DROP_TABLE || change.putsBack(last))) {
+      emptied.add(last.table());
+    }
+    if (change.kind() == Kind.COMMIT) {
+      doubled.check();
+      emptied.forEach(this::checkHasNoChildren);
+    }
+    hadSideEffect = false;
+    changesBefore = runner.numbers().getTotalChanges();
+  }
+
+  /** The step's statement has been compiled. */
+  void onStarted() {
+    if (change.changesRow()) {
+      reach = runner.started().traits().writtenTables().names();
+    }
+  }
+
+  void afterStep() {
+    StreamState counts = runner.numbers();
+    long ownRows = change.changesRow() ? counts.getChanges() : 0;
+    hadSideEffect = counts.getTotalChanges() - changesBefore > ownRows;
+    doubled.add(change, hadSideEffect ? reach : Set.of());
+    if (ownRows == 0 && change.setsKey()) {
+      throw SQLITE_CONSTRAINT.because(
+          "a row of %s has got a new primary key, and the replica does not send its old one"
+              .formatted(change.table()));
+    }
+    // A replica checks no foreign keys by default, so a child may come before its parent.
+    if (change.kind() == Kind.BEGIN && terms.tableRules() == null) {
+      sql.run("PRAGMA defer_foreign_keys = ON");
+    }
+  }
+
+  /**
+   * Whether the client expects this of the step: it has found that a column is there, or is not.
+   */
+  boolean goesOnAfter(SqlFailure failure) {
+    return switch (change.kind()) {
+      case ADD_COLUMN -> failure.getMessage().startsWith("duplicate column name");
+      case QUERY -> failure.isAboutData();
+      default -> false;
+    };
+  }
+
+  /** Gives the error for the whole batch, since the client ignores those of some steps. */
+  SqlFailure giveUp(SqlFailure cause) {
+    runner.rollBack();
+    return cause.during("applying a push, of which nothing was kept");
+  }
+
+  private void checkHasNoChildren(String table) {
+    String children =
+        """
+        SELECT s.name FROM main.sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
+        WHERE s.type = 'table' AND f."table" = %s COLLATE NOCASE
+          AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT') LIMIT 1
+        """
+            .formatted(Quote.text(table));
+    for (String child : sql.column(children)) {
+      throw SQLITE_CONSTRAINT.because(
+          ("replacing a row of %s, or dropping it, would run the ON DELETE action of %s, which the"
+                  + " replica may not have run; write ON CONFLICT DO UPDATE in place of REPLACE")
+              .formatted(table, child));
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.flotilla.sql.pipeline;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.sql.text.SetClause;
+import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.Step;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One step of a {@link Push}, as far as it has a form that the client writes. Names are in lower
+ * case.
+ *
+ * @param columns those that it inserts or sets
+ * @param key the columns by which it finds its row
+ */
+record PushedChange(
+    Kind kind, String table, List<String> columns, List<String> key, List<Value> arguments) {
+  enum Kind {
+    BEGIN,
+    INSERT,
+    UPDATE,
+    DELETE,
+    ADD_COLUMN,
+    DROP_TABLE,
+    QUERY,
+    COMMIT,
+    OTHER
+  }
+
+  static final PushedChange NONE = of(Kind.OTHER, "");
+
+  static PushedChange in(WireReader step) {
+    if (!step.next(Step.STMT_FIELD_NUMBER)) {
+      return NONE;
+    }
+    Stmt statement =
+        Records.parse(
+            Stmt.parser(),
+            UnsafeByteOperations.unsafeWrap(step.array(), step.from(), step.until() - step.from()));
+    List<Value> arguments = statement.getArgsList();
+    SqlTokens tokens = new SqlTokens(statement.getSql());
+    return switch (Ascii.toUpperCase(tokens.next())) {
+      case "BEGIN" -> of(Kind.BEGIN, "");
+      case "COMMIT" -> of(Kind.COMMIT, "");
+      case "SELECT" -> of(Kind.QUERY, "");
+      case "ALTER" -> nameAfter("ADD", tokens).isEmpty() ? NONE : of(Kind.ADD_COLUMN, "");
+      case "DROP" -> tokens.skip("TABLE") ? of(Kind.DROP_TABLE, tokens.nextName()) : NONE;
+      case "INSERT" ->
+          new PushedChange(
+              Kind.INSERT, nameAfter("INTO", tokens), listedColumns(tokens), List.of(), arguments);
+      case "DELETE" ->
+          new PushedChange(
+              Kind.DELETE, nameAfter("FROM", tokens), List.of(), keyIn(tokens), arguments);
+      case "UPDATE" ->
+          SetClause.in(statement.getSql()).stream()
+              .findFirst()
+              .map(set ->
+                  new PushedChange(
+                      Kind.UPDATE,
+                      set.table(),
+                      List.copyOf(set.columns()),
+                      keyIn(tokens),
+                      arguments))
+              .orElse(NONE);
+      default -> NONE;
+    };
+  }
+
+  boolean changesRow() {
+    return kind == Kind.INSERT || kind == Kind.UPDATE || kind == Kind.DELETE;
+  }
+
+  /** The client looks for the row of such an update under its new key. */
+  boolean setsKey() {
+    return !Collections.disjoint(columns, key);
+  }
+
+  /** Whether it inserts a row under the key of one that was deleted, as a {@code REPLACE} does. */
+  boolean putsBack(PushedChange last) {
+    return kind == Kind.INSERT
+        && last.kind == Kind.DELETE
+        && table.equals(last.table)
+        && (last.key.equals(List.of("rowid"))
+            || valuesOf(columns).entrySet().containsAll(last.valuesOf(last.key).entrySet()));
+  }
+
+  private Map<String, Value> valuesOf(List<String> names) {
+    Map<String, Value> values = new HashMap<>();
+    for (int at = 0; at < Math.min(names.size(), arguments.size()); at++) {
+      values.put(names.get(at), arguments.get(at));
+    }
+    return values;
+  }
+
+  private static PushedChange of(Kind kind, String table) {
+    return new PushedChange(kind, table, List.of(), List.of(), List.of());
+  }
+
+  private static String nameAfter(String word, SqlTokens tokens) {
+    while (!tokens.isAt("") && !tokens.skip(word)) {
+      tokens.next();
+    }
+    return tokens.nextName();
+  }
+
+  private static List<String> listedColumns(SqlTokens tokens) {
+    List<String> names = new ArrayList<>();
+    while (tokens.skip(names.isEmpty() ? "(" : ",")) {
+      names.add(tokens.nextName());
+    }
+    return names;
+  }
+
+  private static List<String> keyIn(SqlTokens tokens) {
+    List<String> names = new ArrayList<>();
+    for (String name = nameAfter("WHERE", tokens);
+        tokens.skip("=", "?");
+        name = nameAfter("AND", tokens)) {
+      names.add(name);
+    }
+    return names;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.flotilla.sql;
+
+import static dev.flotilla.sql.Requests.stmt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.sql.pipeline.Push;
+import dev.flotilla.wire.hrana.Condition;
+import dev.flotilla.wire.hrana.Step;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StreamRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Batches as {@code @tursodatabase/sync} 0.7 writes them. */
+final class PushTest extends SessionFixture {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE parent (id INTEGER PRIMARY KEY, name UNIQUE, edits DEFAULT 0);
+      CREATE TABLE child (parent REFERENCES parent ON DELETE CASCADE, name);
+      CREATE TABLE log (id);
+      INSERT INTO parent (id, name) VALUES (1, 'a');
+      INSERT INTO child VALUES (1, 'a');
+      """;
+  private static final String LOGS =
+      "CREATE TRIGGER logs AFTER INSERT ON parent BEGIN INSERT INTO log VALUES (new.id); END";
+
+  @Test
+  void aRowThatFailsTakesTheOthersWithIt() {
+    connect(SCHEMA);
+    assertRefused("UNIQUE", addParent(2, "b"), addParent(3, "a"));
+    assertRefused("TOOBIG", addParent(2, new byte[limits.valueBytes() + 1]), deleteParent(1));
+  }
+
+  @Test
+  void aNewColumnMayFailOnlyForBeingThere() {
+    Client reader = connect(SCHEMA);
+    assertRefused("UNIQUE", stmt("ALTER TABLE log ADD COLUMN x UNIQUE"), addParent(2, "b"));
+    assertApplied(
+        stmt("SELECT log.x FROM log"), stmt("ALTER TABLE log ADD COLUMN id"), addParent(2, "b"));
+    assertThat(reader.query("SELECT count(*) FROM parent")).isEqualTo("2");
+  }
+
+  @Test
+  void aChildMayComeBeforeItsParentButNotWithoutIt() {
+    connect(SCHEMA);
+    Stmt.Builder child = stmt("INSERT INTO \"child\"(\"parent\") VALUES (?)", 2);
+    assertRefused("FOREIGN KEY", child);
+    assertApplied(child, addParent(2, "b"));
+  }
+
+  @Test
+  void aTriggersRowIsWrittenOnce() {
+    Client reader = connect(SCHEMA + LOGS);
+    Stmt.Builder logged = stmt("INSERT INTO \"log\"(\"id\") VALUES (?)", 2);
+    assertRefused("the trigger logs", logged, addParent(2, "b"));
+    assertRefused("the trigger logs", addParent(2, "b"), logged);
+    assertApplied(addParent(2, "b"));
+    assertThat(reader.query("SELECT id FROM log")).isEqualTo("2");
+  }
+
+  @Test
+  void aTriggerCountsOnceAndMayCopyTwice() {
+    Client reader =
+        connect(
+            SCHEMA
+                + """
+                CREATE TRIGGER counts AFTER UPDATE OF name ON parent BEGIN
+                  UPDATE parent SET edits = old.edits + 1; UPDATE child SET name = new.name;
+                END
+                """);
+    Stmt.Builder rename = stmt("UPDATE \"parent\" SET \"name\" = ? WHERE \"id\" = ?", "z", 1);
+    assertRefused(
+        "parent.edits", stmt("UPDATE \"parent\" SET \"edits\" = ? WHERE \"id\" = ?", 1, 1), rename);
+    assertApplied(stmt("UPDATE \"child\" SET \"name\" = ? WHERE rowid = ?", "z", 1), rename);
+    assertThat(reader.query("SELECT edits, child.name FROM parent, child")).isEqualTo("1|z");
+  }
+
+  @Test
+  void aReplacedOrDroppedParentTakesNoChildWithItButADeletedOneDoes() {
+    Client reader = connect(SCHEMA);
+    assertRefused("ON DELETE", deleteParent(1), addParent(1, "b"));
+    assertRefused("ON DELETE", stmt("DROP table parent"));
+    assertApplied(deleteParent(1), addParent(2, "b"), deleteParent(2), addParent(2, "c"));
+    assertThat(reader.query("SELECT count(*) FROM child")).isEqualTo("0");
+  }
+
+  @Test
+  void aParentMayBeDroppedWithItsChildren() {
+    connect(SCHEMA);
+    assertApplied(stmt("DROP table parent"), stmt("DROP table child"));
+  }
+
+  @Test
+  void aChangeOfAKeyIsNotDroppedInSilence() {
+    connect(SCHEMA);
+    String setKey = "UPDATE \"parent\" SET \"id\" = ? WHERE \"id\" = ?";
+    assertRefused("new primary key", stmt(setKey, 2, 2));
+    assertApplied(stmt(setKey, 1, 1));
+  }
+
+  @Test
+  void itWaitsForTheLockAndEndsItsStream() {
+    Client holder = connect(SCHEMA);
+    holder.run("BEGIN IMMEDIATE");
+    Run run = connect().start(push(addParent(2, "b")));
+    assertThat(run.advance()).isFalse();
+    holder.run("COMMIT");
+    assertThat(run.advance()).isTrue();
+    assertThat(run.closedStream()).isTrue();
+    assertThat(holder.query("SELECT count(*) FROM parent")).isEqualTo("2");
+  }
+
+  private void assertRefused(String cause, Stmt.Builder... changes) {
+    database.commits.clear();
+    assertThat(connect().error(push(changes))).contains(cause, "nothing was kept");
+    assertThat(database.commits).isEmpty();
+  }
+
+  private void assertApplied(Stmt.Builder... changes) {
+    database.commits.clear();
+    assertThat(connect().send(push(changes)).getError().getMessage()).isEmpty();
+    assertThat(database.commits).hasSize(1);
+  }
+
+  private static Stmt.Builder addParent(int id, Object name) {
+    return stmt("INSERT INTO \"parent\"(\"id\", \"name\") VALUES (?,?)", id, name);
+  }
+
+  private static Stmt.Builder deleteParent(int id) {
+    return stmt("DELETE FROM \"parent\" WHERE \"id\" = ?", id);
+  }
+
+  private static StreamRequest push(Stmt.Builder... changes) {
+    Condition.Builder isOpen =
+        Condition.newBuilder().setNot(Condition.newBuilder().setIsAutocommit(Requests.NOTHING));
+    List<Step> steps = new ArrayList<>();
+    steps.add(Requests.step("BEGIN IMMEDIATE"));
+    steps.add(Requests.step(isOpen, Push.CREATE_MARKS));
+    for (Stmt.Builder change : changes) {
+      steps.add(Step.newBuilder().setCondition(isOpen).setStmt(change).build());
+    }
+    steps.add(Requests.step(isOpen, "COMMIT"));
+    return Requests.batch(steps.toArray(Step[]::new));
+  }
+}
