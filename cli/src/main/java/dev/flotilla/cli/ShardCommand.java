@@ -3,7 +3,9 @@ package dev.flotilla.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.backup.restore.Salvage;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,5 +83,24 @@ final class ShardCommand {
     target.print(
         ManagementClient.object().putPOJO("shards", answers),
         "Restored " + answers.size() + " shards. `flotilla status` names what they have lost.");
+  }
+
+  @Command(
+      name = "salvage",
+      description = {
+        "Write each database of a copy that a node has set aside as a SQLite file.",
+        "It needs no running fleet."
+      })
+  void salvage(
+      @Parameters(paramLabel = "COPY", description = "A file from a node's folder `set-aside`.")
+          Path copy,
+      @Parameters(paramLabel = "FOLDER", description = "A new or empty folder for the files.")
+          Path folder)
+      throws IOException {
+    Table table = new Table().row("LAST WRITE", "ORGANIZATION ID", "NAME", "FILE");
+    for (Salvage.Salvaged it : Salvage.toFolder(copy, folder)) {
+      table.row(it.lastWrite(), it.account(), it.name(), it.file());
+    }
+    System.out.println(table);
   }
 }

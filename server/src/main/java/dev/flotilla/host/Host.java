@@ -541,6 +541,11 @@ public final class Host {
     }
 
     @Override
+    public boolean isIrreplaceable(int shard) {
+      return !Shards.isLedger(shard);
+    }
+
+    @Override
     public boolean isSound(byte[] key, byte[] value) {
       return Shards.isLedger(Ints.fromByteArray(key)) || Volumes.isSound(key, value);
     }

@@ -35,6 +35,7 @@ import dev.flotilla.raft.recovery.FleetHosts;
 import dev.flotilla.raft.recovery.OldDisk;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.raft.recovery.Scrubber;
+import dev.flotilla.raft.recovery.SetAside;
 import dev.flotilla.raft.recovery.Succession;
 import dev.flotilla.raft.snapshot.SnapshotReceiver;
 import dev.flotilla.raft.snapshot.SnapshotSender;
@@ -104,6 +105,7 @@ public final class Replicas {
   private final SnapshotReceiver receiver;
   private final StateHashes hashes;
   private final Scrubber scrubber;
+  private final SetAside setAside;
   private final SortedMap<Integer, Member> members = new TreeMap<>();
   private final Map<Integer, Restoration> restorations = new HashMap<>();
   private boolean keepsLogs;
@@ -135,6 +137,7 @@ public final class Replicas {
     this.receiver = new SnapshotReceiver(context);
     this.hashes = new StateHashes(context, tuning);
     this.scrubber = new Scrubber(context, driver, tuning);
+    this.setAside = new SetAside(context);
   }
 
   /** Opens the state machines of the replicas that the store holds, and joins their groups. */
@@ -424,6 +427,7 @@ public final class Replicas {
   public void describe(NodeStatus.Builder status) {
     members.values().forEach(member -> member.describe(status));
     scrubber.describe(status);
+    setAside.describe(status);
   }
 
   private Member member(int shard) {
@@ -473,6 +477,9 @@ public final class Replicas {
     Log log = new Log(shard, context.store(), tail, cache, node.tuning().segmentBytes());
     Raft raft = new Raft(shard, node, record, log, driver.now());
     raft.keepsLogUntilReleased = keepsLogs;
+    if (factory.isIrreplaceable(shard)) {
+      raft.givingUp.guard();
+    }
     return new Member(raft, context, factory, driver, hashes);
   }
 
@@ -490,7 +497,7 @@ public final class Replicas {
       member.raft.tick(now);
       member.settle();
       sender.serve(member);
-
+      setAside.tick(member);
       entries += member.logEntries();
     }
     catchUpTicksLeft = isCatchingUp() && hasLateFollower() ? catchUpTicksLeft - 1 : 0;

@@ -58,6 +58,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
         Executors.newSingleThreadScheduledExecutor(named("compactor"));
     final StoreFolder folder;
     final CorruptCopies corrupt;
+    final Shelf shelf;
     final Rocks rocks;
     final DiskReserve reserve;
     final DirectFiles files;
@@ -68,6 +69,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
         throws IOException, RocksDBException {
       this.folder = folder;
       this.corrupt = new CorruptCopies(folder.dataDir());
+      this.shelf = new FolderShelf(folder.dataDir());
       this.rocks = rocks;
       this.reserve = reserve;
       this.files = new DirectFiles(folder.logFolder(), reserve, faults);
@@ -207,6 +209,11 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
           "%s holds the data of %s, not of %s"
               .formatted(settings.dataDir(), owner, settings.owner()));
     }
+  }
+
+  @Override
+  public Shelf shelf() {
+    return resources.shelf;
   }
 
   @Override

@@ -51,6 +51,8 @@ public interface Store extends View {
 
   EntryLog entryLog();
 
+  Shelf shelf();
+
   /** The room on the disk, a moment ago. It is cheap, and any thread may ask. */
   Room room();
 

@@ -14,6 +14,7 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.placer.FleetNodes;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.shard.Found;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -350,7 +351,7 @@ final class RestartRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesItWithAFleetFileOfThatTimeOnceAMemberHasCalled(boolean callsLate) {
+  void norDoesItWithAFleetFileOfThatTimeOnceAMemberHasCalled(boolean callsLate) throws IOException {
     Rig grown = new Rig(1, Rig.SMALL, "a", "b", "c");
     grown.found(SHARD, "a");
     grown.write(3);
@@ -368,6 +369,7 @@ final class RestartRuleTest {
     grown.machine("a").restart();
     grown.runSeconds(callsLate ? 10 : 2);
     assertThat(grown.replica("a").getRole()).isEqualTo(callsLate ? "leader" : "recovering");
+    var forked = grown.state("a", SHARD);
 
     for (String host : List.of("b", "c")) {
       grown.world.context("a").roster().adopt(grown.world.topology().node(host).toRecord().build());
@@ -377,6 +379,9 @@ final class RestartRuleTest {
     assertThat(grown.replica("a").getRole()).isNotEqualTo("leader");
     grown.awaitAgreement("a", "b", "c");
     assertThat(grown.tally("a").count()).isEqualTo(8);
+    if (callsLate) {
+      assertThat(SetAsideTest.stateIn(grown.machine("a").disk().shelf)).isEqualTo(forked);
+    }
   }
 
   @Test

@@ -28,6 +28,8 @@ public final class Disk {
 
   private static final int SEGMENT_BYTES = 4 << 10;
 
+  public final MemoryShelf shelf = new MemoryShelf();
+
   private final RandomGenerator random;
   private final Platter platter;
   private final LogSizes sizes;

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.LoggedStore;
+import dev.flotilla.storage.Shelf;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.SyncPoint;
 import java.time.Duration;
@@ -121,6 +122,11 @@ public final class MemoryStore extends LoggedStore {
   public MemoryStore reopened() {
     sync();
     return new MemoryStore(disk);
+  }
+
+  @Override
+  public Shelf shelf() {
+    return disk.shelf;
   }
 
   @Override

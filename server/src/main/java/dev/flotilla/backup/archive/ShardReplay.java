@@ -20,7 +20,8 @@ public final class ShardReplay implements ShardState.Listener {
   private final ScratchStore store;
   private long cursor;
 
-  ShardReplay(ScratchStore store, int shard) {
+  /** Goes on from the state that the store has. */
+  public ShardReplay(ScratchStore store, int shard) {
     this.store = store;
     this.state = new ShardState(store, shard, () -> CACHED_RECORDS, this);
     this.cursor = Shard.storedCursor(store, shard);

@@ -11,19 +11,14 @@ import dev.flotilla.catalog.Changes;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.History;
-import dev.flotilla.pages.Page;
-import dev.flotilla.pages.PageReader;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.ScratchStore;
-import dev.flotilla.transfer.FileHeader;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -36,8 +31,6 @@ import java.util.Optional;
  * delete.
  */
 public final class DatabaseRestore {
-  private static final int PAGES_AT_ONCE = 256;
-
   /** What the file holds, and the group that pinned the database to a site, if any did. */
   public record Restored(String id, Instant lastCommit, long bytes, Optional<Group> pinnedGroup) {}
 
@@ -120,8 +113,10 @@ public final class DatabaseRestore {
       }
       Optional<Revision> revision = history.flatMap(it -> it.at(atMillis));
       if (revision.isPresent()) {
-        writePages(
-            shard.state.volumes.reader(layer, record.orElseThrow().getVolume()), revision.get());
+        DatabaseFile.write(
+            shard.state.volumes.reader(layer, record.orElseThrow().getVolume()),
+            revision.get(),
+            file);
         return Optional.of(
             new Restored(
                 stay.route().getId(),
@@ -196,19 +191,5 @@ public final class DatabaseRestore {
     return Code.BAD_REQUEST.because(
         "a clock jumped, so it is not known which writes came before "
             + Instant.ofEpochMilli(atMillis));
-  }
-
-  private void writePages(PageReader reader, Revision revision) throws IOException {
-    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
-      if (revision.getPageCount() == 0) {
-        output.write(FileHeader.emptyDatabase());
-      }
-      for (int first = 1; first <= revision.getPageCount(); first += PAGES_AT_ONCE) {
-        int count = Math.min(PAGES_AT_ONCE, revision.getPageCount() - first + 1);
-        for (Page page : reader.read(first, count, revision.getVersion())) {
-          output.write(page.bytes());
-        }
-      }
-    }
   }
 }

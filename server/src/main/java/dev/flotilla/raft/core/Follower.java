@@ -191,7 +191,8 @@ public final class Follower implements RaftRole {
     Position enough = header.getReplacesLog() ? header.getPosition() : header.getLogBase();
     if (raft.role() != this
         || header.getPosition().getIndex() < log.base().getIndex()
-        || (hasWholeState() && log.has(enough))) {
+        || (hasWholeState() && log.has(enough))
+        || !raft.givingUp.mayYieldTo(header.getMembership())) {
       return false;
     }
     stored = null;
@@ -254,7 +255,7 @@ public final class Follower implements RaftRole {
       useSnapshotIfReached();
       reply.setUnhurried(append.getUnhurried());
       raft.sendAfterSync(leader, raft.message().setAppendReply(reply.setMatched(matched)));
-    } else if (raft.role() == this) {
+    } else if (raft.role() == this && !raft.givingUp.isAwaited()) {
       reply.setRetryFrom(log.lastPossibleMatch(append.getPrevious()));
       raft.send(leader, raft.message().setAppendReply(reply));
     }
@@ -282,6 +283,11 @@ public final class Follower implements RaftRole {
         return false;
       }
       if (index <= log.lastIndex()) {
+        // The first entry that differs is the one that begins an era, if the eras differ.
+        if (!raft.givingUp.mayYieldTo(
+            entry.isMembership() ? entry.membership() : log.membershipAt(index - 1))) {
+          return false;
+        }
         log.deleteFrom(index);
       }
       log.append(entry);
@@ -320,11 +326,11 @@ public final class Follower implements RaftRole {
    * has chosen between the two histories yet, and this copy may be the last of its own.
    */
   private void yieldToOtherHistory() {
-    if (HardState.era(raft.term()) > HardState.era(log.positionAt(log.commit()).getTerm())) {
+    if (HardState.era(raft.term()) <= HardState.era(log.positionAt(log.commit()).getTerm())) {
+      Halted.halt(raft, Halt.getDefaultInstance());
+    } else if (raft.givingUp.mayYield()) {
       raft.discardAll(log.committedMembership());
       discards++;
-    } else {
-      Halted.halt(raft, Halt.getDefaultInstance());
     }
   }
 

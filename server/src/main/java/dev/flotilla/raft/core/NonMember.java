@@ -17,6 +17,14 @@ public final class NonMember implements RaftRole {
   }
 
   static void retire(Raft raft, Membership successors) {
+    if (!raft.givingUp.mayYieldTo(successors)) {
+      raft.become(new Retiring(raft, successors));
+      return;
+    }
+    leave(raft, successors);
+  }
+
+  private static void leave(Raft raft, Membership successors) {
     raft.discardAll(successors);
     raft.hardState.makeBlank();
     raft.become(new NonMember(raft));
@@ -24,7 +32,7 @@ public final class NonMember implements RaftRole {
 
   /** The shard has no members from now on, so this node never joins it again. */
   public static void abandon(Raft raft) {
-    retire(raft, Membership.newBuilder().setPosition(Positions.NONE).build());
+    leave(raft, Membership.newBuilder().setPosition(Positions.NONE).build());
   }
 
   @Override

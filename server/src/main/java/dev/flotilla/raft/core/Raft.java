@@ -63,6 +63,7 @@ public final class Raft {
   public final Node node;
   public final Log log;
   public final HardState hardState;
+  public final GivingUp givingUp = new GivingUp(this);
 
   /** See {@code Replicas.keepLogsUntilReleased}. */
   public boolean keepsLogUntilReleased;
@@ -161,7 +162,7 @@ public final class Raft {
   public void step(String from, RaftMessage message, long now) {
     this.now = now;
     if (leadsOutgrownShard(message)) {
-      LOG.error("Shard {} has grown since this disk was copied. Its copy here is given up", shard);
+      LOG.error("Shard {} has grown since this disk was copied. Its copy here is set aside", shard);
       NonMember.retire(this, Membership.getDefaultInstance());
     }
     if (role instanceof Halted) {
@@ -603,7 +604,10 @@ public final class Raft {
 
   /** Whether it is a member that trusts its disk, and has not halted. */
   public boolean takesPart() {
-    return !(role instanceof NonMember || role instanceof Recovering || role instanceof Halted);
+    return !(role instanceof NonMember
+        || role instanceof Recovering
+        || role instanceof Halted
+        || role instanceof Retiring);
   }
 
   private void observe(long term) {

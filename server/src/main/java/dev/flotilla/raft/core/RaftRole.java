@@ -22,7 +22,7 @@ import java.util.Optional;
  * A replica starts as a follower if its disk is provably whole, and otherwise as recovering.
  */
 public sealed interface RaftRole
-    permits NonMember, Recovering, Follower, Candidate, Leader, Halted {
+    permits NonMember, Recovering, Follower, Candidate, Leader, Halted, Retiring {
   void tick();
 
   /** A follower, candidate or leader gets only the messages of its own term. */

@@ -14,6 +14,7 @@ import dev.flotilla.raft.core.NonMember;
 import dev.flotilla.raft.core.Progress;
 import dev.flotilla.raft.core.Raft;
 import dev.flotilla.raft.core.Recovering;
+import dev.flotilla.raft.core.Retiring;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.HardState;
 import dev.flotilla.raft.log.Log;
@@ -416,7 +417,7 @@ public final class Member implements Replica {
       case Leader _ -> "leader";
       case Candidate _ -> "candidate";
       case Halted _ -> "halted";
-      case Recovering _, NonMember _ -> "recovering";
+      case Recovering _, NonMember _, Retiring _ -> "recovering";
       case Follower _ when !members().contains(context.name()) -> "learner";
       case Follower _ when raft.isBelowFloor() || !isStateUsable() -> "recovering";
       case Follower _ -> "follower";

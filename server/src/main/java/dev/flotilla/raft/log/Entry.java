@@ -76,7 +76,7 @@ public final class Entry {
     return kind == LogEntry.COMMAND_FIELD_NUMBER;
   }
 
-  boolean isMembership() {
+  public boolean isMembership() {
     return kind == LogEntry.MEMBERSHIP_FIELD_NUMBER;
   }
 
@@ -105,7 +105,7 @@ public final class Entry {
     return Records.parse(Stamp.parser(), payload());
   }
 
-  Membership membership() {
+  public Membership membership() {
     return Records.parse(Membership.parser(), payload().toByteArray());
   }
 }
