@@ -35,7 +35,7 @@ A write that waits for the lock was already started again after a migration, so 
 - SQLite applies a `PRAGMA` as it compiles it, which is before the check. Such a token's settings always compile as nothing.
 - A baton is not signed, and says whether foreign keys are on. So the check asks the connection, and does not rest on having refused the `PRAGMA`.
 - Text that is not UTF-8 changes on its way through a Java string. Two names of `WITH` clauses could become one, and the copy would read another table than the original.
-- `AUTOINCREMENT` opens `sqlite_sequence` with no report, just as a natural join of it does. The text tells them apart.
+- `AUTOINCREMENT` opens `sqlite_sequence` with no report, just as a natural join of it does. We first told them apart by the text, which [failed both ways](bugs/rights-by-words-in-text.md). Their places in the program do.
 - A trigger may have a table's name, so the authorizer's `DROP` must be read by the kind of thing that is dropped.
 - `optimize()` writes a full-text table from a query, and `rtreecheck()` reads any R-tree. Neither shows in the program.
 - A stored answer has the rows of `RETURNING` and of a batch's queries, so the rules are part of an idempotency key.

@@ -27,6 +27,12 @@ public final class Footprint {
   private final Set<String> losingRows = new HashSet<>();
   private boolean readsTemporary;
 
+  /**
+   * A program's last instructions run first, and take its locks. The only table that they open is
+   * {@code sqlite_sequence}, for the counters of {@code AUTOINCREMENT}, which no result shows.
+   */
+  private boolean isInPrologue;
+
   private Footprint(Connection connection) {
     this.connection = connection;
   }
@@ -44,7 +50,12 @@ public final class Footprint {
   }
 
   private void note(Instruction instruction) {
+    isInPrologue &= instruction.address() != 0;
+    if (isInPrologue) {
+      return;
+    }
     switch (instruction.opcode()) {
+      case "Transaction" -> isInPrologue = true;
       case "OpenRead", "ReopenIdx" -> {
         readsTemporary |= instruction.p3() != MAIN;
         addRootPage(instruction, read);

@@ -61,10 +61,18 @@ public final class Survey {
     this.needs = new Needs(names);
     this.sql = Ascii.toLowerCase(statement.sql());
     this.verb = SqlTokens.ofStatement(sql).next();
-    this.hasUpkeep =
-        (verb.equals("drop") || verb.equals("alter"))
-            && !sql.contains("sqlite_")
-            && !sql.contains(PRAGMA_TABLE);
+    this.hasUpkeep = (verb.equals("drop") || verb.equals("alter")) && !hasQuery(sql);
+  }
+
+  /** An expression can read a table only after {@code SELECT}, or as {@code IN name}. */
+  private static boolean hasQuery(String sql) {
+    for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
+      String token = tokens.next();
+      if (token.equals("select") || (token.equals("in") && !tokens.isAt("("))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -197,13 +205,9 @@ public final class Survey {
   private void addFootprint(Footprint footprint) {
     Set<String> opened = new HashSet<>();
     footprint.writtenRootPages().forEach(page -> opened.add(names.ownerOf(page)));
-    boolean autoincrements = opened.remove(SEQUENCES) && !sql.contains(SEQUENCES);
-    for (int page : footprint.readRootPages()) {
-      String table = names.ownerOf(page);
-      if (!(autoincrements && table.equals(SEQUENCES))) {
-        addRead(table);
-      }
-    }
+    // That is AUTOINCREMENT's write. Any other was reported, and has been refused.
+    opened.remove(SEQUENCES);
+    footprint.readRootPages().forEach(page -> addRead(names.ownerOf(page)));
     opened.removeIf(table -> names.roleOf(table) == Role.SCHEMA || isUpkeep(table));
     // No report tells of the rows that DROP COLUMN rewrites.
     opened.removeAll(written);

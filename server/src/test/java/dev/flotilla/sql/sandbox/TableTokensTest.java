@@ -299,6 +299,33 @@ class TableTokensTest extends TableTokenFixture {
     waiting.release();
   }
 
+  @Test
+  void anInsertThatAutoincrementsReadsNoOtherCounter() {
+    owner.run(
+        "CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT, name, seq)",
+        "CREATE VIEW reached AS SELECT c.name, c.seq FROM counted c NATURAL JOIN sqlite_sequence");
+
+    assertThat(
+            token("counted:data_read,data_add")
+                .error("INSERT INTO counted (name, seq) SELECT * FROM reached"))
+        .startsWith("SQLITE_AUTH")
+        .contains("sqlite_sequence");
+  }
+
+  @Test
+  void wordsInStringsAndNamesRefuseNothing() {
+    owner.run("CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT, body, version)");
+
+    token("all:schema_update," + ALL_DATA)
+        .run(
+            "INSERT INTO counted (body) VALUES ('sqlite_sequence')",
+            "ALTER TABLE counted RENAME COLUMN version TO sqlite_version",
+            "ALTER TABLE counted ADD COLUMN pragma_value CHECK (pragma_value IN ('sqlite_stat1'))");
+
+    assertThat(owner.query("SELECT coalesce(sqlite_version, pragma_value, body) FROM counted"))
+        .isEqualTo("sqlite_sequence");
+  }
+
   /** The migration commits at each reading of the clock in turn, and so also after the check. */
   @Test
   void schemaThatChangesAtAnyMomentLeaksNothing() {
