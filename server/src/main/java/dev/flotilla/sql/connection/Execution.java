@@ -164,7 +164,7 @@ final class Execution {
 
   /**
    * SQLite is compiling the running statement again, or one within it. The new program may update
-   * rows though the first did not, as a DELETE does once {@code foreign_keys} is back on.
+   * rows though the first did not.
    */
   void onCompilingUpdate() {
     if (prepared().kind().changesRows() && !prepared().traits().mayUpdate()) {

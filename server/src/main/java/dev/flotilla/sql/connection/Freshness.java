@@ -187,6 +187,9 @@ final class Freshness {
         definedWithin || statement.traits().analyzes() || (defines && !bucket.schema.isPlain());
     if (defines) {
       onDefining(/* inMain= */ !statement.traits().writesOnlyTemporaryTables());
+    } else if (statement.kind() == Kind.PRAGMA && guard.tiesStream()) {
+      // A setting such as recursive_triggers changes what a statement does.
+      dropStatements();
     }
     if (statement.kind().rollsBack() || (!succeeded && (defines || connection.isAutocommit()))) {
       onRolledBack();

@@ -379,7 +379,8 @@ public final class Runner {
     Prepared prepared;
     try {
       freshness.beforeStatement();
-      int hash = request.textHash();
+      // A write has other Traits without its cascades, so the cache keeps the two apart.
+      int hash = hasForeignKeys() ? request.textHash() : ~request.textHash();
       prepared = lost == null ? statements.get(request, hash) : null;
       if (prepared == null) {
         // Once the time is up, only a ROLLBACK is worth compiling.
@@ -395,6 +396,10 @@ public final class Runner {
       endCompiling();
     }
     admit(prepared, request);
+  }
+
+  private boolean hasForeignKeys() {
+    return sandbox.guard().knowsForeignKeysAreOn() || connection.history().foreignKeys();
   }
 
   /** Gets a script's next statement ready for {@link #advance}. False at the script's end. */

@@ -134,6 +134,10 @@ public final class Guard {
     return defined;
   }
 
+  public boolean knowsForeignKeysAreOn() {
+    return foreignKeysOn;
+  }
+
   public void setForeignKeysOn(boolean on) {
     foreignKeysOn = on;
   }
@@ -205,7 +209,7 @@ public final class Guard {
 
   /**
    * Notes an action that was authorized while a statement ran. SQLite may have compiled the
-   * statement again, with more cascades than it had.
+   * statement again, for another stream's schema.
    */
   public void noteWhileRunning(Traits running, Action action, String subject, String schema) {
     if (action == Action.ATTACH) {
