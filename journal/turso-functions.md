@@ -41,7 +41,7 @@ So a statement that fails with a syntax error is translated, and the translation
 
 ## Why `RANDOM ROWID` counts up
 
-The option is accepted and dropped, so an app that takes such ids for secrets is exposed. We looked for a way to make them random, and stock SQLite has no clean one.
+Release 0.4.0 accepted and dropped the option, so an app that took such ids for secrets was exposed. It is [now refused](bugs/random-rowid-counts-up.md). We looked for a way to make them random, and stock SQLite has no clean one.
 It picks a random rowid only while the table has a row with the greatest possible one. The first three ways were tried on SQLite 3.40, and the others were only reasoned about.
 
 | Way | What goes wrong |

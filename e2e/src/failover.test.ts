@@ -154,7 +154,7 @@ describe("Turso's SQL", () => {
   it("works at a new leader, in defaults, checks and indexes too", async () => {
     await cluster.settled();
     const database = await cluster.newDatabase(`
-      CREATE TABLE t (id DEFAULT (uuid7()), mail CHECK (mail REGEXP '@')) RANDOM ROWID;
+      CREATE TABLE t (id DEFAULT (uuid7()), mail CHECK (mail REGEXP '@'));
       CREATE UNIQUE INDEX once ON t (sha256(text_lower(mail)));
       INSERT INTO t (mail) SELECT 'É@' || value FROM generate_series(1, 3)`);
     const leader = await cluster.leaderOf(database);

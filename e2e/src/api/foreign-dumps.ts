@@ -71,10 +71,14 @@ async function searchTables(): Promise<string> {
   return lines.join("\n") + "\n";
 }
 
-async function load(dump: string | Buffer): Promise<Database> {
+async function load(dump: string | Buffer, query = ""): Promise<Database> {
   const database = await cluster.newDatabase();
   const headers = { authorization: `Bearer ${database.token}` };
-  const reply = await fetch(`${database.url()}v1/upload`, { method: "POST", headers, body: dump });
+  const reply = await fetch(`${database.url()}v1/upload${query}`, {
+    method: "POST",
+    headers,
+    body: dump,
+  });
   assert.equal(reply.status, 200, await reply.text());
   return database;
 }
@@ -133,7 +137,11 @@ describe("a dump", () => {
   });
 
   it("with CRLF for its line ends keeps a CR in a value", async () => {
-    const database = await load("CREATE TABLE t (a);\r\nINSERT INTO t VALUES ('c\rd\r\ne');\r\n");
+    const dump = "CREATE TABLE t (a);\r\nINSERT INTO t VALUES ('c\rd\r\ne');\r\n";
+    await assert.rejects(load(dump), /line 2 .* quoted_line_ends/);
+    const kept = await load(dump, "?quoted_line_ends=keep");
+    assert.deepEqual(await kept.column("SELECT a FROM t"), ["c\rd\r\ne"]);
+    const database = await load(dump, "?quoted_line_ends=lf");
     assert.deepEqual(await database.column("SELECT a FROM t"), ["c\rd\ne"]);
   });
 

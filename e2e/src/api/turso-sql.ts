@@ -35,23 +35,20 @@ describe("the SQL of Turso and D1", () => {
     assert.deepEqual(await database.column("SELECT owner FROM jobs"), [null, "me", "me", null]);
   });
 
-  it("comes in with libSQL's random rowids, and with a spreadsheet", async () => {
+  it("refuses libSQL's random rowids, and comes in with a spreadsheet", async () => {
     const account = await cluster.newAccount();
     const cli = (...args: string[]) =>
       flotilla(...args, "--dir", cluster.dir, "--org", account.slug);
     const file = join(cluster.dir, `${randomUUID()}.db`);
     const local = createClient({ url: pathToFileURL(file).href });
     await local.executeMultiple("CREATE TABLE t (x) RANDOM ROWID; INSERT INTO t VALUES (1)");
-    const rowid = (await local.execute("SELECT CAST(rowid AS TEXT) FROM t")).rows[0]?.[0];
     local.close();
     const sheet = join(cluster.dir, `${randomUUID()}.CSV`);
     await writeFile(sheet, "\uFEFFcity;zip\r\nOslo;0150\r\n");
 
-    await cli("db", "import", "random", file);
+    await assert.rejects(cli("db", "import", "random", file), /t asks for RANDOM ROWID/);
     await cli("db", "import", "sheet", sheet, "--table", "t");
 
-    assert.ok(typeof rowid === "string");
-    assert.ok((await cli("shell", "random", "SELECT rowid FROM t")).includes(rowid));
     assert.match(await cli("shell", "sheet", "SELECT city || zip FROM t"), /Oslo0150/);
   });
 });

@@ -26,6 +26,13 @@ final class CsvOptions {
   @Nullable Character delimiter;
 
   @Option(
+      names = "--quotes",
+      negatable = true,
+      description =
+          "Whether a field that starts with a quote runs to the closing one, as is usual.")
+  @Nullable Boolean hasQuotes;
+
+  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       description = "Its encoding, such as windows-1252 or UTF-16. The default is UTF-8.")

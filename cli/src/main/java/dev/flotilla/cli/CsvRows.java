@@ -1,17 +1,19 @@
 package dev.flotilla.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Strings.nullToEmpty;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -37,15 +39,20 @@ final class CsvRows {
     this.options = options;
     String first;
     try (BufferedReader text = open(options.skippedLines)) {
-      first = firstRowUnquoted(text);
+      first = nullToEmpty(text.readLine());
     } catch (CharacterCodingException e) {
       throw explain(e);
     }
     boolean isHint = first.startsWith(HINT) && first.length() == HINT.length() + 1;
     this.linesBefore = options.skippedLines + (isHint ? 1 : 0);
-    this.delimiter =
-        requireNonNullElse(
-            options.delimiter, isHint ? first.charAt(HINT.length()) : delimiterOf(first));
+    if (options.delimiter != null) {
+      this.delimiter = options.delimiter;
+    } else {
+      this.delimiter = isHint ? first.charAt(HINT.length()) : findDelimiter();
+    }
+    if (delimiter == '\t' && options.hasQuotes == null) {
+      refuseDoubtfulQuotes();
+    }
   }
 
   char delimiter() {
@@ -53,10 +60,14 @@ final class CsvRows {
   }
 
   <E extends Exception> void forEach(Reader<E> reader) throws IOException, E {
-    CSVFormat format = CSVFormat.DEFAULT.builder().setDelimiter(delimiter).get();
-    try (CSVParser parser = format.parse(open(linesBefore))) {
+    forEach(mayHaveQuotes(), reader);
+  }
+
+  private <E extends Exception> void forEach(boolean hasQuotes, Reader<E> reader)
+      throws IOException, E {
+    try (CSVParser parser = parse(delimiter, hasQuotes)) {
       for (CSVRecord row : parser) {
-        if (!row.stream().allMatch(String::isBlank)) {
+        if (hasText(row)) {
           reader.read(row.toList(), linesBefore + parser.getCurrentLineNumber());
         }
       }
@@ -65,29 +76,64 @@ final class CsvRows {
     }
   }
 
-  /** The first row that is not blank, less what it has in quotes. */
-  private static String firstRowUnquoted(BufferedReader text) throws IOException {
-    StringBuilder row = new StringBuilder();
-    boolean isQuoted = false;
-    for (int next = text.read(); next >= 0; next = text.read()) {
-      isQuoted ^= next == '"';
-      if (!isQuoted && (next == '\n' || next == '\r')) {
-        if (!row.toString().isBlank()) {
-          break;
-        }
-        row.setLength(0);
-      } else if (!isQuoted) {
-        row.append((char) next);
-      }
-    }
-    return row.toString();
+  private boolean mayHaveQuotes() {
+    return requireNonNullElse(options.hasQuotes, true);
+  }
+
+  private static boolean hasText(CSVRecord row) {
+    return !row.stream().allMatch(String::isBlank);
   }
 
   /**
-   * A column's name often has a comma, which needs no quotes if something else parts the fields.
+   * The comma comes last, since a column's name often has one, which needs no quotes if something
+   * else parts the fields. A wrong delimiter that splits a quoted name leaves its quotes behind.
    */
-  private static char delimiterOf(String header) {
-    return Stream.of('\t', ';').filter(it -> header.indexOf(it) >= 0).findFirst().orElse(',');
+  private char findDelimiter() throws IOException {
+    char best = ',';
+    int fewestQuotes = Integer.MAX_VALUE;
+    for (char candidate : List.of('\t', ';', ',')) {
+      List<String> names = headerWith(candidate);
+      int quotes = names.stream().mapToInt(CharMatcher.is('"')::countIn).sum();
+      if (names.size() > (candidate == ',' ? 0 : 1) && quotes < fewestQuotes) {
+        best = candidate;
+        fewestQuotes = quotes;
+      }
+    }
+    return best;
+  }
+
+  /** Empty if it cannot be read so. If no delimiter fits, reading the rows gives the reason. */
+  private List<String> headerWith(char candidate) throws IOException {
+    try (CSVParser parser = parse(candidate, mayHaveQuotes())) {
+      return parser.stream()
+          .filter(CsvRows::hasText)
+          .findFirst()
+          .map(CSVRecord::toList)
+          .orElse(List.of());
+    } catch (UncheckedIOException _) {
+      return List.of();
+    }
+  }
+
+  /**
+   * Many programs write tabs with no quoting. A field that starts with a quote then swallows rows.
+   */
+  private void refuseDoubtfulQuotes() throws IOException {
+    IntSummaryStatistics unquoted = new IntSummaryStatistics();
+    forEach(/* hasQuotes= */ false, (fields, _) -> unquoted.accept(fields.size()));
+    if (unquoted.getMin() == unquoted.getMax()) {
+      forEach((fields, line) ->
+          checkArgument(
+              fields.stream().allMatch(CharMatcher.anyOf("\r\n")::matchesNoneOf),
+              "line %s ends a field of several lines, but each of them could also be a row; say"
+                  + " which with --quotes or --no-quotes",
+              line));
+    }
+  }
+
+  private CSVParser parse(char between, boolean hasQuotes) throws IOException {
+    CSVFormat.Builder format = CSVFormat.DEFAULT.builder().setDelimiter(between);
+    return (hasQuotes ? format : format.setQuote(null)).get().parse(open(linesBefore));
   }
 
   private BufferedReader open(int skippedLines) throws IOException {
@@ -113,7 +159,9 @@ final class CsvRows {
             ? "the file is not "
                 + options.encoding
                 + "; save it as \"CSV UTF-8\", or give its --encoding"
-            : "the file cannot be read as CSV: " + error.getMessage(),
+            : "the file cannot be read as CSV: "
+                + error.getMessage()
+                + "; if its quotes are plain text, pass --no-quotes",
         error);
   }
 }

@@ -123,7 +123,11 @@ final class CsvTable {
     Set<String> seen = new HashSet<>();
     for (String name : names) {
       checkArgument(
-          !name.isEmpty(), "line %s: column %s has no name%s", line, seen.size() + 1, ADVICE);
+          !name.isEmpty(),
+          "line %s: column %s has no name, so give it one%s",
+          line,
+          seen.size() + 1,
+          ADVICE);
       checkArgument(
           name.indexOf('\0') < 0, "line %s has a zero byte; give the file's --encoding", line);
       checkArgument(

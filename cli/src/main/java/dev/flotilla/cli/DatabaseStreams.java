@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Trust;
+import dev.flotilla.transfer.QuotedLineEnds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -50,10 +51,12 @@ final class DatabaseStreams implements AutoCloseable {
   }
 
   /** {@code length} is 0 if it is not known. */
-  void upload(InputStream body, long length) throws IOException {
+  void upload(InputStream body, long length, QuotedLineEnds reading) throws IOException {
     BodyPublisher stream = BodyPublishers.ofInputStream(() -> body);
     BodyPublisher sized = length == 0 ? stream : BodyPublishers.fromPublisher(stream, length);
-    send(HttpRequest.newBuilder(base.resolve("v1/upload")).POST(sized)).body().close();
+    String query =
+        reading == QuotedLineEnds.REFUSE ? "" : "?" + QuotedLineEnds.PARAMETER + "=" + reading;
+    send(HttpRequest.newBuilder(base.resolve("v1/upload" + query)).POST(sized)).body().close();
   }
 
   HttpResponse<InputStream> download(String path) throws IOException {

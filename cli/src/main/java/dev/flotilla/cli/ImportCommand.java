@@ -39,6 +39,7 @@ final class ImportCommand implements Callable<Integer> {
 
   @Mixin private CsvOptions csv = new CsvOptions();
 
+  @Mixin private LineEndOption lineEnds = new LineEndOption();
   @Mixin private Target target;
 
   ImportCommand() {}
@@ -107,7 +108,10 @@ final class ImportCommand implements Callable<Integer> {
     JsonNode created = target.account().at("databases").idempotent(HttpMethod.POST, body);
     try (DatabaseStreams streams = new DatabaseStreams(target, name);
         ProgressBar progress = new ProgressBar("Uploading")) {
-      streams.upload(progress.watch(input, length, "Uploading", "Checking and storing"), length);
+      streams.upload(
+          progress.watch(input, length, "Uploading", "Checking and storing"),
+          length,
+          lineEnds.reading);
     } catch (IOException e) {
       if (e instanceof DatabaseStreams.RefusedException refusal && refusal.appliedNothing()) {
         deleteIfEmpty();

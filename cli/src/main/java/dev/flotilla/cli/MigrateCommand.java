@@ -27,6 +27,7 @@ final class MigrateCommand implements Callable<Integer> {
   private boolean dryRun;
 
   @Mixin private JobOptions options;
+  @Mixin private LineEndOption lineEnds = new LineEndOption();
   @Mixin private Target target;
 
   @Override
@@ -37,7 +38,7 @@ final class MigrateCommand implements Callable<Integer> {
 
   private String script() throws IOException {
     try (Reader text = Files.newBufferedReader(file)) {
-      ScriptLines lines = new ScriptLines(text);
+      ScriptLines lines = new ScriptLines(text, lineEnds.reading);
       StringBuilder script = new StringBuilder();
       for (String line = lines.next(); line != null; line = lines.next()) {
         script.append(line).append('\n');

@@ -52,6 +52,7 @@ final class ShellCommand implements Callable<Integer> {
   @Parameters(index = "1", arity = "0..1", paramLabel = "SQL", description = "Run this and exit.")
   private @Nullable String sql;
 
+  @Mixin private LineEndOption lineEnds = new LineEndOption();
   @Mixin private Target target;
 
   @Spec private CommandSpec spec;
@@ -73,7 +74,10 @@ final class ShellCommand implements Callable<Integer> {
       if (sql != null) {
         runScript(shell, ScriptLines.exactly(sql));
       } else if (Prompt.terminal().isEmpty()) {
-        runScript(shell, new ScriptLines(new InputStreamReader(System.in, UTF_8.newDecoder())));
+        runScript(
+            shell,
+            new ScriptLines(
+                new InputStreamReader(System.in, UTF_8.newDecoder()), lineEnds.reading));
       } else {
         converse(shell);
       }

@@ -58,6 +58,10 @@ class CsvTableTest {
           a,b/12345678901234567.89,0.10000000000000001 => '12345678901234567.89' 0.1
           a;b;net, EUR/x;1,50;2,5 => 'x' '1,50'
           "two/lines";a;b/0;1;2 => 1 2
+          size (")\ta\tb/24\t1\t2 => 1 2
+          size (");a;b;net, EUR/24;1;2;3 => 1 2
+          a,b,"c;d\te"/1,2,3 => 1 2
+          a\tb/1\t"x/y" => `1 'x\ny'`
           sep=|/a|b/1|2 => 1 2
           a;b/1.234;1,5/2;+47 => '1.234' '1,5' '2' '+47'
           """)
@@ -82,6 +86,15 @@ class CsvTableTest {
   void anErrorNamesItsCause(String lines, String cause) {
     assertThatThrownBy(() -> rowsOf(lines.replace('/', '\n').getBytes(ISO_8859_1)))
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void quotesThatMaySwallowRowsAreNeverGuessedAt() throws Exception {
+    byte[] file = "a\tb\n1\t\"x\n2\t7\"\n".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> rowsOf(file)).hasMessageContainingAll("line 3", "--no-quotes");
+    options.hasQuotes = false;
+    assertThat(rowsOf(file)).isEqualTo("1 '\"x' 2 '7\"'");
   }
 
   private String rowsOf(byte[] bytes) throws IOException, SQLException {

@@ -1,7 +1,9 @@
 package dev.flotilla.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.transfer.QuotedLineEnds;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
@@ -15,14 +17,27 @@ class ScriptLinesTest {
   @ValueSource(strings = {"\n", "\r\n", "\r"})
   void everyKindOfLineEndGivesTheSameLines(String end) throws IOException {
     String script = "\uFEFF-- note\nselect 'a\n\nb';\n".replace("\n", end);
-    assertThat(all(new ScriptLines(new StringReader(script))))
+    assertThat(all(new ScriptLines(new StringReader(script), QuotedLineEnds.LF)))
         .containsExactly("-- note", "select 'a", "", "b';");
   }
 
   @Test
   void returnsInTheValuesOfAnUnconvertedScriptStay() throws IOException {
-    assertThat(all(new ScriptLines(new StringReader("begin;\nselect 'a\r\nb', 'c\rd'"))))
+    assertThat(
+            all(
+                new ScriptLines(
+                    new StringReader("begin;\nselect 'a\r\nb', 'c\rd'"), QuotedLineEnds.REFUSE)))
         .containsExactly("begin;", "select 'a\r", "b', 'c\rd'");
+  }
+
+  @Test
+  void aLineEndInAValueIsNeverGuessedAt() throws IOException {
+    String script = "-- it's\r\nselect 'a\r\nb';\r\n";
+
+    assertThatThrownBy(() -> all(new ScriptLines(new StringReader(script), QuotedLineEnds.REFUSE)))
+        .hasMessageContainingAll("line 2", "--quoted-line-ends");
+    assertThat(all(new ScriptLines(new StringReader(script), QuotedLineEnds.KEEP)))
+        .containsExactly("-- it's", "select 'a\r", "b';");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.WriterMark;
@@ -16,9 +17,10 @@ final class DatabaseCheck {
   private DatabaseCheck() {}
 
   /** The result holds the pages and nothing else. It may be the upload itself, changed. */
-  static DiskFile pagesOf(TransferSpace scratch, DiskFile upload) throws IOException {
+  static DiskFile pagesOf(TransferSpace scratch, DiskFile upload, QuotedLineEnds reading)
+      throws IOException {
     boolean isFile = FileHeader.isSqlite(upload);
-    DiskFile file = isFile ? upload : DumpLoader.load(scratch, upload);
+    DiskFile file = isFile ? upload : DumpLoader.load(scratch, upload, reading);
     if (file.size() == 0) {
       return file;
     }
@@ -30,7 +32,7 @@ final class DatabaseCheck {
     WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
     Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
     try {
-      RandomRowidImport.dropOption(scratch, file);
+      refuseRandomRowids(scratch, file);
       VectorImport.adoptIndexes(scratch, file);
       integrity.checkOrdinaryTables();
       integrity.tryExtras();
@@ -56,6 +58,18 @@ final class DatabaseCheck {
     }
     FileHeader.setWriter(file, scratch.writerMark());
     return file;
+  }
+
+  private static void refuseRandomRowids(TransferSpace scratch, DiskFile file) throws IOException {
+    try (LocalDatabase database = LocalDatabase.unread(scratch, file)) {
+      database.connection().admitDumps();
+      // SQLite then passes over the definitions that it cannot parse.
+      database.connection().execute("PRAGMA writable_schema = ON");
+      database
+          .column(
+              "SELECT sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%RANDOM%ROWID%'")
+          .forEach(RandomRowid::refuseIn);
+    }
   }
 
   /** Free pages are no part of storage, so an upload may bring only a few of them. */

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.alter.AlterColumn;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.ForeignSyntax;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Action;
@@ -12,6 +15,7 @@ import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
+import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import java.io.IOException;
@@ -40,6 +44,7 @@ final class DumpLoader {
   private final DumpText text;
   private final Connection connection;
   private final InternalTables internals;
+  private final LocalEditor editor;
   private final int statementBytes;
 
   /** Triggers and indexes that came before their view or table. */
@@ -76,12 +81,13 @@ final class DumpLoader {
     }
   }
 
-  private DumpLoader(DiskFile dump, DumpText text, LocalDatabase database, int statementBytes) {
+  private DumpLoader(DiskFile dump, DumpText text, LocalDatabase database, Limits limits) {
     this.dump = dump;
     this.text = text;
     this.connection = database.connection();
     this.internals = new InternalTables(database);
-    this.statementBytes = statementBytes;
+    this.editor = new LocalEditor(database, limits);
+    this.statementBytes = LocalDatabase.statementBytes(limits);
     database.distrust(this::observe);
   }
 
@@ -90,10 +96,11 @@ final class DumpLoader {
     hasFts3 |= action == Action.CREATE_TABLE && subject.endsWith("_segdir");
   }
 
-  static DiskFile load(TransferSpace scratch, DiskFile dump) throws IOException {
+  static DiskFile load(TransferSpace scratch, DiskFile dump, QuotedLineEnds reading)
+      throws IOException {
     int statementBytes = LocalDatabase.statementBytes(scratch.limits());
     DumpText text = new DumpText(dump, statementBytes);
-    text.normalize();
+    text.normalize(reading);
     DiskFile file = scratch.newFile();
     try (LocalDatabase database = scratch.openWatched(file, dump.size())) {
       Connection connection = database.connection();
@@ -102,7 +109,7 @@ final class DumpLoader {
       connection.execute("PRAGMA cache_size = -16000");
       // Dumps list children before their parents, and not all of them say so.
       connection.execute("PRAGMA foreign_keys = OFF");
-      new DumpLoader(dump, text, database, statementBytes).run();
+      new DumpLoader(dump, text, database, scratch.limits()).run();
       database.refuseForeignSchema("save the dump as UTF-8");
     } catch (SqliteException e) {
       throw LocalDatabase.explain("the database that the dump makes cannot be read", e);
@@ -124,6 +131,8 @@ final class DumpLoader {
       internals.finish();
     } catch (SqliteException e) {
       throw explain(e);
+    } catch (SqlFailure e) {
+      throw explain(SqlFunction.error(e.getMessage()));
     }
   }
 
@@ -192,13 +201,8 @@ final class DumpLoader {
       runWithInfinities(statement);
       return statementOffset + statement.length();
     }
-    Optional<String> translated =
-        ForeignSyntax.mayExplain(error)
-            ? ForeignSyntax.translate(connection, new String(statement.getBytes(ISO_8859_1), UTF_8))
-            : Optional.empty();
-    if (translated.isPresent()) {
-      endOwnTransaction();
-      runInstead(translated.get().getBytes(UTF_8));
+    if (ForeignSyntax.mayExplain(error)
+        && runForeign(new String(statement.getBytes(ISO_8859_1), UTF_8))) {
       return statementOffset + statement.length();
     }
     boolean isEarly =
@@ -213,6 +217,25 @@ final class DumpLoader {
     }
     statements++;
     return statementOffset + statement.length();
+  }
+
+  /** Runs a statement that Turso has and SQLite lacks. False if it is none of those. */
+  private boolean runForeign(String sql) {
+    AlterColumn alteration = AlterColumn.parse(sql);
+    if (alteration != null) {
+      endOwnTransaction();
+      statements++;
+      return connection.withoutAuthorizer(() -> {
+        alteration.apply(editor);
+        return true;
+      });
+    }
+    Optional<String> translated = ForeignSyntax.translate(connection, sql);
+    if (translated.isPresent()) {
+      endOwnTransaction();
+      runInstead(translated.get().getBytes(UTF_8));
+    }
+    return translated.isPresent();
   }
 
   /** The statement has a character for each byte. */

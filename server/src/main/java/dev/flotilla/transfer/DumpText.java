@@ -2,12 +2,15 @@ package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
+import dev.flotilla.sql.text.QuoteTracker;
 import dev.flotilla.sqlite.DiskFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Iterator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +27,12 @@ final class DumpText {
           Pattern.DOTALL);
 
   private static final Pattern SQL_AFTER_RETURN = Pattern.compile("\\r[ \\t]*+(?!--)\\S");
+
+  private static final Pattern STATEMENT_START =
+      Pattern.compile(
+          "(?i)\\z|/\\*|(ALTER|ANALYZE|ATTACH|BEGIN|COMMIT|CREATE|DELETE|DETACH|DROP|END|EXPLAIN|INSERT|PRAGMA"
+              + "|REINDEX|RELEASE|REPLACE|ROLLBACK|SAVEPOINT|SELECT|UPDATE|VACUUM|VALUES|WITH)\\b(?!,)");
+  private static final Pattern FIELDS = Pattern.compile("\\s*+[^\\n,;\\t]*+[,;\\t][^\\n]");
 
   /** Our line before a definition whose comment would be taken for one that swallows lines. */
   private static final String AS_DEFINED = "-- Each CR below is part of the definition.\n";
@@ -43,10 +52,10 @@ final class DumpText {
   }
 
   /**
-   * Refuses what is not text, and undoes a conversion of the whole file's line ends, so that values
-   * of several lines arrive as they were. Any other CR is part of a value, or space to SQLite.
+   * Refuses what is not text, and undoes a conversion of the whole file's line ends. Any other CR
+   * is part of a value, or space to SQLite.
    */
-  void normalize() throws IOException {
+  void normalize(QuotedLineEnds reading) throws IOException {
     boolean hasReturn = false;
     boolean hasFeed = false;
     boolean hasLoneFeed = false;
@@ -65,9 +74,9 @@ final class DumpText {
         offset++;
       }
     }
-    String lineEnd = hasFeed ? "\r\n" : "\r";
-    if (hasReturn && !hasLoneFeed && endsALineOfSql(lineEnd)) {
-      replaceWithFeeds(lineEnd);
+    refuseIfNotSql();
+    if (hasReturn && !hasLoneFeed && endsALineOfSql(hasFeed ? '\n' : '\r')) {
+      replaceWithFeeds(hasFeed ? "\r\n" : "\r", reading);
       hasLoneReturn &= hasFeed;
     }
   }
@@ -112,6 +121,18 @@ final class DumpText {
     return -1;
   }
 
+  private void refuseIfNotSql() throws IOException {
+    String start = read(start(), CHUNK_BYTES).replace('\r', '\n');
+    if (!STATEMENT_START.matcher(start.substring(gapBefore(start))).lookingAt()
+        && FIELDS.matcher(start).lookingAt()) {
+      throw Code.BAD_REQUEST.because(
+          "syntax error at line "
+              + lineOfStatement(start())
+              + ": the upload is neither a SQLite file nor SQL; if it is CSV, import it with"
+              + " flotilla db import --csv");
+    }
+  }
+
   private Failure notText(long offset) throws IOException {
     return Code.BAD_REQUEST.because(
         "the upload is neither a SQLite file nor SQL in UTF-8: see line %s, byte %s of the file; unpack it, decrypt it or save it as UTF-8"
@@ -119,30 +140,57 @@ final class DumpText {
   }
 
   /** A dump of one line has line ends only in its values. */
-  private boolean endsALineOfSql(String lineEnd) throws IOException {
-    SqlSplitter splitter = new SqlSplitter();
-    String start = read(0, statementBytes);
-    for (int from = 0, to; (to = start.indexOf(lineEnd, from)) >= 0; from = to + 1) {
-      splitter.feed(start.substring(from, to));
-      if (splitter.closer().isEmpty()) {
+  private boolean endsALineOfSql(char end) throws IOException {
+    QuoteTracker quotes = new QuoteTracker();
+    for (byte next : file.read(0, statementBytes)) {
+      if (next == end && !quotes.isInQuotes()) {
         return true;
       }
+      quotes.accept(Byte.toUnsignedInt(next));
     }
     return false;
   }
 
-  private void replaceWithFeeds(String lineEnd) throws IOException {
+  private void replaceWithFeeds(String lineEnd, QuotedLineEnds reading) throws IOException {
+    QuoteTracker quotes = new QuoteTracker();
+    long line = 1;
     long written = 0;
     for (long offset = 0, size = file.size(); offset < size; ) {
       String chunk = read(offset, CHUNK_BYTES);
       // A CR at the end waits for the LF that may follow it.
       int whole = chunk.length() - (chunk.length() == CHUNK_BYTES && chunk.endsWith("\r") ? 1 : 0);
-      byte[] changed = chunk.substring(0, whole).replace(lineEnd, "\n").getBytes(ISO_8859_1);
-      file.write(MemorySegment.ofArray(changed), written);
-      written += changed.length;
+      StringBuilder changed = new StringBuilder(whole);
+      for (Iterator<String> lines =
+              Splitter.on(lineEnd).split(chunk.substring(0, whole)).iterator();
+          lines.hasNext(); ) {
+        String text = lines.next();
+        text.chars().forEach(quotes::accept);
+        changed.append(text);
+        if (lines.hasNext()) {
+          changed.append(quotes.isInQuotes() ? quoted(lineEnd, reading, line) : "\n");
+          quotes.accept('\n');
+          line++;
+        }
+      }
+      file.write(MemorySegment.ofArray(changed.toString().getBytes(ISO_8859_1)), written);
+      written += changed.length();
       offset += whole;
     }
     file.truncate(written);
+  }
+
+  private static String quoted(String lineEnd, QuotedLineEnds reading, long line) {
+    return switch (reading) {
+      case LF -> "\n";
+      case KEEP -> lineEnd;
+      case REFUSE ->
+          throw Code.BAD_REQUEST.because(
+              ("line %s of the dump ends in %s inside quotes, as all of its lines do, so the value"
+                   + " may once have had an LF there. Say which is meant, with --quoted-line-ends"
+                   + " or the parameter %s: lf or keep")
+                  .formatted(
+                      line, lineEnd.length() == 1 ? "CR" : "CRLF", QuotedLineEnds.PARAMETER));
+    };
   }
 
   /** Where its SQL starts. */

@@ -63,9 +63,13 @@ public final class Upload {
    * Gives the database's id. Every failure but {@code OUTCOME_UNKNOWN} has left the database empty.
    */
   public CompletableFuture<String> finish() {
+    return finish(QuotedLineEnds.REFUSE);
+  }
+
+  public CompletableFuture<String> finish(QuotedLineEnds reading) {
     return job.run(
             scratch -> {
-              DiskFile file = DatabaseCheck.pagesOf(scratch, scratch.input());
+              DiskFile file = DatabaseCheck.pagesOf(scratch, scratch.input(), reading);
               return new Checked(file, (int) (file.size() / PAGE_BYTES));
             })
         .thenCompose(this::store)

@@ -92,7 +92,7 @@ class ForeignSyntaxTest extends SessionFixture {
             TABLE
                 + "; BEGIN CONCURRENT; DELETE FROM t WHERE b != '%s' ORDER BY a LIMIT 1;"
                     .formatted("é;".repeat(9000))
-                + "CREATE TABLE u (id INTEGER PRIMARY KEY) RANDOM ROWID, STRICT; DELETE FROM t"
+                + "CREATE TABLE u (id INTEGER PRIMARY KEY) STRICT; DELETE FROM t"
                 + " LIMIT 1; COMMIT");
 
     assertThat(client.query(ROWS)).isEqualTo("3y 4y");
@@ -112,7 +112,8 @@ class ForeignSyntaxTest extends SessionFixture {
           DELETE FROM absent LIMIT 1 => no such table: absent
           DELETE FROM v LIMIT 1 => v has neither
           UPDATE t SET a = 1 FROM v LIMIT 1 => both FROM and LIMIT
-          CREATE TABLE u (a PRIMARY KEY) RANDOM ROWID, WITHOUT ROWID => syntax error
+          CREATE TABLE u (a) RANDOM ROWID => u asks for RANDOM ROWID
+          CREATE TABLE u (a int CHECK (a > 0)) STRICT, random rowid => u asks for RANDOM ROWID
           """)
   void whatIsNoneOfThemChangesNothing(String statement, String reason) {
     Client client = connect(TABLE + "; CREATE VIEW v AS SELECT 1");

@@ -191,7 +191,10 @@ class ConversionTest {
         """;
     for (String dump : List.of(d1, recentShell, byHand)) {
       for (String lineEnd : List.of("\n", "\r\n", "\r")) {
-        assertThat(read(load(dump.replace("\n", lineEnd)), List.of("SELECT a FROM p")))
+        assertThat(
+                read(
+                    convert.load(dump.replace("\n", lineEnd).getBytes(UTF_8), QuotedLineEnds.LF),
+                    List.of("SELECT a FROM p")))
             .containsExactly("String x\ny");
       }
     }
@@ -212,7 +215,10 @@ class ConversionTest {
   void lineEndsAreUndoneAcrossChunks() throws Exception {
     for (String pad : List.of("", " ")) {
       String dump = pad + "CREATE TABLE p AS\nSELECT '" + "\n".repeat(300_000) + "' AS a;";
-      assertThat(read(load(dump.replace("\n", "\r\n")), List.of("SELECT length(a) FROM p")))
+      assertThat(
+              read(
+                  convert.load(dump.replace("\n", "\r\n").getBytes(UTF_8), QuotedLineEnds.LF),
+                  List.of("SELECT length(a) FROM p")))
           .containsExactly("Integer 300000");
     }
   }

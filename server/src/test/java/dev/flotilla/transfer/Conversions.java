@@ -13,8 +13,12 @@ import java.util.function.Supplier;
 record Conversions(Supplier<TransferSpace> scratches) {
   /** The pages that an uploaded file or dump becomes. */
   byte[] load(byte[] upload) throws IOException {
+    return load(upload, QuotedLineEnds.REFUSE);
+  }
+
+  byte[] load(byte[] upload, QuotedLineEnds reading) throws IOException {
     try (TransferSpace scratch = scratches.get()) {
-      return DatabaseCheck.pagesOf(scratch, scratch.appendToInput(upload))
+      return DatabaseCheck.pagesOf(scratch, scratch.appendToInput(upload), reading)
           .read(0, Integer.MAX_VALUE);
     }
   }

@@ -14,18 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KnownBugsTest {
   @Test
-  @ExpectedToFail("the value in hex")
-  void aDumpWhoseLinesEndInCrlfKeepsOneInAValue(@TempDir Path dir) throws IOException {
-    Conversions convert =
-        new Conversions(() ->
-            new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30)));
-
-    byte[] file = convert.load("CREATE TABLE t AS SELECT hex('a\r\nb') AS x;\r\n".getBytes(UTF_8));
-
-    assertThat(new String(convert.dump(file), UTF_8)).as("the value in hex").contains("610D0A62");
-  }
-
-  @Test
   @ExpectedToFail("no such collation sequence")
   void aDumpWithACollationOfTheAppsIsImported(@TempDir Path dir) throws IOException {
     Conversions convert =

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Dumps with both CR and LF, which are loaded as they are. */
+/** Dumps that have a CR. */
 class LineEndsTest {
   @TempDir Path dir;
 
@@ -69,6 +69,24 @@ class LineEndsTest {
 
     assertThat(new String(dump, UTF_8)).contains("x;\rb");
     assertThat(convert.dump(convert.load(dump))).isEqualTo(dump);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n", "\r"})
+  void aLineEndInAValueIsNeverGuessedAt(String end) throws IOException {
+    byte[] dump =
+        "-- it's\n/*/ it's\n*/ CREATE TABLE t AS SELECT\nCAST('a\nb' AS BLOB) AS [it's];\n"
+            .replace("\n", end)
+            .getBytes(UTF_8);
+
+    assertThatThrownBy(() -> convert.load(dump))
+        .hasMessageContainingAll("line 4", "quoted_line_ends");
+    assertThat(convert.dump(convert.load(dump, QuotedLineEnds.LF)))
+        .asString(UTF_8)
+        .contains("X'610a62'");
+    assertThat(convert.dump(convert.load(dump, QuotedLineEnds.KEEP)))
+        .asString(UTF_8)
+        .contains(end.length() == 1 ? "X'610d62'" : "X'610d0a62'");
   }
 
   private String loadAndDump(String dump) throws IOException {

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What Python and Turso's engines write. */
 class OtherExportersTest {
@@ -57,7 +60,7 @@ class OtherExportersTest {
   }
 
   @Test
-  void aTableWithRandomRowidsKeepsThem() throws IOException {
+  void aTableWithRandomRowidsIsRefused() throws IOException {
     String rows = "; INSERT INTO t VALUES (667031944706377636, 'é');";
     String table = "CREATE TABLE t (id INTEGER PRIMARY KEY, é)";
     String inPlace =
@@ -65,9 +68,54 @@ class OtherExportersTest {
             load("CREATE TABLE t (id INTEGER PRIMARY KEY, x/*123456789*/)" + rows), ISO_8859_1);
     byte[] file = inPlace.replace("/*123456789*/)", ") RANDOM ROWID").getBytes(ISO_8859_1);
 
-    assertThat(dumpOf(load(table + " RANDOM ROWID" + rows)))
-        .contains(table + ";", "667031944706377636");
-    assertThat(dumpOf(convert.load(file))).contains("PRIMARY KEY, x);", "667031944706377636");
+    assertThatThrownBy(() -> load(table + " RANDOM ROWID" + rows))
+        .hasMessageContaining("t asks for RANDOM ROWID");
+    assertThatThrownBy(() -> convert.load(file)).hasMessageContaining("t asks for RANDOM ROWID");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name\n1,Ana\n",
+        "\uFEFF\"a\";\"b\"\r\n1;2\r\n",
+        "1st\t#\n1\t2",
+        "release,date\n1,2",
+        "a,b\r\nO'Neil,2\r\n"
+      })
+  void aSpreadsheetIsRefusedWithTheWayToImportIt(String rows) {
+    assertThatThrownBy(() -> load(rows)).hasMessageContaining("flotilla db import --csv");
+  }
+
+  @Test
+  void aScriptMayAlterAColumn() throws IOException {
+    String start =
+        "CREATE TABLE t (a integer, é); CREATE INDEX i ON t (a); INSERT INTO t VALUES (2, NULL);\n";
+    String alter = "-- é\nALTER TABLE `t` ALTER COLUMN \"%s\" TO \"%<s\" text NOT NULL; ";
+    String rest =
+        """
+        INSERT INTO t VALUES (3, 4);
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = sql || ' /* edited */' WHERE name = 'i';
+        """;
+
+    assertThat(dumpOf(load(start + alter.formatted("a") + rest)))
+        .contains("\"a\" text NOT NULL", "VALUES('2',NULL)", "VALUES('3',4)", "edited");
+    assertThatThrownBy(() -> load(start + alter.formatted("é")))
+        .isInstanceOf(Failure.class)
+        .hasMessageContainingAll("line 3", "NULL");
+  }
+
+  @Test
+  void aScriptMaySearchItsOwnVectorIndex() throws IOException {
+    String script =
+        """
+        CREATE TABLE n (id INTEGER PRIMARY KEY, e F32_BLOB(2));
+        CREATE INDEX near ON n (libsql_vector_idx(e));
+        INSERT INTO n SELECT value, vector32(json_array(value - 70, 1)) FROM generate_series(1, 300);
+        CREATE TABLE t AS SELECT id FROM vector_top_k('near', '[0,1]', 1);
+        """;
+
+    assertThat(dumpOf(load(script))).contains("INSERT INTO \"t\" VALUES(70)");
   }
 
   @Test

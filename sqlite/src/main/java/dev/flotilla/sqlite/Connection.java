@@ -127,6 +127,7 @@ public final class Connection implements AutoCloseable {
   private long inheritedChanges;
   private Lookaside lookaside = Lookaside.NONE;
   private boolean brief;
+  private boolean admitsDumps;
   private volatile boolean refusesPatterns;
 
   private Connection(SqliteApi api, long patternMatcher, Supervisor supervisor) {
@@ -217,6 +218,7 @@ public final class Connection implements AutoCloseable {
    */
   public void admitDumps() {
     enter();
+    admitsDumps = true;
     configure(DBCONFIG_DEFENSIVE, false);
     defineFunction(Unistr.NAME, 1, Unistr.BODY);
   }
@@ -465,7 +467,7 @@ public final class Connection implements AutoCloseable {
   }
 
   private void setUnchecked(boolean unchecked) {
-    configure(DBCONFIG_DEFENSIVE, !unchecked);
+    configure(DBCONFIG_DEFENSIVE, !unchecked && !admitsDumps);
     configure(DBCONFIG_WRITABLE_SCHEMA, unchecked);
     configure(DBCONFIG_ENABLE_TRIGGER, !unchecked);
   }

@@ -52,7 +52,8 @@ public record AlterColumn(
     return found;
   }
 
-  private static @Nullable AlterColumn parse(String sql) {
+  /** Null unless the text starts with such a statement. */
+  public static @Nullable AlterColumn parse(String sql) {
     SqlTokens tokens = new SqlTokens(sql);
     while (tokens.isAt(";")) {
       tokens.next();
@@ -85,8 +86,13 @@ public record AlterColumn(
   public boolean runParts(Runner runner, OwnStatements sql) {
     boolean locked = sql.tryRaiseSchemaVersion();
     if (locked) {
-      new ColumnChange(this, runner, sql).run();
+      apply(sql);
     }
     return locked;
+  }
+
+  /** If it fails, the caller must undo what it has done. */
+  public void apply(SchemaEditor editor) {
+    new ColumnChange(this, editor).run();
   }
 }

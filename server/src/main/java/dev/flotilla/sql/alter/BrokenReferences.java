@@ -14,7 +14,7 @@ import java.util.Map;
  */
 record BrokenReferences(Map<String, Long> counts) {
 
-  static BrokenReferences around(OwnStatements sql, String table) {
+  static BrokenReferences around(SchemaEditor sql, String table) {
     Map<String, Long> counts = new LinkedHashMap<>();
     String related =
         """
@@ -32,7 +32,7 @@ record BrokenReferences(Map<String, Long> counts) {
     return new BrokenReferences(counts);
   }
 
-  private static List<String> brokenIn(OwnStatements sql, String child) {
+  private static List<String> brokenIn(SchemaEditor sql, String child) {
     String broken =
         """
         SELECT count(*) || ' ' || "table" || ' to ' || lower(parent)

@@ -7,7 +7,6 @@ import static dev.flotilla.sqlite.Quote.text;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
-import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.GeneratedColumns;
 import dev.flotilla.sql.schema.StoredValueCopies;
@@ -38,14 +37,12 @@ final class ColumnChange {
   private static final int COLUMNS_PER_QUERY = 100;
 
   private final AlterColumn statement;
-  private final Runner runner;
-  private final OwnStatements sql;
+  private final SchemaEditor sql;
   private final String table;
   private final String column;
 
-  ColumnChange(AlterColumn statement, Runner runner, OwnStatements sql) {
+  ColumnChange(AlterColumn statement, SchemaEditor sql) {
     this.statement = statement;
-    this.runner = runner;
     this.sql = sql;
     this.table = statement.table();
     this.column = statement.column();
@@ -90,7 +87,7 @@ final class ColumnChange {
       if (!failure.isKeyMismatch()) {
         throw failure;
       }
-      runner.runUnchecked("EXPLAIN " + write);
+      sql.runUnchecked("EXPLAIN " + write);
     }
   }
 
@@ -121,7 +118,7 @@ final class ColumnChange {
   }
 
   private void define(TableText definition) {
-    runner.runUnchecked(
+    sql.runUnchecked(
         "UPDATE main.sqlite_schema SET sql = %s WHERE %s"
             .formatted(text(definition.sql()), rowOf(table)));
   }
@@ -255,7 +252,7 @@ final class ColumnChange {
             ? stored
             : isRetyped ? columns.storedWith(column).stream().boxed().toList() : List.of();
     if (!computed.isEmpty()
-        && new StoredValueCopies(runner.definitions()).mayExist(columns)
+        && new StoredValueCopies(sql.definitions()).mayExist(columns)
         && generated.hasStale(computed)) {
       throw SQLITE_CONSTRAINT.because(
           "ALTER COLUMN would change a stored column of %s, whose values a key, a trigger or a virtual table may have copied. %s"
@@ -279,11 +276,11 @@ final class ColumnChange {
     String both = "(%s) OR (%s)".formatted(rowOf(table), rowOf(TWIN));
     String sum =
         sql.column("SELECT sum(rootpage) || '' FROM main.sqlite_schema WHERE " + both).getFirst();
-    runner.runUnchecked(
+    sql.runUnchecked(
         "UPDATE main.sqlite_schema SET rootpage = %s - rootpage WHERE %s".formatted(sum, both));
-    runner.runUnchecked("DROP TABLE main." + name(TWIN));
+    sql.runUnchecked("DROP TABLE main." + name(TWIN));
     define(after);
-    sql.run("REINDEX main." + name(table));
+    var _ = sql.column("REINDEX main." + name(table));
   }
 
   private void fillTwin(StoredTable rows, TableText after, List<Integer> kept) {
@@ -294,16 +291,16 @@ final class ColumnChange {
       columns.add(rows.hiddenRowid());
     }
     if (fitInAQuery(columns, rows)) {
-      runner.runUnchecked(after.twin(TWIN, kept));
+      sql.runUnchecked(after.twin(TWIN, kept));
       insertIntoTwin(columns, rows);
       return;
     }
     // The widest table leaves a query no room for the rowid, so one column follows by itself.
     columns.removeIf(each -> Ascii.equalsIgnoreCase(each, name(column)));
     TableText loose = after.nullable();
-    runner.runUnchecked(loose.withColumn(loose.column() + " DEFAULT NULL").twin(TWIN, kept));
+    sql.runUnchecked(loose.withColumn(loose.column() + " DEFAULT NULL").twin(TWIN, kept));
     insertIntoTwin(columns, rows);
-    runner.runUnchecked(
+    sql.runUnchecked(
         "UPDATE OR ABORT main.%1$s SET %2$s = (SELECT %2$s FROM main.%3$s WHERE %4$s = %1$s.%4$s)"
             .formatted(name(TWIN), name(column), name(table), rows.hiddenRowid()));
   }
@@ -321,7 +318,7 @@ final class ColumnChange {
   }
 
   private void insertIntoTwin(List<String> columns, StoredTable rows) {
-    runner.runUnchecked(
+    sql.runUnchecked(
         "INSERT OR ABORT INTO main.%s (%s) SELECT %<s FROM %s"
             .formatted(name(TWIN), String.join(", ", columns), rows.source()));
   }

@@ -11,6 +11,7 @@ import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.StatementRequest;
 import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.UpkeepSql;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
@@ -18,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements of ours on a stream, under its rules, and keeps them out of its answer. */
-public final class OwnStatements {
+public final class OwnStatements implements SchemaEditor {
   /** Making and dropping it raises the schema's version, and leaves nothing else. */
   private static final String MARK = "main.\"flotilla: the schema has changed\"";
 
@@ -41,14 +42,25 @@ public final class OwnStatements {
     requireNonNull(attempt(sql));
   }
 
-  /** The first column of a query's rows, which must be text. */
+  @Override
   public List<String> column(String sql) {
     return requireNonNull(attempt(sql)).getRowsList().stream()
         .map(row -> row.getValues(0).getText().toStringUtf8())
         .toList();
   }
 
-  UpkeepSql upkeep() {
+  @Override
+  public void runUnchecked(String sql) {
+    runner.runUnchecked(sql);
+  }
+
+  @Override
+  public List<Definition> definitions() {
+    return runner.definitions();
+  }
+
+  @Override
+  public UpkeepSql upkeep() {
     return new UpkeepSql(
         this::column,
         runner::runUnchecked,
@@ -58,8 +70,8 @@ public final class OwnStatements {
         error -> error instanceof SqlFailure failure && failure.isCorruption());
   }
 
-  /** Fails if a statement does not compile. */
-  void check(String sql) {
+  @Override
+  public void check(String sql) {
     runner.describe(requestFor(sql));
   }
 

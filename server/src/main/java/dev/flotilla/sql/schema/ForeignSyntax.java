@@ -31,8 +31,8 @@ public final class ForeignSyntax {
     if (tokens.skip("BEGIN", "CONCURRENT")) {
       return Optional.of("BEGIN " + sql.substring(tokens.previousEnd()));
     }
-    return RandomRowid.removeFrom(sql)
-        .or(() -> LimitedWrite.parse(sql).map(write -> withSubquery(connection, write)));
+    RandomRowid.refuseIn(sql);
+    return LimitedWrite.parse(sql).map(write -> withSubquery(connection, write));
   }
 
   private static String withSubquery(Connection connection, LimitedWrite write) {

@@ -86,8 +86,9 @@ public record VectorIndex(Connection connection, VectorIndexText text) {
 
   /** The same for the rows that pass a {@link SketchFilter}, which sees each entry once. */
   public String rowsThatMayBeNear() {
-    String options = text.options().stream().map(Quote::text).collect(Collectors.joining(", "));
-    String entry = "%s(%s, %s)".formatted(VectorFunctions.INDEX_MARKER, vector(), options);
+    String options =
+        text.options().stream().map(it -> ", " + Quote.text(it)).collect(Collectors.joining());
+    String entry = "%s(%s%s)".formatted(VectorFunctions.INDEX_MARKER, vector(), options);
     return "FROM %s INDEXED BY %s WHERE %s(%s) AND %s NOTNULL AND (%s)"
         .formatted(
             table(), Quote.name(text.name()), SketchFilter.NAME, entry, vector(), text.condition());

@@ -1,43 +1,34 @@
 package dev.flotilla.sql.text;
 
-import java.util.Optional;
+import dev.flotilla.sqlite.SqlFunction;
 
 /**
- * libSQL's table option {@code RANDOM ROWID}, which keeps concurrent writers off each other's
- * pages. A database here has one writer at a time, so the option is dropped.
+ * libSQL's table option {@code RANDOM ROWID}. SQLite's rowids count up, and an app may rely on
+ * nobody guessing them, so a table that asks for the option is refused.
  */
 public final class RandomRowid {
   private RandomRowid() {}
 
-  /** A {@code CREATE TABLE} without that option. Empty for a statement that does not have it. */
-  public static Optional<String> removeFrom(String sql) {
+  /** Throws if the statement is a {@code CREATE TABLE} with that option. */
+  public static void refuseIn(String sql) {
     SqlTokens tokens = SqlTokens.ofStatement(sql);
     if (!tokens.skip("CREATE") || !tokens.isAtAny("TABLE", "TEMP", "TEMPORARY")) {
-      return Optional.empty();
+      return;
     }
+    String table = "";
     while (!tokens.skip("(") && !tokens.isAt("")) {
-      tokens.next();
+      table = tokens.next();
     }
+    TableText.skipRestOfBracket(tokens);
     do {
+      if (tokens.skip("RANDOM", "ROWID")) {
+        throw SqlFunction.error(
+            ("the table %s asks for RANDOM ROWID, but rowids here count up, and can be guessed."
+                    + " Take the option out of its SQL, or out of a dump of its file. For ids that"
+                    + " nobody can guess, use DEFAULT (uuid4())")
+                .formatted(table));
+      }
       tokens.skipItem();
     } while (tokens.skip(","));
-    if (!tokens.skip(")")) {
-      return Optional.empty();
-    }
-    String definition = sql.substring(0, tokens.previousEnd());
-    boolean isRandom = false;
-    boolean isStrict = false;
-    do {
-      if (tokens.skip("STRICT")) {
-        isStrict = true;
-      } else if (tokens.skip("RANDOM", "ROWID")) {
-        isRandom = true;
-      } else {
-        return Optional.empty();
-      }
-    } while (tokens.skip(","));
-    return isRandom && tokens.isAtAny("", ";")
-        ? Optional.of(isStrict ? definition + " STRICT" : definition)
-        : Optional.empty();
   }
 }

@@ -23,6 +23,7 @@ import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Pieces;
+import dev.flotilla.transfer.QuotedLineEnds;
 import dev.flotilla.transfer.Transfers;
 import dev.flotilla.transfer.Upload;
 import dev.flotilla.transfer.Whereabouts;
@@ -49,7 +50,8 @@ public final class TransferApi implements Service {
   private static final int BASE_SEGMENTS = 3;
 
   // These are below a database's URL.
-  private static final Endpoint UPLOAD = Endpoint.post("/v1/upload");
+  private static final Endpoint UPLOAD =
+      Endpoint.post("/v1/upload").taking(QuotedLineEnds.PARAMETER);
   private static final Endpoint EXPORT = Endpoint.get("/export");
   private static final Endpoint DUMP = Endpoint.get("/dump");
 
@@ -76,7 +78,7 @@ public final class TransferApi implements Service {
     String last = request.path().isEmpty() ? "" : request.path().getLast();
     Optional<Handler> handler =
         switch (last) {
-          case "upload" -> route(request, UPLOAD, this::upload);
+          case "upload" -> route(request, UPLOAD, access -> upload(access, request));
           case "export" -> route(request, EXPORT, this::exportFile);
           case "dump" -> route(request, DUMP, this::exportDump);
           default -> Optional.empty();
@@ -130,8 +132,13 @@ public final class TransferApi implements Service {
     return queries.whereabouts(access.pinnedTo(snapshot.getRoute()));
   }
 
-  private Handler upload(Access access) {
-    return new Handler(maxUploadBytes, new UploadSink(access));
+  private Handler upload(Access access, RequestHead request) {
+    QuotedLineEnds reading =
+        request
+            .parameter(QuotedLineEnds.PARAMETER)
+            .map(QuotedLineEnds::parse)
+            .orElse(QuotedLineEnds.REFUSE);
+    return new Handler(maxUploadBytes, new UploadSink(access, reading));
   }
 
   private Handler exportFile(Access access) {
@@ -190,10 +197,12 @@ public final class TransferApi implements Service {
   /** The upload starts with the body's first piece, so a client that sends none holds nothing. */
   private final class UploadSink implements Sink {
     private final Access access;
+    private final QuotedLineEnds reading;
     private @Nullable CompletableFuture<Upload> started;
 
-    UploadSink(Access access) {
+    UploadSink(Access access, QuotedLineEnds reading) {
       this.access = access;
+      this.reading = reading;
     }
 
     private CompletableFuture<Upload> upload() {
@@ -215,7 +224,7 @@ public final class TransferApi implements Service {
     @Override
     public CompletableFuture<Response> end() {
       return upload()
-          .thenCompose(Upload::finish)
+          .thenCompose(upload -> upload.finish(reading))
           .thenApply(id -> Response.empty(200).with(QueryBodies.DATABASE_ID, id));
     }
 

@@ -1,0 +1,16 @@
+# A quote in a CSV header makes all columns one
+
+- **Promise:** P33
+- **State:** fixed
+- **Test:** `CsvTableTest.aColumnHasATypeThatChangesNoValue`, `quotesThatMaySwallowRowsAreNeverGuessedAt`
+- **Cost:** a file with tabs is read up to twice more
+
+**Found by** the tester of the SQL dialect.
+
+**How it showed.** A file with tabs, whose first column was named `size (")`, became one column of whole lines.
+
+**Cause.** The search for the delimiter had a reader of its own, which took any quote for the start of a quoted field.
+
+**Fix.** The real parser reads the header with each delimiter. The one that splits it and leaves the fewest quotes in the names wins.
+
+The same tester saw a field that starts with a quote swallow the next rows, in a file with tabs and no quoting. Such a file fits both readings, so it is refused until `--quotes` or `--no-quotes` is given.
