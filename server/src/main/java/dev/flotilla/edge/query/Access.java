@@ -61,6 +61,13 @@ public final class Access {
     return new Access(name, grant, database, groupGeneration, token);
   }
 
+  /** Whether its rules for tables surely hide nothing that the other's show. */
+  public boolean readsAsMuchAs(Access other) {
+    return !grant.hasTableRules()
+        || (other.grant.hasTableRules()
+            && grant.getTableRules().equals(other.grant.getTableRules()));
+  }
+
   public DatabaseName name() {
     return name;
   }

@@ -339,8 +339,14 @@ final class Conversation implements SocketStream.Gate {
   private Supplier<CompletableFuture<?>> checkerFor(int id, CompletableFuture<?> result) {
     SocketStream stream = find(streams, "stream", id);
     CompletableFuture<Route> source = result.thenApply(_ -> stream.answeredBy());
+    Access opener = requireNonNull(access);
     return () ->
-        source.thenCompose(route -> clientLoop.recheck(requireNonNull(access).pinnedTo(route)));
+        source.thenCompose(route -> {
+          if (!requireNonNull(access).readsAsMuchAs(opener)) {
+            throw Code.FORBIDDEN.because("the cursor was opened by a token with other rules");
+          }
+          return clientLoop.recheck(requireNonNull(access).pinnedTo(route));
+        });
   }
 
   private CompletableFuture<EncodedResult> submit(int id, StreamRequest request) {

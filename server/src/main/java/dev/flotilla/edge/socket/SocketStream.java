@@ -58,7 +58,9 @@ final class SocketStream {
     boolean isFrozen();
   }
 
-  private record Pending(StreamRequest request, CompletableFuture<EncodedResult> result) {}
+  /** A request runs with the token that its socket had when it arrived. */
+  private record Pending(
+      StreamRequest request, Access access, CompletableFuture<EncodedResult> result) {}
 
   private final ClientLoop clientLoop;
   private final Supplier<Access> access;
@@ -99,7 +101,7 @@ final class SocketStream {
       return failedFuture(cutOff);
     }
     CompletableFuture<EncodedResult> result = new CompletableFuture<>();
-    waiting.add(new Pending(request, result));
+    waiting.add(new Pending(request, access.get(), result));
     return result;
   }
 
@@ -218,7 +220,9 @@ final class SocketStream {
     long bytes = 0;
     while (!waiting.isEmpty() && pipeline.size() < REQUESTS_PER_PIPELINE) {
       bytes += waiting.element().request().getSerializedSize();
-      if (bytes > maxPipelineBytes && !pipeline.isEmpty()) {
+      if (!pipeline.isEmpty()
+          && (bytes > maxPipelineBytes
+              || waiting.element().access() != pipeline.getFirst().access())) {
         break;
       }
       pipeline.add(waiting.remove());
@@ -232,8 +236,9 @@ final class SocketStream {
     for (Pending pending : pipeline) {
       WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
     }
+    Access leave = pipeline.isEmpty() ? access.get() : pipeline.getFirst().access();
     completedFuture(requests)
-        .thenCompose(_ -> clientLoop.run(access.get().checkCurrent(), baton, requests, caller))
+        .thenCompose(_ -> clientLoop.run(leave.checkCurrent(), baton, requests, caller))
         .thenApply(result -> {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
           checkState(results.size() == pipeline.size(), "a host has left results out");

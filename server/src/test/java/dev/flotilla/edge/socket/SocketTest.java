@@ -22,6 +22,7 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.shard.TableRules;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -808,6 +809,37 @@ class SocketTest {
 
     assertThat(isAwaited(queries.getFirst())).isFalse();
     wire.runFor(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aRequestRunsWithTheTokenThatCameBeforeIt() {
+    greet(tokenForNoTable());
+    wire.send(
+        Bytes.concat(
+            request(OPEN), request(execute("a")), hello(rig.token(app)), request(execute("b"))));
+    receive(4);
+
+    assertThat(queries)
+        .extracting(it -> it.getGrant().hasTableRules())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aTokenForTablesGetsNoRowsOfACursorThatAnotherOpened() {
+    greet();
+    send(
+        OPEN,
+        "{'type':'open_cursor','stream_id':1,'cursor_id':2,'batch':{'steps':[{'stmt':{'sql':'a'}}]}}");
+    receive(2);
+    greet(tokenForNoTable());
+    send("{'type':'fetch_cursor','cursor_id':2,'max_count':1}");
+
+    assertThat(receive().at("/error/code").asText()).isEqualTo("FORBIDDEN");
+  }
+
+  private String tokenForNoTable() {
+    TokenTerms terms = new TokenTerms(false, Optional.empty(), TableRules.getDefaultInstance());
+    return rig.edge.management().databases().token(EdgeRig.ORG, app, terms);
   }
 
   @Test
