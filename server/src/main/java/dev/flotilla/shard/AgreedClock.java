@@ -32,6 +32,7 @@ public final class AgreedClock {
   public static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final long ROUNDING_MILLIS = 3;
 
   /** A time, and the monotonic clock's reading at it. That clock's rate may be off by a fifth. */
   private record Reading(long millis, long nanos) {
@@ -48,8 +49,13 @@ public final class AgreedClock {
     }
   }
 
-  /** What a check found, and what this node's wall clock read then. */
-  private record Verdict(Reading earliest, Reading latest, Reading own, long disputedMillis) {
+  /**
+   * What a check found, and what this node's wall clock read then.
+   *
+   * @param correctionMillis what that clock lacks, if it is wrong by too little to be outvoted
+   */
+  private record Verdict(
+      Reading earliest, Reading latest, Reading own, long disputedMillis, long correctionMillis) {
     boolean allows(long millis, long nowNanos) {
       return !isBehind(millis, earliest.leastAt(nowNanos))
           && !isBehind(latest.mostAt(nowNanos), millis);
@@ -115,7 +121,8 @@ public final class AgreedClock {
     long earliest = last.earliest.expectedAt(now);
     long latest = last.latest.expectedAt(now);
     if (agree(own, earliest) && agree(own, latest)) {
-      return new CommitTime(own, own, last.disputedMillis);
+      long corrected = own + last.correctionMillis;
+      return new CommitTime(corrected, corrected, last.disputedMillis);
     }
     // A jump ahead is right if the machine has slept, which only the next check can tell.
     boolean hasJumpedAhead = isBehind(last.own.expectedAt(now), own);
@@ -192,6 +199,9 @@ public final class AgreedClock {
     private final Reading begun =
         new Reading(context.loop().wallMillis(), context.loop().nanoTime());
 
+    /** The most by which an answer's way, and rounding, may have falsified a reading. */
+    private long errorMillis;
+
     Check(List<String> hosts) {
       this.hosts = hosts;
       this.majority = hosts.size() / 2 + 1;
@@ -207,6 +217,7 @@ public final class AgreedClock {
             // After a pause of this node, an answer can come before its timeout is seen.
             if (took <= TIMEOUT.toNanos()) {
               answers.put(host, noted(host, new Reading(answer.getWallMillis(), asked + took / 2)));
+              errorMillis = Math.max(errorMillis, took / 2_000_000 + ROUNDING_MILLIS);
               steadySince.put(host, answer.getSteadySinceMillis());
               judge(/* isOver= */ false);
             }
@@ -326,7 +337,16 @@ public final class AgreedClock {
               new Reading(time.earliestMillis(), own.nanos),
               new Reading(time.latestMillis(), own.nanos),
               own,
-              disputedMillis);
+              disputedMillis,
+              correctionTo(time, own.millis));
+    }
+
+    /** Two clocks cannot tell which of them is off, so the last correction stands between them. */
+    private long correctionTo(CommitTime time, long own) {
+      Verdict last = verdict;
+      long believed = own + (last == null ? 0 : last.correctionMillis);
+      long right = Math.clamp(believed, time.earliestMillis(), time.latestMillis());
+      return agree(right, own) && Math.abs(right - own) > errorMillis ? right - own : 0;
     }
   }
 }

@@ -75,6 +75,24 @@ class WrongClocksTest extends OneDatabase {
     assertThat(answered).as("times that were not refused").isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-900, -50, 50, 900})
+  void oneClockThatIsUnderASecondOffIsCorrectedByTheOthers(int errorMillis) {
+    begin(1);
+    for (String host : HOSTS) {
+      world.machine(host).jumpWallClock(Duration.ofMillis(errorMillis));
+      world.runFor(Duration.ofSeconds(5));
+      for (int i = 0; i < 30; i++) {
+        world.runFor(Duration.ofMillis(100));
+        write();
+        Write last = writes.getLast();
+        assertThat(last.datedMillis).isBetween(last.sentMillis - 3, last.answeredMillis + 3);
+      }
+      world.machine(host).jumpWallClock(Duration.ofMillis(-errorMillis));
+      world.runFor(Duration.ofSeconds(5));
+    }
+  }
+
   /** As when hosts recover from a bad time server one by one. */
   @ParameterizedTest
   @MethodSource("seeds")

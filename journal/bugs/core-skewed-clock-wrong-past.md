@@ -1,0 +1,15 @@
+# One clock that was under a second off gave a wrong past
+
+- **Promise:** A branch from a past time has every write that was acknowledged before that time, and none that was sent after it
+- **State:** partly fixed
+- **Test:** `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers`
+- **Cost:** none
+
+An independent tester of the core found it. A leader's clock was steadily 0.9 s ahead. A branch from 600 ms after a write's answer got 200, and lacked the write.
+
+**Cause.** A host used its own clock whenever that was within a second of the others', although they agreed with each other to a millisecond.
+
+**Fix.** Each comparison now leaves a correction, which brings the host's clock to the two that are nearest each other. It is dropped if the round trips could explain it, so right clocks are left alone.
+Taking the peers' time outright was set aside, since a comparison is first judged on one answer, and between comparisons that time drifts with the monotonic clock.
+
+**Left.** If a clock begins to err while the third member is silent, the two cannot tell which is right, and a difference of under a second is not recorded as a doubt.
