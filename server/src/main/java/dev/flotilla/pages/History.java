@@ -48,6 +48,21 @@ public final class History {
     return Optional.of(find(timeMillis, Long.MAX_VALUE, _ -> true).orElse(volume.getFloor()));
   }
 
+  /**
+   * Whether this very revision can be read. An override or a restore gives lost commits' versions
+   * out again, so only the time tells two such commits apart.
+   */
+  public boolean has(Revision revision) {
+    Predicate<Revision> isSame =
+        it ->
+            it.getVersion() == revision.getVersion()
+                && it.getTimeMillis() == revision.getTimeMillis();
+    return isSame.test(volume.getHead())
+        || isSame.test(
+            find(revision.getTimeMillis(), revision.getVersion(), _ -> true)
+                .orElse(volume.getFloor()));
+  }
+
   /** The revision of a version, or the nearest that the volume has. */
   public Revision upTo(long version) {
     long timeMillis = earliest(it -> it.getVersion() >= version).getTimeMillis();

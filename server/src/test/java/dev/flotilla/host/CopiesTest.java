@@ -281,6 +281,21 @@ class CopiesTest extends OneDatabase {
     assertThat(rig.number(target, "SELECT count(*) FROM sqlite_schema")).isZero();
   }
 
+  @Test
+  void aSnapshotOfALostCommitGetsNoPagesOfTheOneThatTookItsVersion() {
+    Snapshot.Builder lost = rig.snapshot(database).toBuilder();
+    lost.getRevisionBuilder().setVersion(lost.getRevision().getVersion() + 1);
+    world.runFor(Duration.ofSeconds(1));
+    world.await(rig.send(rig.query(database, INSERT)));
+
+    var read = ReadPages.newBuilder().setSnapshot(lost).setFirst(1).setCount(1);
+    var pages = rig.call(SHARD, CopyCalls.READ, read.build());
+    world.runUntil(pages::isDone);
+
+    assertThat(pages).isCompletedExceptionally();
+    assertThat(pages.exceptionNow()).hasMessageContaining("has lost the commit");
+  }
+
   private CompletableFuture<Empty> upload(Snapshot file, Database target, int first) {
     return upload(file, target, first, _ -> {});
   }

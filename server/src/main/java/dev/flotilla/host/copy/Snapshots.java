@@ -225,6 +225,10 @@ public final class Snapshots {
     if (!Volumes.keeps(volume, snapshot.getRevision())) {
       throw Code.CONFLICT.because("the snapshot's history expired while it was being read");
     }
+    long sequence = snapshot.getRoute().getSequence();
+    if (!leader.state().volumes.history(sequence, volume).has(snapshot.getRevision())) {
+      throw Code.CONFLICT.because("the shard has lost the commit that was being read");
+    }
     return volume;
   }
 
