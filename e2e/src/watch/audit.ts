@@ -142,6 +142,23 @@ describe("the audit list", () => {
     assert.deepEqual(await audited(`organization=${account.slug}&caller=expiry`), entries);
   });
 
+  it("shows rate limits, quotas, a suspension and a job's databases", async () => {
+    const account = await cluster.newAccount();
+    ok(await account.call("/jobs", { body: { select: { names: ["app"] }, sql: "SELECT 1" } }));
+    const body = { requests_per_second: 7, quota: { rows_read: 9, cpu_ms: null }, suspended: true };
+    ok(await cluster.admin(`/organizations/${account.slug}`, { method: "PATCH", body }));
+
+    const [change] = await auditedOnce(1, `organization=${account.slug}&method=PATCH`);
+    assert.deepEqual(change?.details, {
+      requests_per_second: "7",
+      "quota.rows_read": "9",
+      "quota.cpu_ms": "null",
+      suspended: "true",
+    });
+    const [job] = await auditedOnce(1, `organization=${account.slug}&caller=account`);
+    assert.deepEqual(job?.details, { "select.names.0": "app" });
+  });
+
   it("gives each entry once, however it is cut into pages", async () => {
     const account = await cluster.newAccount();
     await times(60, (n) => account.tryCreate(`db-${n}`, undefined, n));

@@ -45,12 +45,35 @@ public final class Auditor {
           "block_reads",
           "block_writes",
           "read_regions",
-          "delete_protection");
+          "delete_protection",
+          "requests_per_second",
+          "request_millis",
+          "quota.rows_read",
+          "quota.rows_written",
+          "quota.cpu_ms",
+          "quota.egress_bytes",
+          "quota",
+          "suspended",
+          "region",
+          "source",
+          "organization",
+          "to",
+          "accept_data_loss",
+          "accept_older",
+          "discard_backup",
+          "select.group",
+          "select.prefix",
+          "select.names",
+          "read_only",
+          "dry_run",
+          "if_user_version",
+          "canary",
+          "max_failures");
 
   /** Of a field that is a list. */
   private static final int MAX_ELEMENTS = 8;
 
-  private static final List<String> PARAMETERS = List.of("authorization", "expiration");
+  private static final List<String> PARAMETERS = List.of("authorization", "expiration", "force");
 
   private final Edge edge;
   private final NodeContext context;
@@ -126,11 +149,21 @@ public final class Auditor {
       JsonNode value = field.getValue();
       if (field.getKey().equals("seed")) {
         addDetail(entry, "seed", value.path("name").asText(value.path("value").asText()));
-      } else if (DETAILS.contains(field.getKey())) {
-        addDetail(entry, field.getKey(), value.asText());
-        for (int i = 0; value.isArray() && i < Math.min(value.size(), MAX_ELEMENTS); i++) {
-          addDetail(entry, field.getKey() + "." + i, value.get(i).asText());
-        }
+      } else if (value.isObject()) {
+        value
+            .properties()
+            .forEach(it -> addField(entry, field.getKey() + "." + it.getKey(), it.getValue()));
+      } else {
+        addField(entry, field.getKey(), value);
+      }
+    }
+  }
+
+  private void addField(AuditEntry.Builder entry, String name, JsonNode value) {
+    if (DETAILS.contains(name)) {
+      addDetail(entry, name, value.asText());
+      for (int i = 0; value.isArray() && i < Math.min(value.size(), MAX_ELEMENTS); i++) {
+        addDetail(entry, name + "." + i, value.get(i).asText());
       }
     }
   }
