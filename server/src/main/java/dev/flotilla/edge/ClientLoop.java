@@ -47,7 +47,7 @@ public final class ClientLoop {
     Loop own = edge.context().loop();
     LargeMessageLimiter limiter =
         new LargeMessageLimiter(own::nanoTime, Runtime.getRuntime().availableProcessors());
-    Budget.Pool pool = new Budget.Pool(edge.context());
+    Budget.Pool pool = edge.budgetPool;
     return contexts.stream().map(context -> new ClientLoop(context, edge, pool, limiter)).toList();
   }
 

@@ -2,6 +2,7 @@ package dev.flotilla.edge;
 
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.live.Subscriptions;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
@@ -25,6 +26,7 @@ public final class Edge {
   private final Queries queries;
   private final Subscriptions subscriptions;
   private final Management management;
+  final Budget.Pool budgetPool;
 
   public Edge(
       NodeContext context,
@@ -40,6 +42,7 @@ public final class Edge {
     AccountCache accounts = new AccountCache(context.loop(), reads);
     this.context = context;
     this.settings = settings;
+    this.budgetPool = new Budget.Pool(context);
     this.shards = shards;
     this.queries =
         new Queries(tokens, locator, accounts, quotas, new Deliveries(context, shards, port));
@@ -75,6 +78,11 @@ public final class Edge {
 
   public Queries queries() {
     return queries;
+  }
+
+  /** For answers that are made on the node's loop. */
+  public Budget budget() {
+    return new Budget(context, budgetPool);
   }
 
   public Subscriptions subscriptions() {

@@ -53,7 +53,7 @@ public final class Api {
     new UsageApi(edge.management()).addTo(routes);
     new MintApi(edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
-    new JobApi(context, edge.management(), edge.shards()).addTo(routes);
+    new JobApi(context, edge.management(), edge.shards(), edge.budget()).addTo(routes);
     new DatabaseApi(
             edge.management(), urls, edge.queries().deliveries.port.scheduler(), known::onGone)
         .addTo(routes);

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * What a server spends on requests and answers: the bytes that it holds, and the loop's time. Large
@@ -202,6 +204,40 @@ public final class Budget {
             ? context.offload(work)
             : inTurn(() -> encodeIfRoom(tenant, sizeBytes, work));
     return encoded.whenComplete((_, _) -> releaseAnswer(tenant, sizeBytes));
+  }
+
+  /**
+   * Gathers a report that changes nothing and may be large, and gives it as JSON. It fails with
+   * {@code OVERLOADED} if the tenant has no room for {@code reservedBytes} before, or for the
+   * report after.
+   */
+  public <T> CompletableFuture<Response> report(
+      Tenant tenant,
+      int reservedBytes,
+      Supplier<CompletableFuture<T>> gather,
+      ToIntFunction<T> sizeBytes,
+      Function<T, ?> toJson) {
+    if (!fitsShare(tenant, reservedBytes, /* heldBytes= */ 0)) {
+      return failedFuture(noRoomForReport());
+    }
+    CompletableFuture<T> gathered = gather.get();
+    holdAnswer(tenant, reservedBytes);
+    return gathered
+        .whenComplete((_, _) -> releaseAnswer(tenant, reservedBytes))
+        .thenCompose(report ->
+            completedFuture(sizeBytes.applyAsInt(report))
+                .thenCompose(size ->
+                    encode(tenant, size, () -> Response.json(toJson.apply(report)).heldFor(tenant)))
+                .exceptionallyCompose(thrown ->
+                    failedFuture(
+                        Failure.of(thrown).code() == Code.OUTCOME_UNKNOWN
+                            ? noRoomForReport()
+                            : thrown)));
+  }
+
+  private Failure noRoomForReport() {
+    noteRefusal();
+    return Code.OVERLOADED.because("this edge holds too many large answers");
   }
 
   /** JSON can be six times the size of what it spells, so the room may have gone meanwhile. */

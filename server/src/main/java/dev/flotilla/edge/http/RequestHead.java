@@ -30,6 +30,7 @@ public final class RequestHead {
   private static final Pattern SIZE = Pattern.compile("\\d{1,20}[A-Za-z]{1,3}");
   private static final int MAX_NAME_LENGTH = 64;
   private static final int MAX_SHOWN_SEGMENTS = 10;
+  private static final int PART_BYTES = 128;
 
   private final Head head;
   private final HttpHeaders headers = new DefaultHttpHeaders();
@@ -133,6 +134,16 @@ public final class RequestHead {
 
   public Optional<String> parameter(String name) {
     return parameters().getOrDefault(name, List.of()).stream().findFirst();
+  }
+
+  /** Roughly what it keeps of the heap: its text as it came, as strings and decoded. */
+  public long heapBytes() {
+    long chars = head.target().length();
+    for (Map.Entry<String, String> field : headers) {
+      chars += field.getKey().length() + field.getValue().length();
+    }
+    long parts = headers.size() + parameters().values().stream().mapToLong(List::size).sum();
+    return 3 * chars + PART_BYTES * parts;
   }
 
   /** Every query parameter, with each value that it was given. */

@@ -161,6 +161,12 @@ public final class Response {
     return blocks;
   }
 
+  /** Its body counts against the tenant's share until it has been sent. */
+  Response heldFor(Tenant owner) {
+    tenant = owner;
+    return this;
+  }
+
   Tenant tenant() {
     return tenant;
   }

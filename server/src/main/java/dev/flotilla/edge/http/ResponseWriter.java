@@ -27,6 +27,8 @@ final class ResponseWriter {
   private final boolean chunked;
   private final CompletableFuture<Void> sent = new CompletableFuture<>();
 
+  private Tenant tenant = Budget.NOBODY;
+
   private ResponseWriter(
       Budget budget, HttpConnection connection, @Nullable Pieces rest, boolean chunked) {
     this.budget = budget;
@@ -52,6 +54,7 @@ final class ResponseWriter {
       response.discardBody();
       reply.write(NOTHING);
     } else if (blocks == null) {
+      reply.tenant = response.tenant();
       reply.write(response.body());
     } else {
       reply.write(blocks, response.tenant());
@@ -127,14 +130,14 @@ final class ResponseWriter {
   private void write(byte[] piece, int taken) {
     Pieces more = rest != null && rest.hasNext() ? rest : null;
     int length = piece.length;
-    budget.hold(length);
+    hold(length);
     connection.patience().awaitTaking();
     connection
         .channel()
         .writeAndFlush(
             chunked ? chunk(piece, more == null).skipBytes(taken) : Unpooled.wrappedBuffer(piece))
         .addListener(write -> {
-          budget.release(length);
+          hold(-length);
           if (!write.isSuccess()) {
             sent.completeExceptionally(write.cause());
           } else if (more == null) {
@@ -143,6 +146,14 @@ final class ResponseWriter {
             writeNext(more);
           }
         });
+  }
+
+  private void hold(long bytes) {
+    if (tenant.equals(Budget.NOBODY)) {
+      budget.hold(bytes);
+    } else {
+      budget.holdAnswer(tenant, bytes);
+    }
   }
 
   /** As {@link #writeSmall}, for the events that thousands of listeners may get at once. */

@@ -2,16 +2,17 @@ package dev.flotilla.edge.live;
 
 import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.http.ConnectionLimit;
-import dev.flotilla.edge.query.Access;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
-import dev.flotilla.limits.Places;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -25,13 +26,15 @@ final class ListenerRounds {
   /** Proxies close a stream that is silent for long. */
   private static final int KEEP_ALIVE_ROUNDS = 15;
 
-  private final Loop loop;
+  /**
+   * A listener takes one more place for each so many bytes that its request makes the edge keep.
+   */
+  private static final int PLACE_BYTES = 8 << 10;
 
-  private final Places places =
-      new Places(
-          ConnectionLimit.endlessCapacity(),
-          FairShare.THREE_QUARTERS,
-          "this edge has too many listeners");
+  private final Loop loop;
+  private final FairPool places =
+      new FairPool(ConnectionLimit.endlessCapacity(), FairShare.THREE_QUARTERS);
+  private final AtomicLong count = new AtomicLong();
 
   /** Each listener, with the round in which it came. */
   private final List<Map<CommitListener, Long>> parts =
@@ -44,21 +47,27 @@ final class ListenerRounds {
   ListenerRounds(NodeContext context) {
     this.loop = context.loop();
 
-    context.metrics().gauge("flotilla.edge.listeners", places, Places::taken);
+    context.metrics().gauge("flotilla.edge.listeners", count);
   }
 
-  void checkRoomFor(Access access) {
-    places.checkRoomFor(access.tenant());
+  /** Gives what frees the places again, or throws {@code OVERLOADED}. */
+  Runnable takePlaces(Tenant tenant, long heapBytes) {
+    if (!places.hasRoomFor(tenant)) {
+      throw Code.OVERLOADED.because("this edge has too many listeners");
+    }
+    long wanted = 1 + heapBytes / PLACE_BYTES;
+    places.overdraw(tenant, wanted);
+    return () -> places.giveBack(tenant, wanted);
   }
 
   void add(CommitListener listener) {
-    Tenant tenant = listener.access.tenant();
+
     Map<CommitListener, Long> part = parts.get((int) (added++ % PARTS));
-    places.takeAnyway(tenant);
+    count.incrementAndGet();
     part.put(listener, steps / PARTS);
     listener.whenClosed(() -> {
       part.remove(listener);
-      places.giveBack(tenant);
+      count.decrementAndGet();
     });
     if (!running) {
       running = true;
@@ -70,7 +79,7 @@ final class ListenerRounds {
     long round = steps / PARTS;
     ImmutableMap.copyOf(parts.get((int) (steps++ % PARTS)))
         .forEach((listener, firstRound) -> visit(listener, round - firstRound));
-    running = places.taken() > 0;
+    running = count.get() > 0;
     if (running) {
       loop.schedule(STEP, this::step);
     }

@@ -1,5 +1,7 @@
 package dev.flotilla.edge.live;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
@@ -44,24 +46,44 @@ public final class Subscriptions {
     context.metrics().gaugeMapSize("flotilla.edge.subscriptions", List.of(), open);
   }
 
+  /** For a request that keeps little. */
+  public CompletableFuture<CommitListener> listen(Access access, @Nullable ContentId after) {
+    return listen(access, after, /* heapBytes= */ 0);
+  }
+
   /**
    * Starts to listen, if a query with this access would be let in now.
    *
    * @param after what the client has seen, or null to hear of the commits from now on
+   * @param heapBytes what the edge keeps of its request for as long as it listens
    */
-  public CompletableFuture<CommitListener> listen(Access access, @Nullable ContentId after) {
+  public CompletableFuture<CommitListener> listen(
+      Access access, @Nullable ContentId after, long heapBytes) {
+    return completedFuture(access)
+        .thenCompose(_ -> open(access, after, rounds.takePlaces(access.tenant(), heapBytes)));
+  }
+
+  private CompletableFuture<CommitListener> open(
+      Access access, @Nullable ContentId after, Runnable leave) {
     AwaitCommits.Builder request = AwaitCommits.newBuilder().setGrant(access.grant());
     if (after != null) {
       request.setAfter(after);
     }
-    return queries
-        .onObject(access, route -> ask(route, request))
-        .thenApply(first -> join(access, after, first));
+
+    return completedFuture(access)
+        .thenCompose(_ -> queries.onObject(access, route -> ask(route, request)))
+        .thenApply(first -> join(access, after, first))
+        .whenComplete((listener, thrown) -> {
+          if (thrown == null) {
+            listener.whenClosed(leave);
+          } else {
+            leave.run();
+          }
+        });
   }
 
   private CommitListener join(Access access, @Nullable ContentId after, NewCommits first) {
 
-    rounds.checkRoomFor(access);
     Route route = first.getDatabase().getRoute();
     Subscription subscription =
         open.computeIfAbsent(

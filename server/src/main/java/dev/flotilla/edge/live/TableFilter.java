@@ -13,6 +13,9 @@ import java.util.Collection;
 
 /** The tables that a listener has asked for, and that its token may read. */
 public final class TableFilter {
+  /** What a name takes beside its letters. */
+  private static final long NAME_BYTES = 80;
+
   private final Grant grant;
 
   /** In lower case. Empty stands for all. */
@@ -27,6 +30,11 @@ public final class TableFilter {
         throw Code.FORBIDDEN.because("the token lacks data_read on " + table);
       }
     }
+  }
+
+  /** Roughly what it keeps of the heap, beyond the text of its request. */
+  public long heapBytes() {
+    return NAME_BYTES * (wanted.size() + grant.getTableRules().getOnTableCount());
   }
 
   boolean passes(TableChange change) {

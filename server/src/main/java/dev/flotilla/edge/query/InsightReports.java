@@ -37,7 +37,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record InsightReports(Queries queries) {
   /** {@code plan} is null if the statement has none, or SQLite cannot be asked for it. */
-  public record Line(Insight counts, @Nullable String plan) {}
+  public record Line(Insight counts, @Nullable String plan) {
+    public int sizeBytes() {
+      return counts.getSerializedSize() + (plan == null ? 0 : plan.length());
+    }
+  }
 
   /** A host that is down has lost its counts, so it is not waited for long. */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);

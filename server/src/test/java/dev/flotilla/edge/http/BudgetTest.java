@@ -13,6 +13,7 @@ import dev.flotilla.sim.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,23 @@ class BudgetTest {
     assertThat(budget.heldBytes()).isEqualTo(2 * 180L * MIB);
     assertThat(world.await(budget.holding(Tenant.of(1), 1_000, () -> completedFuture("small"))))
         .isEqualTo("small");
+  }
+
+  @Test
+  void reportsThatAreBeingGatheredCountAgainstTheirTenant() {
+    CompletableFuture<String> gathered = new CompletableFuture<>();
+    LongFunction<CompletableFuture<Response>> ask =
+        account ->
+            budget.report(Tenant.of(account), 10 * MIB, () -> gathered, String::length, it -> it);
+    List<CompletableFuture<Response>> admitted =
+        LongStream.range(0, 17).mapToObj(_ -> ask.apply(1)).toList();
+
+    assertThat(world.awaitFailure(ask.apply(1)).code()).isEqualTo(Code.OVERLOADED);
+    CompletableFuture<Response> ofAnother = ask.apply(2);
+    gathered.complete("report");
+    assertThat(world.await(ofAnother).tenant()).isEqualTo(Tenant.of(2));
+    assertThat(admitted).allMatch(it -> it.join().status() == 200);
+    assertThat(budget.heldBytes()).isZero();
   }
 
   @Test

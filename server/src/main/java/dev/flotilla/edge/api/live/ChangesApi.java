@@ -67,7 +67,7 @@ final class ChangesApi {
     TableFilter filter = new TableFilter(asked.access().grant(), tables);
     String lastId = asked.request().header("Last-Event-ID");
     ContentId after = lastId.isEmpty() ? null : ContentIds.parse(lastId);
-    return stream(asked.access(), after, listener -> new ChangeEvents(listener, filter));
+    return stream(asked, filter, after, listener -> new ChangeEvents(listener, filter));
   }
 
   private Handler listen(Asked asked) {
@@ -83,7 +83,7 @@ final class ChangesApi {
         named == null
             ? EnumSet.allOf(RowAction.class)
             : named.stream().map(ChangesApi::action).collect(toImmutableSet());
-    return stream(asked.access(), null, listener -> new CountEvents(listener, filter, actions));
+    return stream(asked, filter, null, listener -> new CountEvents(listener, filter, actions));
   }
 
   private static RowAction action(String name) {
@@ -95,11 +95,16 @@ final class ChangesApi {
   }
 
   private Handler stream(
-      Access access, @Nullable ContentId after, Function<CommitListener, EventStream> format) {
+      Asked asked,
+      TableFilter filter,
+      @Nullable ContentId after,
+      Function<CommitListener, EventStream> format) {
+    Access access = asked.access();
+    long heapBytes = asked.request().heapBytes() + filter.heapBytes();
     Service.Sink open =
         () ->
             subscriptions
-                .listen(access, after)
+                .listen(access, after, heapBytes)
                 .thenApply(format)
                 .thenApply(
                     events -> Response.endless(EventStream.CONTENT_TYPE, events.opening(), events))

@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
 /** Answers {@code GET /insights} below a database's URL. */
-record InsightsApi(InsightReports reports, Bridge bridge) {
+record InsightsApi(InsightReports reports, Budget budget, Bridge bridge) {
+  /** For the full lists of a few hosts, and the request for their plans. */
+  private static final int RESERVED_BYTES = 4 << 20;
 
   private static final double NANOS_PER_MILLI = 1e6;
 
@@ -37,11 +39,14 @@ record InsightsApi(InsightReports reports, Bridge bridge) {
   }
 
   private CompletableFuture<Response> answer(RequestHead request, Access access) {
-    return reports
-        .of(access, order(request), limit(request))
-        .thenApply(lines ->
-            Response.json(
-                ApiJson.object("statements", lines.stream().map(InsightsApi::view).toList())));
+    ToLongFunction<Insight> order = order(request);
+    int limit = limit(request);
+    return budget.report(
+        access.tenant(),
+        RESERVED_BYTES,
+        () -> reports.of(access, order, limit),
+        lines -> lines.stream().mapToInt(InsightReports.Line::sizeBytes).sum(),
+        lines -> ApiJson.object("statements", lines.stream().map(InsightsApi::view).toList()));
   }
 
   private static ToLongFunction<Insight> order(RequestHead request) {

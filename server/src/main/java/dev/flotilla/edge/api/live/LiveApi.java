@@ -23,7 +23,8 @@ public final class LiveApi implements Service {
     this.routes = new DatabaseRoutes(edge);
     new ChangesApi(edge.subscriptions(), clientLoop.bridge()).addTo(routes);
     new SyncApi(edge.context(), new Syncs(edge, transfers), clientLoop).addTo(routes);
-    new InsightsApi(new InsightReports(edge.queries()), clientLoop.bridge()).addTo(routes);
+    new InsightsApi(new InsightReports(edge.queries()), edge.budget(), clientLoop.bridge())
+        .addTo(routes);
   }
 
   @Override

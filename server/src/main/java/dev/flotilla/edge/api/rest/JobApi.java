@@ -13,7 +13,7 @@ import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.api.route.Fields;
 import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
-import dev.flotilla.edge.http.Response;
+import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.manage.Accounts;
 import dev.flotilla.edge.manage.Databases;
@@ -23,6 +23,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.job.JobKeys;
 import dev.flotilla.job.JobScripts;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
@@ -60,15 +61,20 @@ public final class JobApi {
   private static final String OPERATORS_JOBS = Routes.ADMIN + "/organizations/{org}/jobs";
   private static final int MAX_PAGE = 1_000;
 
+  /** No page of results is larger before it is encoded. */
+  private static final int RESERVED_BYTES = 3 << 20;
+
   /** It covers an election, and listing the most targets that a job may have. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeContext context;
   private final ShardClient shards;
+  private final Budget budget;
   private final Groups groups;
   private final Accounts accounts;
 
-  public JobApi(NodeContext context, Management management, ShardClient shards) {
+  public JobApi(NodeContext context, Management management, ShardClient shards, Budget budget) {
+    this.budget = budget;
     this.context = context;
     this.shards = shards;
     this.groups = management.groups();
@@ -166,18 +172,26 @@ public final class JobApi {
             .setAfterName(call.parameter("cursor", ""))
             .setRef(ref(account, call));
     call.parameter("status").map(JobViews::parseState).ifPresent(query::setState);
-    return read(account, JobCalls.RESULTS, query.build())
-        .thenCompose(page -> context.offload(() -> Response.json(JobViews.results(page))));
+    return budget.report(
+        Tenant.of(account.account()),
+        RESERVED_BYTES,
+        () -> read(account, JobCalls.RESULTS, query.build()),
+        MessageLite::getSerializedSize,
+        JobViews::results);
   }
 
   private CompletableFuture<?> reduce(Claims.Api account, ApiCall call, Reduce body) {
     ReduceQuery query =
         ReduceQuery.newBuilder().setRef(ref(account, call)).setSql(body.sql()).build();
     Duration timeout = TIMEOUT.plusMillis(context.limits().requestMillis());
-    return Futures.unavailableIfLost(
-            shards.call(account.ledgerShard(), JobCalls.REDUCE, query, timeout))
-        .thenCompose(
-            rows -> context.offload(() -> Response.json(JobViews.addRows(ApiJson.object(), rows))));
+    return budget.report(
+        Tenant.of(account.account()),
+        RESERVED_BYTES,
+        () ->
+            Futures.unavailableIfLost(
+                shards.call(account.ledgerShard(), JobCalls.REDUCE, query, timeout)),
+        MessageLite::getSerializedSize,
+        rows -> JobViews.addRows(ApiJson.object(), rows));
   }
 
   private <Q extends MessageLite> CompletableFuture<ObjectNode> change(

@@ -53,8 +53,9 @@ final class JobViews {
   }
 
   private static ObjectNode result(JobTarget target) {
-    ObjectNode view =
-        ApiJson.object().put("database", target.getName()).put("status", word(target.getState()));
+    String status =
+        target.getState() == TargetState.STARTED ? "under_way" : word(target.getState());
+    ObjectNode view = ApiJson.object().put("database", target.getName()).put("status", status);
     if (target.hasError()) {
       view.put("error", target.getError().getMessage()).put("code", target.getError().getCode());
     }
