@@ -8,7 +8,7 @@ import { Cluster } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { assertError, ok } from "./support/http.js";
 import { awaitJob, runJob, startJob } from "./support/jobs.js";
-import { eventually, times } from "./support/wait.js";
+import { eventually, sleep, times } from "./support/wait.js";
 
 interface Results {
   results: { database: string; status: string; error?: string; rows?: unknown }[];
@@ -45,6 +45,38 @@ async function applied(job: string, edge = 0): Promise<number[]> {
 function flotilla(...args: string[]) {
   return run([...args, "--url", cluster.edge(0), "--token", account.token]);
 }
+
+it("runs on an upload, though it has passed over the database while that was empty", async () => {
+  const own = await cluster.newAccount();
+  const uploaded = await own.create("uploaded");
+  const restored = await own.create("restored", "CREATE VIEW t AS SELECT 1");
+  const job = await runJob(own, { select: {}, sql: "DROP TABLE IF EXISTS t" });
+  assert.deepEqual(counts(job), ["done", 1, 1, 0]);
+  const headers = { authorization: `Bearer ${uploaded.token}` };
+  const dump = { method: "POST", headers, body: "CREATE TABLE t (a);" };
+  assert.equal((await fetch(`${uploaded.url()}v1/upload`, dump)).status, 200);
+  ok(await own.call("/databases/restored/restore", { body: { source: "uploaded" } }));
+
+  ok(await own.call(`/jobs/${job.id}/retry`, { method: "POST" }));
+
+  assert.deepEqual(counts(await awaitJob(own, job)), ["done", 2, 0, 0]);
+  assert.deepEqual(await restored.column("SELECT name FROM sqlite_schema"), []);
+});
+
+it("holds a reduce to its organization's time limit and quota", async () => {
+  const { account: own } = await cluster.newDatabase();
+  const body = { request_millis: 200, quota: { cpu_ms: 300 } };
+  const { id } = await runJob(own, { select: {}, sql: "SELECT 1", read_only: true });
+  ok(await cluster.admin(`/organizations/${own.slug}`, { method: "PATCH", body }));
+  const sql = "WITH c(i) AS (SELECT 1 UNION ALL SELECT 1 FROM c LIMIT 1e7) SELECT count(*) FROM c";
+  const reduce = () => own.call(`/jobs/${id}/reduce`, { body: { sql } });
+  await sleep(5_000);
+
+  assertError(await reduce(), 400, /200 ms/);
+  await eventually(async () => {
+    assertError(await reduce(), 429, /quota of cpu_ms/);
+  });
+});
 
 it("makes one job for one key, and shows it to no other organization", async () => {
   const request = { body: { select, sql: "SELECT 1" }, headers: { "Idempotency-Key": "once" } };

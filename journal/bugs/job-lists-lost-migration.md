@@ -13,4 +13,4 @@
 
 **Rejected.** Running the script again unasked would apply two lost migrations in either order. Rewriting the targets in one entry would stop the ledger's loop for as long as it takes to read 80,000 records.
 
-**What remains.** If the owner undid the migration, that restore has left the database's history, and the shard is then overridden, the database is listed as `MIGRATION_LOST` too. It does lack the migration.
+**Two later fixes.** If the owner undid the migration and that restore left the database's history, an override listed it as `MIGRATION_LOST`, and a retry applied it again. From level 5 a record keeps its latest 32 undone marks beyond its history, which `UndoneMarksTest` shows. And the results now list a database that is being checked as `under_way`, where they left it out.

@@ -100,5 +100,9 @@ describe("the slowest statements", () => {
     );
     assert.match(listed, / app +WITH .* LIMIT \?\) INSERT INTO t SELECT max\(i\) \|\| \? FROM n/);
     assert.doesNotMatch(listed, /secret/);
+
+    ok(await account.tryDelete("app"));
+    await account.create("app");
+    assert.deepEqual(ok(await account.call("/usage/statements?database=app")), { statements: [] });
   });
 });

@@ -2842,7 +2842,7 @@ components:
             required: [database, status]
             properties:
               database: { type: string }
-              status: { type: string, enum: [done, failed, skipped] }
+              status: { type: string, enum: [done, failed, skipped, under_way] }
               error: { type: string }
               code: { type: string }
               columns: { type: array, items: { type: string } }

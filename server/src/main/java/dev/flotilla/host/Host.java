@@ -147,11 +147,10 @@ public final class Host {
     this.jobs =
         new JobDesk(
             services,
-            new Reducer(context, sessions, sqlWorkers, awake::newContentId),
+            new Reducer(context, services.usageGate(), sessions, sqlWorkers, awake::newContentId),
             number -> shard(number, LedgerShard.class));
     this.outcomes = new OutcomeKeeper(context, shardClient);
-    this.jobRunner =
-        new JobRunner(context, gates, services.quarantine(), outcomes, sqlWorkers.cores());
+    this.jobRunner = new JobRunner(services, gates, outcomes, sqlWorkers.cores());
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
@@ -244,6 +243,7 @@ public final class Host {
   private void serve(Network network) {
     HostPolls.serve(context, this::summary, replicas::sightings);
     jobs.serve(network);
+    network.serve(JobCalls.BILL, (_, bill) -> leader(bill.getShard()).billing.countReduce(bill));
     network.serve(JobCalls.KEPT, (_, query) -> outcomes.read(leader(query.getShard()), query));
     network.serve(
         JobCalls.MARKS,

@@ -1,5 +1,6 @@
 package dev.flotilla.job;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.hrana.StmtResult;
@@ -8,13 +9,15 @@ import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.KeptQuery;
+import dev.flotilla.wire.job.LotRef;
 import dev.flotilla.wire.job.MarksQuery;
 import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.RunJob;
 
-/** The calls about jobs. The leader of the account's ledger shard serves all but the last three. */
+/** The calls about jobs. The leader of the account's ledger shard serves all that name no other. */
 public final class JobCalls {
   public static final Method<NewJob, JobRecord> CREATE =
       new Method<>(800, "job.create", Lane.REQUEST, NewJob.parser(), JobRecord.parser());
@@ -56,6 +59,17 @@ public final class JobCalls {
    */
   public static final Method<MarksQuery, JobTargets> MARKS =
       new Method<>(809, "job.marks", Lane.BULK, MarksQuery.parser(), JobTargets.parser());
+
+  /**
+   * From a data shard that is about to run a lot. It fails unless the job's driver still leads, and
+   * still waits for that lot's answer. Since level 5.
+   */
+  public static final Method<LotRef, Empty> CONFIRM_LOT =
+      new Method<>(1800, "job.confirm_lot", Lane.REQUEST, LotRef.parser(), Empty.parser());
+
+  /** To a data shard, since only those count usage. It must not be repeated. Since level 5. */
+  public static final Method<ReduceBill, Empty> BILL =
+      new Method<>(1801, "job.bill", Lane.REQUEST, ReduceBill.parser(), Empty.parser());
 
   private JobCalls() {}
 }

@@ -25,7 +25,7 @@ public final class JobRules {
 
   static final int MAX_RUNNING = 8;
   static final int KEPT_JOBS = 100;
-  static final long MAX_ROW_BYTES = 32 << 20;
+  public static final long MAX_ROW_BYTES = 32 << 20;
   static final long KEPT_ROW_BYTES = 256 << 20;
 
   private JobRules() {}

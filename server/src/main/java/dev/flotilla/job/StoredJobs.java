@@ -108,8 +108,8 @@ public record StoredJobs(View store, int shard) {
   }
 
   /**
-   * One page of the targets that have an outcome, without those that a {@code doubted} shard has
-   * called done. It may read all of them.
+   * One page of the targets that have an outcome. Those that a {@code doubted} shard has called
+   * done show as started. It may read all of them.
    */
   public JobTargets results(JobRecord job, ResultsQuery query, Set<Integer> doubted) {
     JobTargets.Builder page = JobTargets.newBuilder();
@@ -117,13 +117,13 @@ public record StoredJobs(View store, int shard) {
     visit(
         job,
         query.getAfterName(),
-        target -> {
+        stored -> {
           boolean isUnsure =
-              target.getState() == TargetState.DONE
-                  && doubted.contains(target.getRoute().getShard());
-          if (isUnsure
-              || !isSettled(target)
-              || (query.hasState() && query.getState() != target.getState())) {
+              stored.getState() == TargetState.DONE
+                  && doubted.contains(stored.getRoute().getShard());
+          JobTarget target =
+              isUnsure ? stored.toBuilder().setState(TargetState.STARTED).build() : stored;
+          if (!isSettled(stored) || (query.hasState() && query.getState() != target.getState())) {
             return true;
           }
           if (page.getTargetsCount() == query.getLimit() || bytes.get() > PAGE_BYTES) {

@@ -375,7 +375,9 @@ final class Engine {
   /** Why the turn must not stand, or null. */
   private @Nullable Failure refusal(Request request, List<Commit> unpublished) {
     if (request.refusalOfWrites != null
-        && (request.connection.isWriting() || unpublished.stream().anyMatch(Commit::isTenants))) {
+        && (request.failsWithRefusedWrite()
+            || request.connection.isWriting()
+            || unpublished.stream().anyMatch(Commit::isTenants))) {
       return request.refusalOfWrites;
     }
     if (!unpublished.isEmpty() && Iterables.any(unpublished, listener::repeatsKey)) {

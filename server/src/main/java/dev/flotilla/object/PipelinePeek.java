@@ -113,6 +113,12 @@ public final class PipelinePeek {
                 && request.enter(pipeline).next(StreamRequest.EXECUTE_FIELD_NUMBER)));
   }
 
+  boolean isLoneStatement(Buffer requests) {
+    return pipeline.open(requests).next()
+        && request.enter(pipeline).next(StreamRequest.EXECUTE_FIELD_NUMBER)
+        && !pipeline.next();
+  }
+
   /** Whether its one request executes a BEGIN, whose result shows nothing of the database. */
   boolean isLoneBegin(Buffer requests) {
     return pipeline.open(requests).next()

@@ -1,5 +1,7 @@
 package dev.flotilla.object;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.protocol.QueryCall;
@@ -167,6 +169,13 @@ final class Replies {
   private void answer(Request request) {
     Finished finished = (Finished) request.state();
     Stream stream = finished.stream();
+    if (stream != null
+        && finished.keepsConnection()
+        && request.connection.wasRefusedWrite
+        && node.peek.isLoneStatement(request.requests)) {
+      refuseWrite(request, stream);
+      return;
+    }
     int resultBytes = request.connection.answer.size();
     if (stream != null) {
       WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, stream.baton);
@@ -186,5 +195,13 @@ final class Replies {
     if (!finished.keepsConnection()) {
       node.connections.recycle(request.connection);
     }
+  }
+
+  /** Nothing has run, so the stream goes on under the baton that the request came with. */
+  private void refuseWrite(Request request, Stream stream) {
+    stream.baton = request.call.baton;
+    streams.suspend(stream);
+    requests.remove(request);
+    request.fail(requireNonNull(request.refusalOfWrites));
   }
 }

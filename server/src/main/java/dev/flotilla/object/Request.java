@@ -229,6 +229,8 @@ final class Request {
       }
       connection.writeKey = writeKey;
       connection.job = job;
+      connection.refusalOfWrites = refusalOfWrites;
+      connection.wasRefusedWrite = false;
       session.start(requests, connection.answer.clear(), grant, deadlineNanos);
       if (dropped != null) {
         session.interrupt();
@@ -260,6 +262,14 @@ final class Request {
     if (firstCommit > version) {
       firstCommit = NO_COMMIT;
     }
+  }
+
+  /**
+   * Whether it is to be thrown away for a write that its quota has refused. A stream's temporary
+   * tables and settings cannot be set back, so outside a transaction only that statement fails.
+   */
+  boolean failsWithRefusedWrite() {
+    return connection.wasRefusedWrite && (isRestartable() || connection.session.inTransaction());
   }
 
   /**

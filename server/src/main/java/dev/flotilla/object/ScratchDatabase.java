@@ -8,24 +8,26 @@ import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sql.resource.StagedPages;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A database on the heap, which one session uses and nothing stores. */
 public final class ScratchDatabase implements Backing {
-  private static final long MAX_BYTES = 96 << 20;
+  private static final long MAX_BYTES = 128 << 20;
   private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
   private final long account;
   private final LongSupplier contentIds;
   private final TurnRunners.Pace pace;
-  private final Map<Integer, byte[]> pages = new HashMap<>();
+
+  private final Map<Integer, byte[]> pages = new ConcurrentHashMap<>();
   private final Scratch scratch = new Scratch(new HeapFiles(), 0);
   private SchemaMemo schema = new SchemaMemo();
   private long contentId;
   private int pageCount;
+  private long requestMillis = Long.MAX_VALUE;
 
   /** {@code contentIds} gives ids that no content on this node has had. */
   public ScratchDatabase(long account, LongSupplier contentIds, TurnRunners.Pace pace) {
@@ -33,6 +35,16 @@ public final class ScratchDatabase implements Backing {
     this.contentIds = contentIds;
     this.pace = pace;
     this.contentId = contentIds.getAsLong();
+  }
+
+  /** The limit that its errors are to name, if that is lower than the fleet's. */
+  public void setRequestMillis(long millis) {
+    requestMillis = millis;
+  }
+
+  /** Frees its pages under a session that has been abandoned. For any thread. */
+  public void discard() {
+    pages.clear();
   }
 
   @Override
@@ -101,6 +113,11 @@ public final class ScratchDatabase implements Backing {
   @Override
   public boolean areWritesBlocked() {
     return false;
+  }
+
+  @Override
+  public long requestMillis(long ofFleet) {
+    return Math.min(ofFleet, requestMillis);
   }
 
   @Override

@@ -50,6 +50,12 @@ final class SessionView implements Backing {
   /** The running request's. */
   @Nullable JobVisit job;
 
+  /** The running request's. */
+  @Nullable Failure refusalOfWrites;
+
+  /** Whether that has failed one of its statements. */
+  boolean wasRefusedWrite;
+
   private final Executor background;
   private final PageLoader loader = new PageLoader();
   private OpenDatabase database;
@@ -351,6 +357,14 @@ final class SessionView implements Backing {
   @Override
   public boolean areWritesBlocked() {
     return database.record.getConfiguration().getBlockWrites();
+  }
+
+  @Override
+  public void checkWriteQuota() {
+    if (refusalOfWrites != null) {
+      wasRefusedWrite = true;
+      throw SqlFailure.Code.QUOTA_EXCEEDED.because(refusalOfWrites.getMessage());
+    }
   }
 
   @Override

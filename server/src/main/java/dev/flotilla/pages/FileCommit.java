@@ -2,12 +2,14 @@ package dev.flotilla.pages;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.wire.pages.Revision;
+import java.util.List;
 
 /** Turns a whole file, a piece at a time, into the parts of one commit to an empty volume. */
 public final class FileCommit {
   private final CommitWriter writer = new CommitWriter();
   private final Revision head;
   private final int pageCount;
+  private boolean isImport;
   private int freePages;
   private int nextPage = 1;
 
@@ -15,6 +17,12 @@ public final class FileCommit {
     this.head = head;
     this.pageCount = pageCount;
     writer.begin(target, CommitWriter.next(head, pageCount, pageCount, 0), 0);
+  }
+
+  /** The file has had no job, whichever ones have passed over the empty database. */
+  public FileCommit asImport() {
+    isImport = true;
+    return this;
   }
 
   public int nextPage() {
@@ -36,6 +44,9 @@ public final class FileCommit {
     }
     Revision next = CommitWriter.next(head, pageCount, pageCount - freePages, now.latestMillis());
     writer.stamp(next, now.earliestMillis());
-    return pagesLeft() > 0 ? writer.endPart() : writer.end(0);
+    if (pagesLeft() > 0) {
+      return writer.endPart();
+    }
+    return isImport ? writer.end(0).asRestoreOf(List.of()) : writer.end(0);
   }
 }

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keepsOutOfCache no client is using the database, so its pages are not worth keeping
  * @param afterTurn runs on the loop whenever the pipeline has left its worker
+ * @param checkTerm throws once the leader's term in which it was sent is over
  */
-public record JobVisit(long job, Commit commit, boolean keepsOutOfCache, Runnable afterTurn) {
+public record JobVisit(
+    long job, Commit commit, boolean keepsOutOfCache, Runnable afterTurn, Runnable checkTerm) {
   /** What becomes of the pipeline's commit. */
   public enum Commit {
     /** It carries the job's mark in place of a receipt, and is logged even if it is empty. */

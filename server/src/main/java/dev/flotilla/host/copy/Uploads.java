@@ -180,7 +180,7 @@ public final class Uploads {
       throw Code.UNAVAILABLE.because("the database is being written to");
     }
     var target = leader.state().volumes.reader(sequence, volume);
-    FileCommit commit = new FileCommit(target, volume.getHead(), part.getPageCount());
+    FileCommit commit = new FileCommit(target, volume.getHead(), part.getPageCount()).asImport();
     Upload upload = new Upload(part.getUpload(), new FileWriter(context, leader, commit));
     upload.lastPartNanos = context.loop().nanoTime();
     uploads.put(sequence, upload);

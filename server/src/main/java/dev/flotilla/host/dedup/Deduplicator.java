@@ -12,6 +12,7 @@ import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.Turn;
+import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -62,10 +63,17 @@ public final class Deduplicator {
     }
   }
 
-  /** A restore may have brought a migration's mark while its request waited. */
+  /**
+   * While a job's request waited, a restore may have brought its mark, or another leader may have
+   * told the job that the database is unchanged.
+   */
   public void checkNotMigrated(QueryCall call) {
-    if (call.job != null
-        && JobMarks.has(leader.state().records.require(call.route), call.job.job())) {
+    JobVisit visit = call.job;
+    if (visit == null) {
+      return;
+    }
+    visit.checkTerm().run();
+    if (JobMarks.has(leader.state().records.require(call.route), visit.job())) {
       throw Code.CONFLICT.because("the database has had this job");
     }
   }

@@ -1,10 +1,13 @@
 package dev.flotilla.host.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
@@ -23,7 +26,9 @@ import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.LotRef;
 import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import java.time.Duration;
@@ -49,6 +54,9 @@ public final class JobDesk {
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(2);
 
   private static final Duration CANCEL_POLL = Duration.ofMillis(20);
+
+  private static final int BILLED_REDUCE_LEVEL = 5;
+  private static final Duration BILL_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
   private final ShardClient shards;
@@ -81,6 +89,7 @@ public final class JobDesk {
     network.serve(JobCalls.CANCEL, (_, ref) -> cancel(ref).thenApply(rechecks::shown));
     network.serve(JobCalls.RETRY, (_, ref) -> retry(ref).thenApply(rechecks::shown));
     network.serve(JobCalls.REDUCE, (_, query) -> reduce(query));
+    network.serve(JobCalls.CONFIRM_LOT, (_, lot) -> confirm(lot));
   }
 
   /** Takes up a ledger shard's jobs that have no driver. Call it about once a second. */
@@ -107,6 +116,17 @@ public final class JobDesk {
     JobDriver driver = new JobDriver(context, shards, catalog, log, job);
     driver.start();
     return driver;
+  }
+
+  private CompletableFuture<Empty> confirm(LotRef lot) {
+    return read(lot.getJob(), _ -> lot)
+        .thenApply(_ -> {
+          JobDriver driver = drivers.get(lot.getJob());
+          if (driver == null || !driver.awaits(lot.getLot())) {
+            throw Code.UNAVAILABLE.because("the job's driver has given this lot up");
+          }
+          return Empty.getDefaultInstance();
+        });
   }
 
   private CompletableFuture<JobRecord> create(NewJob wanted) {
@@ -254,9 +274,31 @@ public final class JobDesk {
             throw Code.CONFLICT.because("the job is still running");
           }
           return reducer.run(
-              job.getRef().getAccount(), () -> outcomes.allRows(jobs, job), query.getSql());
+              job.getRef(),
+              () -> outcomes.allRows(jobs, job),
+              query.getSql(),
+              cpuNanos -> bill(jobs, job, cpuNanos));
         })
         .thenApply(rows -> ifKept(jobs, query.getRef(), rows));
+  }
+
+  /** A job of no databases has no shard of its own, and any other will do. */
+  private void bill(StoredJobs jobs, JobRecord job, long cpuNanos) {
+    if (context.level().get() < BILLED_REDUCE_LEVEL) {
+      return;
+    }
+    ReduceBill.Builder bill =
+        ReduceBill.newBuilder().setRef(job.getRef()).setCpuMicros(NANOSECONDS.toMicros(cpuNanos));
+    Streams.findLast(shards.directory().known().stream())
+        .ifPresent(it -> bill.setShard(it.getShard()));
+    jobs.visit(
+        job,
+        "",
+        first -> {
+          bill.setShard(first.getRoute().getShard());
+          return false;
+        });
+    var _ = shards.call(bill.getShard(), JobCalls.BILL, bill.build(), BILL_TIMEOUT);
   }
 
   /** What was read off the loop is whole only if the job has not been dropped meanwhile. */

@@ -21,10 +21,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,12 +37,16 @@ import java.util.function.Function;
  *
  * <p>A target is logged as started before it is sent, and stays so until its shard has said what
  * became of it. A driver can therefore be lost at any point: its successor asks for the started
- * targets again, and a database that has had the job says so.
+ * targets again, and a database that has had the job says so. A lot that its sender has given up
+ * runs nothing; see {@link JobRunner}.
  */
 final class JobDriver {
   // A lot has twice the targets that its shard reached of the last one, within these bounds.
   private static final int SMALLEST_LOT = 16;
   private static final int LARGEST_LOT = 256;
+
+  /** All the rows of a lot come back in one answer, which this keeps to 8 MiB. */
+  private static final int LARGEST_LOT_OF_ROWS = 32;
 
   /** Before a target or a shard that could not be reached is tried again. */
   private static final Duration PAUSE = Duration.ofMillis(200);
@@ -75,8 +81,14 @@ final class JobDriver {
   /** By data shard. One that has just had a lot comes last. */
   private final SequencedMap<Integer, Lane> lanes = new LinkedHashMap<>();
 
+  /** The lots whose calls have not ended. */
+  private final Set<Long> awaited = new HashSet<>();
+
   /** The targets whose start is on its way to the log. */
   private int starting;
+
+  /** The targets that are out and not yet logged, but for the first of each lot. */
+  private int furtherTargets;
 
   private boolean mayRead;
   private boolean hasFailed;
@@ -119,6 +131,10 @@ final class JobDriver {
     return job().isPresent();
   }
 
+  boolean awaits(long lot) {
+    return isAlive() && awaited.contains(lot);
+  }
+
   private Optional<JobRecord> job() {
     return hasFailed || !log.isCurrent()
         ? Optional.empty()
@@ -140,14 +156,16 @@ final class JobDriver {
       if (lane.isBusy) {
         continue;
       }
-      List<JobTarget> lot = take(lane.started, lane.lotSize);
+      int size = lotSize(job, lane);
+      List<JobTarget> lot = take(lane.started, size);
       List<JobTarget> fresh =
-          take(lane.waiting, Math.min(lane.lotSize - lot.size(), JobRules.room(job) - starting));
+          take(lane.waiting, Math.min(size - lot.size(), JobRules.room(job) - starting));
       lot.addAll(fresh);
       if (!lot.isEmpty()) {
         lane.isBusy = true;
         lanes.putLast(shard, lane);
         starting += fresh.size();
+        furtherTargets += lot.size() - 1;
         then(
             append(fresh, JobCommand.newBuilder()::setStart),
             _ -> {
@@ -160,6 +178,19 @@ final class JobDriver {
     if (mayRead && !isStocked && JobRules.isUnderWay(job)) {
       readOn();
     }
+  }
+
+  /**
+   * Rows that have been read are billed, and so are never thrown away. A query therefore goes only
+   * to as many targets as could all give the most rows. Each shard may have one beyond that.
+   */
+  private int lotSize(JobRecord job, Lane lane) {
+    if (!job.getTerms().getReadOnly()) {
+      return lane.lotSize;
+    }
+    long room = (JobRules.MAX_ROW_BYTES - job.getRowBytes()) / JobPipeline.MAX_ROW_BYTES;
+    int most = lane.isStalled ? 1 : Math.min(lane.lotSize, LARGEST_LOT_OF_ROWS);
+    return Math.clamp(1 + (room - furtherTargets) / 2, 1, most);
   }
 
   private static List<JobTarget> take(Deque<JobTarget> queue, long most) {
@@ -180,10 +211,13 @@ final class JobDriver {
             .setScript(script)
             .addAllTargets(lot)
             .setFailuresToStop(JobRules.failuresToStop(job().orElseThrow()))
+            .setLot(context.random().nextLong())
             .build();
+    awaited.add(run.getLot());
     then(
         shards
             .call(shard, JobCalls.RUN, run, SLACK.plusMillis(context.limits().requestMillis()))
+            .whenComplete((_, _) -> awaited.remove(run.getLot()))
             .thenApply(JobTargets::getTargetsList)
             .thenCompose(outcomes -> catalog.locate(first.getRef().getAccount(), outcomes))
             .exceptionally(_ -> lot),
@@ -196,11 +230,15 @@ final class JobDriver {
     CompletableFuture<Void> logged =
         known.isEmpty()
             ? Futures.delay(context.loop(), PAUSE)
-            : append(
+            : OutcomeEntries.log(
                 known,
-                it ->
-                    JobCommand.newBuilder()
-                        .setSettle(it.setShard(run.getShard()).setEra(run.getEra())));
+                some ->
+                    append(
+                        some,
+                        it ->
+                            JobCommand.newBuilder()
+                                .setSettle(it.setShard(run.getShard()).setEra(run.getEra()))));
+    then(logged, _ -> furtherTargets -= run.getTargetsCount() - 1);
     if (outcomes.stream().allMatch(it -> it.getState() == TargetState.DONE)) {
       // The next lot's start then shares a sync with this one's end.
       free(lane, outcomes);

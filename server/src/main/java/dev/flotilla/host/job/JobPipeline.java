@@ -45,14 +45,15 @@ final class JobPipeline {
     BatchRan.RESULT_FIELD_NUMBER
   };
 
+  // Without their schema, a table of the database's could take the place of these two pragmas.
   private static final String BROKEN_KEY =
       """
       SELECT format('FOREIGN KEY constraint failed: a row of %s has no parent in %s', "table", parent)
-      AS problem FROM pragma_foreign_key_check\
+      AS problem FROM temp.pragma_foreign_key_check()\
       """;
 
   private static final String OTHER_VERSION =
-      "SELECT 'user_version is ' || user_version AS problem FROM pragma_user_version"
+      "SELECT 'user_version is ' || user_version AS problem FROM temp.pragma_user_version()"
           + " WHERE user_version != ";
 
   /** What it means if a check finds a problem. */

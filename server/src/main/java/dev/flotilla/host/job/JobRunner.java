@@ -1,24 +1,41 @@
 package dev.flotilla.host.job;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.QueryGates;
+import dev.flotilla.host.services.Services;
+import dev.flotilla.job.JobCalls;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.LotRef;
 import dev.flotilla.wire.job.RunJob;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs lots of a job's targets, on the shards that this host leads. Use it on the loop only. */
+/**
+ * Runs lots of a job's targets, on the shards that this host leads. Use it on the loop only.
+ *
+ * <p>A lot may arrive at any time, even after a later one has called its targets unchanged. So it
+ * first takes its lane, and then has the ledger's leader confirm that it is still awaited. Any
+ * later lot then finds the lane taken, or a later leader, after which this one can commit nothing.
+ */
 public final class JobRunner {
+  private static final int CONFIRMED_LEVEL = 5;
+  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(2);
+
   private record Lane(JobRef job, int shard) {}
 
-  private final Loop loop;
+  private final NodeContext context;
+  private final ShardClient shards;
   private final Quarantine quarantine;
   private final OutcomeKeeper keeper;
   private final JobQueries queries;
@@ -27,17 +44,13 @@ public final class JobRunner {
   /** A lot that is sent again must not overtake the first, which might then undo its verdicts. */
   private final Set<Lane> busy = new HashSet<>();
 
-  public JobRunner(
-      NodeContext context,
-      QueryGates gates,
-      Quarantine quarantine,
-      OutcomeKeeper keeper,
-      int cores) {
-    this.loop = context.loop();
-    this.quarantine = quarantine;
+  public JobRunner(Services services, QueryGates gates, OutcomeKeeper keeper, int cores) {
+    this.context = services.context();
+    this.shards = services.shards();
+    this.quarantine = services.quarantine();
     this.keeper = keeper;
     this.queries = new JobQueries(context, gates);
-    this.pace = new JobPace(loop, cores, queries::ofClients);
+    this.pace = new JobPace(context.loop(), cores, queries::ofClients);
   }
 
   /** What speaks for the jobs' requests, when their objects ask if they are still awaited. */
@@ -45,14 +58,14 @@ public final class JobRunner {
     return queries;
   }
 
-  /** See {@link dev.flotilla.job.JobCalls#RUN}. */
+  /** See {@link JobCalls#RUN}. */
   public CompletableFuture<JobTargets> run(Leadership leader, RunJob job) {
     Lane lane = new Lane(job.getRef(), job.getShard());
     if (!busy.add(lane)) {
       throw Code.UNAVAILABLE.because("the job's last lot is still running here");
     }
-    return new Lot(loop, quarantine, queries, pace, leader, job)
-        .run()
+    return confirm(job)
+        .thenCompose(_ -> new Lot(context, quarantine, queries, pace, leader, job).run())
         .whenComplete((_, _) -> busy.remove(lane))
         .thenCompose(outcomes -> keeper.keep(leader, job.getRef(), outcomes))
         // A leader that was deposed unawares may lack a mark or a write that its successor has.
@@ -61,5 +74,14 @@ public final class JobRunner {
           leader.checkLeading();
           return JobTargets.newBuilder().addAllTargets(outcomes).build();
         });
+  }
+
+  private CompletableFuture<?> confirm(RunJob job) {
+    if (job.getFailuresToStop() == 0 || context.level().get() < CONFIRMED_LEVEL) {
+      return completedFuture(null);
+    }
+    LotRef lot = LotRef.newBuilder().setJob(job.getRef()).setLot(job.getLot()).build();
+    return Futures.unavailableIfLost(
+        shards.call(job.getRef().getLedgerShard(), JobCalls.CONFIRM_LOT, lot, CONFIRM_TIMEOUT));
   }
 }

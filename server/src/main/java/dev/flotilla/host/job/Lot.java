@@ -2,6 +2,7 @@ package dev.flotilla.host.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.state.JobMarks;
@@ -33,7 +34,11 @@ final class Lot {
   /** A lot that has waited so long for a place starts none, as its answer might come too late. */
   private static final long WAITING_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Before it, the driver may be one that logs all of a lot's outcomes in one entry. */
+  private static final int MANY_ENTRIES_LEVEL = 5;
+
   private final Loop loop;
+  private final boolean mustFitOneEntry;
   private final Quarantine quarantine;
   private final JobQueries queries;
   private final JobPace pace;
@@ -48,13 +53,14 @@ final class Lot {
   private long rowBytes;
 
   Lot(
-      Loop loop,
+      NodeContext context,
       Quarantine quarantine,
       JobQueries queries,
       JobPace pace,
       Leadership leader,
       RunJob job) {
-    this.loop = loop;
+    this.loop = context.loop();
+    this.mustFitOneEntry = context.level().get() < MANY_ENTRIES_LEVEL;
     this.quarantine = quarantine;
     this.queries = queries;
     this.pace = pace;
@@ -116,12 +122,11 @@ final class Lot {
     return outcomes.getLast();
   }
 
-  /** All of a lot's outcomes must fit into one log entry. */
   private JobTarget count(JobTarget outcome) {
     failures += outcome.getState() == TargetState.FAILED ? 1 : 0;
     rowBytes += outcome.getRows().size();
     // Only a read has rows, and it can run again.
-    return rowBytes > JobPipeline.MAX_ROW_BYTES && !outcome.getRows().isEmpty()
+    return mustFitOneEntry && rowBytes > JobPipeline.MAX_ROW_BYTES && !outcome.getRows().isEmpty()
         ? outcome.toBuilder().clearRows().setState(TargetState.WAITING).build()
         : outcome;
   }
@@ -136,7 +141,8 @@ final class Lot {
     boolean wasAsleep = leader.awake(sequence).isEmpty();
     JobVisit.Commit commit =
         JobRules.isMigration(job.getTerms()) ? JobVisit.Commit.MARKED : JobVisit.Commit.DROPPED;
-    JobVisit visit = new JobVisit(job.getRef().getId(), commit, wasAsleep, place::leave);
+    JobVisit visit =
+        new JobVisit(job.getRef().getId(), commit, wasAsleep, place::leave, leader::checkLeading);
     return queries
         .send(job, target.getRoute(), pipeline.requests(), visit)
         .handleAsync(

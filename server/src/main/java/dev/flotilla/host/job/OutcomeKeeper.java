@@ -42,10 +42,13 @@ public final class OutcomeKeeper {
     // With a number of its own, a lot that runs again replaces nothing that a stub points to.
     long lot = context.random().nextLong();
     PinnedOutcomes kept = leader.state().pinnedOutcomes;
-    PinnedLot.Builder entry =
-        PinnedLot.newBuilder().setRef(job).setLot(lot).addAllOutcomes(staying);
-    return leader
-        .propose(DataCommand.newBuilder().setKeepOutcomes(entry))
+    PinnedLot empty = PinnedLot.newBuilder().setRef(job).setLot(lot).build();
+    return OutcomeEntries.log(
+            staying,
+            some ->
+                leader.propose(
+                    DataCommand.newBuilder()
+                        .setKeepOutcomes(empty.toBuilder().addAllOutcomes(some))))
         .thenApply(_ ->
             outcomes.stream()
                 .map(it -> PinnedOutcomes.mustStay(it) ? kept.stub(it, lot) : it)

@@ -1,22 +1,26 @@
 package dev.flotilla.host.job;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.object.Activity;
 import dev.flotilla.object.ScratchDatabase;
 import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.UsageGate;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.job.JobRef;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -28,48 +32,125 @@ public final class Reducer {
   private static final Duration GRACE = Duration.ofSeconds(1);
 
   private final NodeContext context;
+  private final UsageGate gate;
   private final Session.Factory sessions;
   private final TurnRunners workers;
   private final LongSupplier contentIds;
+
+  /** Those whose reduce has not been answered. */
   private final Set<Long> accounts = new HashSet<>();
 
+  /** Those that have a worker. One that cannot be interrupted holds up its own account alone. */
+  private final Set<Long> working = new HashSet<>();
+
   public Reducer(
-      NodeContext context, Session.Factory sessions, TurnRunners workers, LongSupplier contentIds) {
+      NodeContext context,
+      UsageGate gate,
+      Session.Factory sessions,
+      TurnRunners workers,
+      LongSupplier contentIds) {
     this.context = context;
+    this.gate = gate;
     this.sessions = sessions;
     this.workers = workers;
     this.contentIds = contentIds;
   }
 
-  /** Call it on the loop. */
+  /** Call it on the loop, where {@code bill} then gets the processor time in nanoseconds. */
   CompletableFuture<StmtResult> run(
-      long account, Supplier<CompletableFuture<Map<String, ByteString>>> rows, String sql) {
-    if (accounts.size() == MAX_AT_ONCE || !accounts.add(account)) {
+      JobRef job,
+      Supplier<CompletableFuture<Map<String, ByteString>>> rows,
+      String sql,
+      LongConsumer bill) {
+    long account = job.getAccount();
+    if (accounts.size() == MAX_AT_ONCE || accounts.contains(account) || working.contains(account)) {
       throw Code.OVERLOADED.because("another reduce is running");
     }
+    Duration limit = admit(job);
+    accounts.add(account);
     return rows.get()
-        .thenComposeAsync(all -> query(account, all, sql), context.loop())
+        .thenComposeAsync(all -> new Run(account, all, sql, limit).start(bill), context.loop())
         .whenCompleteAsync((_, _) -> accounts.remove(account), context.loop());
   }
 
-  private CompletableFuture<StmtResult> query(
-      long account, Map<String, ByteString> rows, String sql) {
-    Duration limit = Duration.ofMillis(context.limits().requestMillis());
-    long deadlineNanos = context.loop().nanoTime() + limit.toNanos();
-    AtomicReference<Runnable> abandon = new AtomicReference<>(() -> {});
-    Loop.Timer watch =
-        context.loop().schedule(limit.plus(GRACE), () -> requireNonNull(abandon.get()).run());
-    return CompletableFuture.supplyAsync(
-            () -> {
-              try (TurnRunners.Pace pace = workers.pace();
-                  Session session = sessions.open(new ScratchDatabase(account, contentIds, pace))) {
-                abandon.set(session::abandon);
-                ResultsTable table = new ResultsTable(session, deadlineNanos);
-                table.fill(rows);
-                return table.query(sql);
-              }
-            },
-            workers.of(Tenant.of(account)))
-        .whenCompleteAsync((_, _) -> watch.cancel(), context.loop());
+  /** Judges it as a request to a database with no limits of its own, and gives its running time. */
+  private Duration admit(JobRef job) {
+    Database scratch =
+        Database.newBuilder()
+            .setAccount(job.getAccount())
+            .setLedgerShard(job.getLedgerShard())
+            .build();
+    Failure refusal =
+        gate.refusal(scratch, new Activity(scratch, _ -> {}), /* inTransaction= */ false);
+    if (refusal != null) {
+      throw refusal;
+    }
+    gate.count(scratch);
+    return Duration.ofMillis(gate.requestMillis(scratch));
+  }
+
+  private final class Run {
+    private final long account;
+    private final Map<String, ByteString> rows;
+    private final String sql;
+    private final Duration limit;
+    private final CompletableFuture<StmtResult> answer = new CompletableFuture<>();
+    private volatile Runnable abandon = () -> {};
+    private volatile long cpuNanos;
+
+    Run(long account, Map<String, ByteString> rows, String sql, Duration limit) {
+      this.account = account;
+      this.rows = rows;
+      this.sql = sql;
+      this.limit = limit;
+    }
+
+    CompletableFuture<StmtResult> start(LongConsumer bill) {
+      Loop loop = context.loop();
+      long deadlineNanos = loop.nanoTime() + limit.toNanos();
+      Loop.Timer watch = loop.schedule(limit.plus(GRACE), this::giveUp);
+      working.add(account);
+      Futures.on(
+          loop,
+          CompletableFuture.supplyAsync(() -> work(deadlineNanos), workers.of(Tenant.of(account)))
+              .whenCompleteAsync(
+                  (_, _) -> {
+                    watch.cancel();
+                    working.remove(account);
+                    bill.accept(cpuNanos);
+                  },
+                  loop),
+          answer::complete,
+          answer::completeExceptionally);
+      return answer;
+    }
+
+    private StmtResult work(long deadlineNanos) {
+      try (TurnRunners.Pace pace = workers.pace()) {
+        ScratchDatabase database = new ScratchDatabase(account, contentIds, pace);
+        database.setRequestMillis(limit.toMillis());
+        try (Session session = sessions.open(database)) {
+          abandon =
+              () -> {
+                session.abandon();
+                database.discard();
+              };
+          ResultsTable table = new ResultsTable(session, deadlineNanos);
+          table.fill(rows);
+          rows.clear();
+          return table.query(sql);
+        } finally {
+          cpuNanos = pace.takeCpuNanos();
+        }
+      }
+    }
+
+    private void giveUp() {
+      answer.completeExceptionally(
+          Code.BAD_REQUEST.because(
+              "out of time; the limit on a request's running time is %s ms"
+                  .formatted(limit.toMillis())));
+      abandon.run();
+    }
   }
 }

@@ -19,6 +19,7 @@ import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Grant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,9 +32,12 @@ final class ResultsTable {
   private static final String DATABASE = "database";
   private static final int ROWS_AT_A_TIME = 500;
 
+  /** If the databases' names would take more in the rows, each is stored once, behind a view. */
+  private static final long MAX_NAME_BYTES = 24 << 20;
+
   private final Session session;
   private final long deadlineNanos;
-  private final Set<String> columns = new HashSet<>();
+
   private final List<Stmt> pending = new ArrayList<>();
 
   ResultsTable(Session session, long deadlineNanos) {
@@ -43,12 +47,41 @@ final class ResultsTable {
 
   /** Takes each database's encoded rows, by its name. */
   void fill(Map<String, ByteString> rows) {
-    columns.add(DATABASE);
-    addStatement("BEGIN");
-    addStatement("CREATE TABLE results (" + quoted(DATABASE) + ")");
-    rows.forEach((database, encoded) -> add(database, Records.parse(StmtResult.parser(), encoded)));
-    addStatement("COMMIT");
+    Map<String, String> columns = new LinkedHashMap<>(Map.of(DATABASE, quoted(DATABASE)));
+    long nameBytes = 0;
+    for (Map.Entry<String, ByteString> database : rows.entrySet()) {
+      StmtResult result = Records.parse(StmtResult.parser(), database.getValue());
+      distinctNames(result).forEach(it -> columns.putIfAbsent(Ascii.toLowerCase(it), quoted(it)));
+      nameBytes += (long) result.getRowsCount() * database.getKey().length();
+    }
+    if (nameBytes <= MAX_NAME_BYTES) {
+      addStatement("CREATE TABLE results (%s)".formatted(String.join(", ", columns.values())));
+      rows.forEach((database, encoded) -> add("results", text(database), encoded));
+    } else {
+      fillView(List.copyOf(columns.values()), rows);
+    }
     flush();
+  }
+
+  private void fillView(List<String> columns, Map<String, ByteString> rows) {
+    String all = String.join(", ", columns);
+    addStatement("CREATE TABLE result_names (number INTEGER PRIMARY KEY, name)");
+    addStatement("CREATE TABLE result_rows (%s)".formatted(all));
+    addStatement(
+        """
+        CREATE VIEW results (%s) AS SELECT n.name%s
+        FROM result_rows r CROSS JOIN result_names n ON n.number = r.%s\
+        """
+            .formatted(
+                all,
+                columns.stream().skip(1).map(it -> ", r." + it).collect(joining()),
+                columns.getFirst()));
+    long count = 0;
+    for (Map.Entry<String, ByteString> database : rows.entrySet()) {
+      Value number = Value.newBuilder().setInteger(count++).build();
+      addStatement("INSERT INTO result_names VALUES (?, ?)", number, text(database.getKey()));
+      add("result_rows", number, database.getValue());
+    }
   }
 
   /** Throws {@code BAD_REQUEST} with SQLite's error. */
@@ -57,19 +90,16 @@ final class ResultsTable {
     return run(List.of(query), /* readOnly= */ true).getResults(0).getOk().getExecute().getResult();
   }
 
-  private void add(String database, StmtResult rows) {
+  private void add(String table, Value first, ByteString encoded) {
+    StmtResult rows = Records.parse(StmtResult.parser(), encoded);
     List<String> names = distinctNames(rows);
-    for (String name : names) {
-      if (columns.add(Ascii.toLowerCase(name))) {
-        addStatement("ALTER TABLE results ADD COLUMN " + quoted(name));
-      }
-    }
     String insert =
-        "INSERT INTO results (%s) VALUES (?%s)"
+        "INSERT INTO %s (%s) VALUES (?%s)"
             .formatted(
+                table,
                 names.stream().map(ResultsTable::quoted).collect(joining(", ")),
                 ", ?".repeat(rows.getColsCount()));
-    Value first = Value.newBuilder().setText(ByteString.copyFromUtf8(database)).build();
+
     for (Row row : rows.getRowsList()) {
       pending.add(
           Stmt.newBuilder().setSql(insert).addArgs(first).addAllArgs(row.getValuesList()).build());
@@ -97,11 +127,18 @@ final class ResultsTable {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  private void addStatement(String sql) {
-    pending.add(Stmt.newBuilder().setSql(sql).build());
+  private static Value text(String text) {
+    return Value.newBuilder().setText(ByteString.copyFromUtf8(text)).build();
   }
 
+  private void addStatement(String sql, Value... arguments) {
+    pending.add(Stmt.newBuilder().setSql(sql).addAllArgs(List.of(arguments)).build());
+  }
+
+  /** One transaction for all would keep each page twice. */
   private void flush() {
+    pending.addFirst(Stmt.newBuilder().setSql("BEGIN").build());
+    addStatement("COMMIT");
     var _ = run(pending, /* readOnly= */ false);
     pending.clear();
   }

@@ -350,6 +350,7 @@ public final class Leadership implements ShardPort, ShardLeader {
 
   public void onDeleted(ObjectRecord last) {
     billing.onDeleted(last);
+    slowStatements.forget(last.getDatabase());
     feeds.onRecordChanged(sequenceOf(last));
     if (ObjectRecords.isFrozen(last)) {
       hot.onMovedAway(sequenceOf(last), last.getDeparture().getDestination());

@@ -6,7 +6,9 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.job.JobMark;
 import dev.flotilla.wire.pages.Volume;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,6 +24,8 @@ public final class JobMarks {
 
   /** For all of a database's history, since its record must fit into one log entry. */
   private static final int MAX_UNDONE = 4_096;
+
+  private static final int LASTING_UNDO_LEVEL = 5;
 
   private JobMarks() {}
 
@@ -63,15 +67,15 @@ public final class JobMarks {
   }
 
   /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
-  static ObjectRecord add(ObjectRecord record, Volume volume, long job) {
+  static ObjectRecord add(ObjectRecord record, Volume volume, long job, int level) {
     Set<Long> tooOld = Set.of();
     if (record.getJobsCount() >= KEPT) {
       List<Long> jobs = at(record, Long.MAX_VALUE);
       tooOld = Set.copyOf(jobs.subList(0, Math.max(0, jobs.size() + 1 - KEPT)));
     }
     ObjectRecord.Builder after = record.toBuilder().clearJobs();
-    for (JobMark mark : record.getJobsList()) {
-      if (isInHistory(mark, volume) && !tooOld.contains(mark.getJob())) {
+    for (JobMark mark : worthKeeping(record, volume, level)) {
+      if (!tooOld.contains(mark.getJob())) {
         after.addJobs(mark);
       }
     }
@@ -79,11 +83,11 @@ public final class JobMarks {
   }
 
   /** The record once its head is a restore of data that has had these jobs. */
-  static ObjectRecord replace(ObjectRecord record, List<Long> jobs) {
+  static ObjectRecord replace(ObjectRecord record, List<Long> jobs, int level) {
     long head = record.getVolume().getHead().getVersion();
     Deque<Long> lacking = new ArrayDeque<>(jobs);
     ObjectRecord.Builder after = record.toBuilder().clearJobs();
-    for (JobMark mark : inHistory(record).toList()) {
+    for (JobMark mark : worthKeeping(record, record.getVolume(), level)) {
       if (isUndone(mark)) {
         after.addJobs(mark);
       } else if (!lacking.isEmpty() && lacking.getFirst() == mark.getJob()) {
@@ -96,6 +100,20 @@ public final class JobMarks {
     }
     lacking.forEach(job -> after.addJobs(mark(job, head)));
     return after.build();
+  }
+
+  /** The latest undone marks outlast their history, since they tell an undo from a loss. */
+  private static List<JobMark> worthKeeping(ObjectRecord record, Volume volume, int level) {
+    int most = level < LASTING_UNDO_LEVEL ? 0 : KEPT;
+    Set<Long> outlasting = new HashSet<>();
+    List<JobMark> kept = new ArrayList<>();
+    for (JobMark mark : record.getJobsList().reversed()) {
+      if (isInHistory(mark, volume)
+          || (outlasting.size() < most && outlasting.add(mark.getJob()))) {
+        kept.add(mark);
+      }
+    }
+    return kept.reversed();
   }
 
   private static Stream<JobMark> inHistory(ObjectRecord record) {

@@ -268,9 +268,10 @@ public final class ShardState {
     if (commit.isKeyed()) {
       receipts.keep(object.account, commit, batch);
     } else if (commit.isMigration()) {
-      object.addMark(commit.jobs().getFirst());
+      object.addMark(commit.jobs().getFirst(), summary().getFormat());
     } else if (commit.isRestore()) {
-      records.update(JobMarks.replace(object.toRecord(), commit.jobs()), batch);
+      records.update(
+          JobMarks.replace(object.toRecord(), commit.jobs(), summary().getFormat()), batch);
     }
     listener.onCommit(object.account, commit);
   }

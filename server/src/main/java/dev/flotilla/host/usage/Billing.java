@@ -24,6 +24,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.LastReads;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.Holdings;
@@ -278,6 +279,12 @@ public final class Billing {
     }
     gate.count(database);
     reads.add(database, new Served(/* requests= */ 1, 0, 0, 0));
+  }
+
+  public CompletableFuture<Empty> countReduce(ReduceBill bill) {
+    Served served = new Served(0, 0, bill.getCpuMicros(), 0);
+    reads.addToAccount(bill.getRef().getAccount(), bill.getRef().getLedgerShard(), served);
+    return completedFuture(Empty.getDefaultInstance());
   }
 
   public void countEgress(Database database, long bytes) {

@@ -47,6 +47,10 @@ final class ReadTally {
     }
   }
 
+  void addToAccount(long account, int ledgerShard, Served served) {
+    accounts.merge(new Payer(account, ledgerShard), served, Served::plus);
+  }
+
   Served unflushed(long sequence) {
     return databases.getOrDefault(sequence, Served.NONE);
   }

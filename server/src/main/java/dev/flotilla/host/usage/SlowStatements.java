@@ -58,6 +58,14 @@ public final class SlowStatements {
     }
   }
 
+  /** Once it has left the shard, nothing would tell that its name has passed to another. */
+  public synchronized void forget(Database database) {
+    List<SlowStatement> kept = byAccount.get(database.getAccount());
+    if (kept != null) {
+      kept.removeIf(it -> it.getDatabase().equals(database.getName()));
+    }
+  }
+
   public synchronized SlowList list(SlowQuery query) {
     List<SlowStatement> kept = recent(query.getAccount());
     kept.removeIf(

@@ -130,6 +130,9 @@ public interface Backing extends DiskUser {
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();
 
+  /** Throws if a quota forbids the statement that is about to ask for the write lock. */
+  default void checkWriteQuota() {}
+
   /**
    * The limit on a request's running time, which may be lower than the fleet's. It is for messages.
    */

@@ -280,6 +280,9 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     if (refusal != null) {
       throw refusal;
     }
+    if (enforced && !terms.isUpkeep()) {
+      backing.checkWriteQuota();
+    }
   }
 
   /** The Backing grants the lock only once little of the earlier commits is left to replicate. */

@@ -21,6 +21,7 @@ public final class SqlFailure extends RuntimeException {
     BLOCKED,
     DRY_RUN,
     PROTOCOL_ERROR,
+    QUOTA_EXCEEDED,
     RESPONSE_TOO_LARGE,
     SQL_MANY_STATEMENTS,
     SQL_NO_STATEMENT,

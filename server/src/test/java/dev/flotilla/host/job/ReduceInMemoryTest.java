@@ -43,9 +43,26 @@ class ReduceInMemoryTest {
     assertThat(disk).isEmptyDirectory();
   }
 
+  @Test
+  void longNamesOfDatabasesTakeNoRoomFromTheRows() {
+    StmtResult.Builder result = StmtResult.newBuilder().addCols(Col.newBuilder().setName("oid"));
+    for (int row = 0; row < 12_000; row++) {
+      result.addRowsBuilder().addValuesBuilder().setInteger(1);
+    }
+    String sql =
+        "SELECT sum(oid) + count(DISTINCT database) FROM results WHERE database LIKE 'aa%'";
+
+    assertThat(reduce(sql, "a".repeat(60), result).getRows(0).getValues(0).getInteger())
+        .isEqualTo(DATABASES * 12_001);
+  }
+
   private StmtResult reduce(String sql) {
     StmtResult.Builder result = StmtResult.newBuilder().addCols(Col.newBuilder().setName("b"));
     result.addRowsBuilder().addValuesBuilder().setBlob(ByteString.copyFrom(new byte[ROW_BYTES]));
+    return reduce(sql, "app-", result);
+  }
+
+  private StmtResult reduce(String sql, String prefix, StmtResult.Builder result) {
     ByteString rows = result.build().toByteString();
     Sessions sessions = new Sessions(Sqlite.load(), Limits.DEFAULT, () -> 0, disk.resolve("tmp"));
     Backing database =
@@ -54,7 +71,7 @@ class ReduceInMemoryTest {
       ResultsTable table = new ResultsTable(session, Long.MAX_VALUE);
       table.fill(
           Maps.toMap(
-              IntStream.range(0, DATABASES).mapToObj(it -> "app-" + it).toList(), _ -> rows));
+              IntStream.range(0, DATABASES).mapToObj(it -> prefix + it).toList(), _ -> rows));
       return table.query(sql);
     }
   }

@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.UsageLimits;
+import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -33,12 +34,33 @@ class DatabaseQuotasTest extends OneDatabase {
 
   @Test
   void aScriptThatMayOnlyReadIsRefusedWhole() {
-    limit(UsageLimits.newBuilder().setRowsWritten(1));
-    rig.run(database, INSERT, INSERT);
-    pass(Duration.ofSeconds(2));
+    useUpWrites();
 
     assertRefused(INSERT, Code.QUOTA_EXCEEDED);
     assertRefused("CREATE TABLE u (x)", Code.QUOTA_EXCEEDED);
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  @Test
+  void aWriteTransactionIsRefusedEvenIfItCommitsNothing() {
+    useUpWrites();
+    assertRefused("BEGIN IMMEDIATE", Code.QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void aStreamWithATemporaryTableOutlastsARefusedWrite() {
+    useUpWrites();
+    String baton = rig.run(rig.open(database, "CREATE TEMP TABLE report (n)")).getBaton();
+
+    assertThat(world.awaitFailure(rig.send(rig.open(database, INSERT).setBaton(baton))).code())
+        .isEqualTo(Code.QUOTA_EXCEEDED);
+    Answer mixed =
+        world.await(
+            rig.send(rig.open(database, "INSERT INTO report VALUES (7)", INSERT).setBaton(baton)));
+
+    assertThat(mixed.getResults(1).getError().getCode()).isEqualTo("QUOTA_EXCEEDED");
+    Answer report = rig.run(rig.query(database, "SELECT n FROM report").setBaton(mixed.getBaton()));
+    assertThat(HostRig.number(report)).isEqualTo(7);
     assertThat(rig.number(database, COUNT)).isEqualTo(2);
   }
 
@@ -51,6 +73,12 @@ class DatabaseQuotasTest extends OneDatabase {
     rig.run(rig.query(database, INSERT).setIdempotencyKey("once"));
     pass(Duration.ofSeconds(1));
     assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  private void useUpWrites() {
+    limit(UsageLimits.newBuilder().setRowsWritten(1));
+    rig.run(database, INSERT, INSERT);
+    pass(Duration.ofSeconds(2));
   }
 
   private void limit(UsageLimits.Builder limits) {

@@ -10,6 +10,7 @@ import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.TargetState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,10 @@ class JobLossTest extends JobsRig {
     assertCounts(job, JobStatus.RUNNING, DATABASES - setBack.size(), 0, 0);
     assertThat(job.getStarted()).isEqualTo(setBack.size());
     assertThat(results(lost, TargetState.DONE)).hasSize(DATABASES - setBack.size());
+    ResultsQuery all = ResultsQuery.newBuilder().setRef(lost.getRef()).setLimit(DATABASES).build();
+    assertThat(call(JobCalls.RESULTS, all).getTargetsList())
+        .filteredOn(it -> it.getState() == TargetState.STARTED)
+        .hasSameSizeAs(setBack);
   }
 
   private void assertFailedThenMended() {

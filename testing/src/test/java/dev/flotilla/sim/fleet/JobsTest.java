@@ -207,6 +207,27 @@ class JobsTest extends JobsRig {
   }
 
   @Test
+  void aTableThatIsNamedAsAPragmaTurnsNoCheckOff() {
+    boot(1);
+    sql(0, "CREATE TABLE pragma_foreign_key_check (\"table\", parent)");
+    sql(0, "CREATE TABLE pragma_user_version (user_version)");
+
+    String orphan = "CREATE TABLE c (id PRIMARY KEY, p REFERENCES c); INSERT INTO c VALUES (1, 2)";
+    assertCounts(run(orphan, PLAIN), JobStatus.FINISHED, 0, DATABASES, 0);
+    JobTerms ifSeventh = JobTerms.newBuilder().setIfUserVersion(7).build();
+    assertCounts(run(INCREMENT, ifSeventh), JobStatus.FINISHED, 0, 0, DATABASES);
+  }
+
+  @Test
+  void reduceTakesColumnsThatAreNamedAsTheRowid() {
+    boot(1);
+    JobRecord job = run("SELECT rowid, 2 AS oid FROM t", READ_ONLY);
+    String sum = "SELECT sum(rowid + oid) FROM results";
+    ReduceQuery query = ReduceQuery.newBuilder().setRef(job.getRef()).setSql(sum).build();
+    assertThat(number(call(JobCalls.REDUCE, query))).isEqualTo(3 * DATABASES);
+  }
+
+  @Test
   void reduceMatchesColumnsByName() {
     boot(1);
     sql(7, "ALTER TABLE t ADD COLUMN extra DEFAULT 5");
@@ -237,6 +258,32 @@ class JobsTest extends JobsRig {
     String sum = "SELECT sum(length(b)) FROM results";
     ReduceQuery query = ReduceQuery.newBuilder().setRef(job.getRef()).setSql(sum).build();
     assertThat(number(call(JobCalls.REDUCE, query))).isEqualTo(200_000L * DATABASES);
+  }
+
+  @Test
+  void aQueryWithLargeRowsIsBilledOnceOnEachDatabase() {
+    boot(1);
+    pause();
+    long before = world.await(edge().management().accounts().usage(account)).getRequests();
+    run("SELECT zeroblob(200000)", READ_ONLY);
+    pause();
+    assertThat(world.await(edge().management().accounts().usage(account)).getRequests())
+        .isEqualTo(before + DATABASES);
+  }
+
+  @Test
+  void aDryRunFailsWhereTheQuotaOfWritesIsUsedUp() {
+    boot(1);
+    ChangeDatabase.Builder quota = ChangeDatabase.newBuilder();
+    quota.getLimitsBuilder().getSetBuilder().setRowsWritten(1);
+    world.await(edge().management().databases().change(account, name(2), quota, now()));
+    pause();
+
+    JobRecord dry = run(INCREMENT, JobTerms.newBuilder().setDryRun(true).build());
+
+    assertCounts(dry, JobStatus.FINISHED, DATABASES - 1, 1, 0);
+    assertThat(results(dry, TargetState.FAILED))
+        .isEqualTo(results(run(INCREMENT, PLAIN), TargetState.FAILED));
   }
 
   @Test
