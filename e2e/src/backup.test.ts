@@ -78,6 +78,18 @@ describe("a database in the backup", () => {
     assert.match((await command("backup", "restore", "never", "x")).stderr, /no database never/);
   });
 
+  it("has its last writes, though its delete is undone at once and the first try fails", async () => {
+    const hasty = await account.create("hasty", TABLE);
+    await backedUp(cluster);
+    await hasty.column("INSERT INTO t VALUES (2)");
+    await hasty.column("INSERT INTO t VALUES (3)");
+    ok(await account.tryDelete("hasty"));
+    await account.create("hasty");
+    ok(await account.tryDelete("hasty"));
+
+    assert.deepEqual(await restoredRows("hasty", "hasty"), [1, 2, 3]);
+  });
+
   it("comes back in its pinned group, and asks for a group once that one is gone", async () => {
     ok(await account.call("/groups", { body: { name: "pinned", location: "site-2" } }));
     ok(await account.call("/databases", { body: { name: "patients", group: "pinned" } }));

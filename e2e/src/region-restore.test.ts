@@ -115,6 +115,12 @@ it("a lost region comes back on other hosts, with its URLs, tokens and groups", 
   assert.match((await restore()).stdout, /Restored 0 shards/);
 });
 
+it("a database of that region is restored into its group, which is pinned elsewhere now", async () => {
+  const target = ["--org", account.slug, "--dir", cluster.dir, "--json"];
+  const { stdout, stderr } = await run(["backup", "restore", "shop", "again", ...target]);
+  assert.match(stdout, /"group" ?: ?"pinned"/, stderr);
+});
+
 it("its backup then needs the lost region's place no more", async () => {
   await backedUp(cluster);
   await rename(regional, `${regional}-away`);

@@ -3,11 +3,16 @@ package dev.flotilla.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Verifier;
 import dev.flotilla.backup.restore.DatabaseRestore;
+import dev.flotilla.backup.restore.DatabaseSearch;
+import dev.flotilla.backup.restore.Present;
+import dev.flotilla.client.Reply;
 import dev.flotilla.node.FleetFile;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.wire.catalog.Group;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +22,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,9 +58,24 @@ final class BackupCommand {
         description = "As it was then, in RFC 3339 (default: its last state).")
     private @Nullable String at;
 
-    DatabaseRestore.Restored writeTo(Path file, Target target) throws IOException {
-      return DatabaseRestore.toFile(
-          backupOf(target), target.slug(), name, Optional.ofNullable(at).map(Wanted::time), file);
+    @Option(
+        names = "--from-org-id",
+        paramLabel = "ID",
+        description =
+            "The organization that owned it, if that is not the one that --org names now.")
+    private @Nullable Long account;
+
+    /** It waits for the backup of the logs that {@code mayGoOn}. */
+    DatabaseRestore.Restored writeTo(Path file, Target target, IntPredicate mayGoOn)
+        throws IOException {
+      Backup backup = backupOf(target);
+      var wanted =
+          new DatabaseSearch.Wanted(
+              target.slug(),
+              Optional.ofNullable(account),
+              name,
+              Optional.ofNullable(at).map(Wanted::time));
+      return new DatabaseSearch(backup, new Present(backup, mayGoOn)).toFile(wanted, file);
     }
 
     private static Instant time(String text) {
@@ -83,14 +104,11 @@ final class BackupCommand {
       @Mixin Target target)
       throws IOException {
     Path file = Files.createTempFile("flotilla-restore", ".db");
-    try {
-      DatabaseRestore.Restored restored = wanted.writeTo(file, target);
-      System.err.println(describe(restored));
-      new ImportCommand(target, name, group == null ? pinnedGroup(restored, target) : group)
-          .importFrom(file);
-    } finally {
-      Files.delete(file);
-    }
+    file.toFile().deleteOnExit();
+    DatabaseRestore.Restored restored = wanted.writeTo(file, target, _ -> true);
+    System.err.println(describe(restored));
+    new ImportCommand(target, name, group == null ? pinnedGroup(restored, target) : group)
+        .importFrom(file);
   }
 
   @Command(
@@ -109,7 +127,7 @@ final class BackupCommand {
     Path partial =
         Files.createTempFile(file.toAbsolutePath().getParent(), ".flotilla-export", null);
     partial.toFile().deleteOnExit();
-    DatabaseRestore.Restored restored = wanted.writeTo(partial, target);
+    DatabaseRestore.Restored restored = wanted.writeTo(partial, target, ledLogs(target));
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     target.print(
         ManagementClient.object()
@@ -155,7 +173,28 @@ final class BackupCommand {
     return sound ? 0 : FAULTY;
   }
 
-  /** The group may have been deleted since, and its name given to one in another place. */
+  /** The logs that have a leader. The backup of any other has all that it will get for now. */
+  private static IntPredicate ledLogs(Target target) {
+    JsonNode status;
+    try {
+      status = target.admin().at("status").get();
+    } catch (IOException | IllegalArgumentException | Reply.FailedException _) {
+      System.err.println("The fleet does not answer, so this goes only as far as its backup does.");
+      return _ -> false;
+    }
+    return log ->
+        log == BackupCalls.CATALOG_LOG
+            ? status.hasNonNull("sequencer")
+            : status
+                .path("shards")
+                .valueStream()
+                .anyMatch(it -> it.path("shard").asInt() == log && it.hasNonNull("leader"));
+  }
+
+  /**
+   * A region's restore may have pinned the group elsewhere since. Or it may have been deleted, and
+   * its name given to one in another place.
+   */
   private static @Nullable String pinnedGroup(DatabaseRestore.Restored restored, Target target)
       throws IOException {
     Group old = restored.pinnedGroup().orElse(null);
@@ -171,7 +210,8 @@ final class BackupCommand {
             .valueStream()
             .anyMatch(it ->
                 it.path("name").asText().equals(old.getName())
-                    && it.path("primary").asText().equals(old.getLocation())),
+                    && (it.path("uuid").asText().equals(old.getId())
+                        || it.path("primary").asText().equals(old.getLocation()))),
         "the database was pinned to %s by the group %s, which is gone; name a group with --group",
         old.getLocation(),
         old.getName());

@@ -9,6 +9,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.flotilla.backup.blob.BlobStore;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.Records;
@@ -124,9 +125,13 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
   public List<Point> requireSnapshots() {
     List<Point> snapshots = snapshots();
     if (snapshots.isEmpty()) {
-      throw Code.NOT_FOUND.because("the backup has no snapshot of " + title);
+      throw noSnapshot();
     }
     return snapshots;
+  }
+
+  public Failure noSnapshot() {
+    return Code.NOT_FOUND.because("the backup has no snapshot of " + title);
   }
 
   public Chain chainFrom(Point snapshot) {
@@ -141,9 +146,9 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
   }
 
   /** The same from any snapshot, whose log may have yet to come up to a very new one. */
-  public Chain latestFrom(Point snapshot) {
+  Chain latestFrom(Point snapshot, List<Point> elsewhere) {
     Chain.Listing listing = listFrom(snapshot);
-    Chain chain = listing.from(snapshot);
+    Chain chain = listing.from(snapshot).knowing(elsewhere);
     if (!chain.isAboutToReach(listing.snapshots().getLast())) {
       chain.checkIsLatest();
     }
@@ -256,6 +261,13 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
         .ifPresent(this::deleteBefore);
   }
 
+  /** Whether anything comes before a snapshot, as it does after older manifests were deleted. */
+  public boolean hasObjectsBefore(Point snapshot) {
+    return Stream.of(PARTS, LOG)
+        .flatMap(folder -> store.list(root + folder, "").limit(1))
+        .anyMatch(first -> first.name().compareTo(snapshot.name()) < 0);
+  }
+
   /**
    * Manifests go first, so that no snapshot that is listed lacks a part. The last mark stays, to
    * show that the archive has them.
@@ -291,8 +303,7 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
    * left.
    */
   void eraseIfBefore(Point successor) {
-    if (!snapshots().isEmpty()
-        && listFromNewest().points().allMatch(it -> successor.isAfter(it.position()))) {
+    if (isBegun() && listFromNewest().points().allMatch(it -> successor.isAfter(it.position()))) {
       for (String folder : List.of(PARTS, LOG, MARKS, SNAPSHOTS)) {
         store.delete(
             root + folder, store.list(root + folder, "").map(BlobStore.Listed::name).toList());

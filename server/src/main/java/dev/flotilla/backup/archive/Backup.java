@@ -1,6 +1,7 @@
 package dev.flotilla.backup.archive;
 
 import dev.flotilla.backup.blob.BlobStore;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Release;
 import java.time.Duration;
@@ -59,9 +60,14 @@ public record Backup(
     }
   }
 
-  /** The archive that has the shard's latest state. It asks the store which that is. */
+  /** The archive that has the shard's latest state. For any other, see {@link #placesOf}. */
   public Archive shard(int shard) {
-    return placesOf(shard).asOf(Long.MAX_VALUE).getFirst();
+    return placesOf(shard).latest();
+  }
+
+  /** A shard's latest archive, or the catalog's. */
+  public Archive log(int number) {
+    return number == BackupCalls.CATALOG_LOG ? catalog() : shard(number);
   }
 
   public ShardPlaces placesOf(int shard) {

@@ -2,6 +2,7 @@ package dev.flotilla.backup.archive;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -35,13 +36,26 @@ public record CatalogHistory(Archive archive) {
    *     shows that the first of them still went on then
    * @param pinnedGroup its group, if that had a location
    */
-  public record Found(List<Stay> stays, Optional<Failure> doubt, Optional<Group> pinnedGroup) {}
+  public record Found(List<Stay> stays, Optional<Failure> doubt, Optional<Group> pinnedGroup) {
+    public boolean isDeleted() {
+      return stays.getFirst().endedBy() != Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * The database that had a name at a time, or else the last that had it before then.
+   *
+   * @param dueMillis the time that the catalog's backup should reach
+   */
+  public record Sought(long account, String name, long atMillis, long dueMillis) {}
 
   /** The entries of a chain's snapshot, and then those of its log. */
   public Stream<Entry> entries(Chain chain) {
-    return Stream.of(
-            archive.parts(chain.snapshot()).flatMap(part -> part.getValuesList().stream()),
-            archive.entries(chain).map(Archive.Logged::bytes))
+    return entries(chain.snapshot(), archive.entries(chain).map(Archive.Logged::bytes));
+  }
+
+  private Stream<Entry> entries(Point snapshot, Stream<ByteString> log) {
+    return Stream.of(archive.parts(snapshot).flatMap(part -> part.getValuesList().stream()), log)
         .flatMap(bytes -> bytes)
         .map(bytes -> Records.parse(Entry.parser(), bytes));
   }
@@ -74,9 +88,24 @@ public record CatalogHistory(Archive archive) {
   }
 
   /**
-   * Where the database lived that had a name at a time, or else the last that had it before then.
+   * The ids of the accounts that have had a slug, oldest first. A deleted account's record stays,
+   * so the last snapshot has them all. The segments beyond a gap count too.
    */
-  public Found find(String slug, String name, long atMillis) {
+  public List<Long> ownersOf(String slug) {
+    Point snapshot = archive.requireSnapshots().getLast();
+    return entries(
+            snapshot, archive.segmentsAfter(snapshot).flatMap(it -> archive.entries(it).stream()))
+        .filter(entry -> entry.hasAccount() && entry.getAccount().getSlug().equals(slug))
+        .map(entry -> entry.getAccount().getId())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Where the database lived. Those whose ids are {@code passedOver} do not count. */
+  public Optional<Found> find(Sought sought, Set<String> passedOver) {
+    long account = sought.account();
+    long atMillis = sought.atMillis();
     List<Point> snapshots = archive.requireSnapshots();
     List<Point> earlier =
         snapshots.reversed().stream()
@@ -87,13 +116,9 @@ public record CatalogHistory(Archive archive) {
     if (atMillis == Long.MAX_VALUE) {
       newest.checkIsLatest();
     }
-    Optional<Failure> doubt =
-        atMillis == Long.MAX_VALUE ? Optional.empty() : newest.shortOf(atMillis);
-    long account =
-        account(newest, slug)
-            .orElseThrow(() -> doubt.orElse(lacks("organization " + slug, atMillis, newest)));
+    Optional<Failure> doubt = newest.shortOf(sought.dueMillis());
     NavigableMap<Long, Entry> about = new TreeMap<>();
-    List<Group> pinned = new ArrayList<>();
+    NavigableMap<Long, Group> pinned = new TreeMap<>(Comparator.reverseOrder());
     List<Chain> cutShort = new ArrayList<>();
     Point later = null;
     for (Point snapshot : earlier) {
@@ -105,9 +130,10 @@ public record CatalogHistory(Archive archive) {
           .forEachOrdered(entry -> {
             Group group = entry.getGroupCreated();
             if (group.getAccount() == account && !group.getLocation().isEmpty()) {
-              pinned.add(group);
+              pinned.put(entry.getSequence(), group);
             } else if ((Changes.isLiveDatabase(entry) || entry.hasDatabaseDeleted())
-                && isNamed(Changes.database(entry), account, name)
+                && isNamed(Changes.database(entry), account, sought.name())
+                && !passedOver.contains(idOf(entry))
                 && Changes.database(entry).getCreatedAtMillis() <= atMillis) {
               about.put(entry.getSequence(), entry);
             }
@@ -125,14 +151,17 @@ public record CatalogHistory(Archive archive) {
     if (doubt.isPresent() && (found.isEmpty() || found.getLast().hasDatabaseDeleted())) {
       throw doubt.get();
     }
-    if (found.isEmpty()) {
-      throw lacks("database %s of %s".formatted(name, slug), atMillis, newest);
-    }
     // The name may have passed to another database in a gap.
     cutShort.forEach(chain -> chain.checkReaches(Long.MAX_VALUE));
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
     Database database = Changes.database(found.getLast());
-    return new Found(
-        stays(found), doubt, pinned.stream().filter(it -> isIn(database, it)).findAny());
+    return Optional.of(
+        new Found(
+            stays(found),
+            doubt,
+            pinned.values().stream().filter(it -> isIn(database, it)).findFirst()));
   }
 
   private static boolean isIn(Database database, Group group) {
@@ -140,20 +169,12 @@ public record CatalogHistory(Archive archive) {
         && group.getId().equals(database.getGroupId());
   }
 
-  private static Failure lacks(String what, long atMillis, Chain chain) {
-    String when =
-        atMillis == Long.MAX_VALUE ? "; a new one takes up to 10 s to get there" : " at that time";
-    String why =
-        atMillis < chain.snapshot().timeMillis() ? "; it starts at " + chain.snapshot().time() : "";
+  /** The refusal for something that the backup lacks at a time. */
+  public Failure lacks(String what, long atMillis) {
+    Point start = archive.requireSnapshots().getFirst();
+    String when = atMillis == Long.MAX_VALUE ? "" : " at that time";
+    String why = atMillis < start.timeMillis() ? "; it starts at " + start.time() : "";
     return Code.NOT_FOUND.because("the backup has no " + what + when + why);
-  }
-
-  /** The last account to have had the slug, so that none is given the data of an earlier one. */
-  private Optional<Long> account(Chain chain, String slug) {
-    return entries(chain)
-        .filter(entry -> entry.hasAccount() && entry.getAccount().getSlug().equals(slug))
-        .map(entry -> entry.getAccount().getId())
-        .max(Long::compare);
   }
 
   /** A branch that could not be made is no database, and a repeated delete may come at any time. */

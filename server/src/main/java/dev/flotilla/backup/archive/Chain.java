@@ -97,6 +97,16 @@ public record Chain(
         archive, snapshot, segments.subList(0, count), completeMillis, beyond, isMarked);
   }
 
+  /** The same, of a log that has also been at points of which this archive knows nothing. */
+  Chain knowing(List<Point> elsewhere) {
+    Point first =
+        Stream.concat(Stream.ofNullable(beyond), elsewhere.stream())
+            .filter(it -> it.isAfter(end().position()))
+            .min(Comparator.comparing(Point::name))
+            .orElse(null);
+    return new Chain(archive, snapshot, segments, completeMillis, first, isMarked);
+  }
+
   /** Whether all that lies beyond is a snapshot so new that the log has yet to come up to it. */
   boolean isAboutToReach(Point later) {
     return later.equals(beyond)

@@ -2,7 +2,9 @@ package dev.flotilla.backup.archive;
 
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure.Code;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,22 +35,57 @@ public record ShardPlaces(Backup backup, int shard) {
     return archiveIn(placeOf(region));
   }
 
-  /** The archives that may have the shard as it was at a time, the latest first. */
-  public List<Archive> asOf(long timeMillis) {
-    List<String> places =
-        Stream.concat(
-                notes().reversed().stream()
-                    .filter(note -> note.point().timeMillis() <= timeMillis)
-                    .map(Note::region),
-                Stream.of(MAIN))
-            .distinct()
-            .toList();
-    if (!isNamed(places.getFirst())) {
-      throw Code.CONFLICT.because(
-          "the backup of shard %s is in the place of the region %s, which the fleet file lacks"
-              .formatted(shard, places.getFirst()));
+  /** The archive that has the latest state. */
+  Archive latest() {
+    List<Note> notes = notes();
+    return notes.isEmpty() ? archiveIn(MAIN) : archiveOf(notes.getLast());
+  }
+
+  /** The shard's snapshots in all places, the latest first. A place is read only in its turn. */
+  public Stream<PlacedSnapshot> snapshots() {
+    return snapshotsAsOf(Long.MAX_VALUE);
+  }
+
+  /** The same, without the places that the shard came to after a time. */
+  public Stream<PlacedSnapshot> snapshotsAsOf(long timeMillis) {
+    List<Note> notes = notes();
+    return IntStream.iterate(notes.size(), count -> count >= 0, count -> count - 1)
+        .filter(count -> count == 0 || notes.get(count - 1).point().timeMillis() <= timeMillis)
+        .boxed()
+        .flatMap(count -> snapshotsAfter(count, notes).stream())
+        .distinct();
+  }
+
+  /** The snapshots of the stretch that follows the first {@code count} notes, the latest first. */
+  private List<PlacedSnapshot> snapshotsAfter(int count, List<Note> notes) {
+    List<Point> noted = notes.stream().map(Note::point).toList();
+    List<String> places = Stream.concat(Stream.of(MAIN), notes.stream().map(Note::region)).toList();
+    boolean hasReturned = places.indexOf(places.get(count)) < count;
+    Archive archive = count == 0 ? archiveIn(MAIN) : archiveOf(notes.get(count - 1));
+    List<PlacedSnapshot> snapshots = new ArrayList<>();
+    for (Point point : archive.snapshots().reversed()) {
+      if (count == notes.size() || !point.isAfter(noted.get(count).position())) {
+        snapshots.add(new PlacedSnapshot(archive, point, noted));
+      }
+      if (hasReturned && !point.isAfter(noted.get(count - 1).position())) {
+        break;
+      }
     }
-    return places.stream().filter(this::isNamed).map(this::archiveIn).toList();
+    return snapshots;
+  }
+
+  /** A note proves that the place had the shard, so an empty one is not that place. */
+  private Archive archiveOf(Note note) {
+    String where =
+        "the backup of shard %s is in the place of the region %s".formatted(shard, note.region());
+    if (!isNamed(note.region())) {
+      throw Code.CONFLICT.because(where + ", which the fleet file lacks");
+    }
+    Archive archive = archiveIn(note.region());
+    if (!note.region().equals(MAIN) && !archive.isBegun()) {
+      throw Code.UNAVAILABLE.because(where + ", which has nothing of it; is its disk mounted?");
+    }
+    return archive;
   }
 
   /** Sends restores to the archive of a leader in this region, which is at {@code point}. */

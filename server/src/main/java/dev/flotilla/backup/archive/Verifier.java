@@ -4,9 +4,14 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,30 +42,36 @@ public final class Verifier {
 
   private final Archive archive;
 
+  /** The same log in all its places, if it can have several. */
+  private final @Nullable ShardPlaces places;
+
   /** A log that does not reach this time has been left behind by the catalog's. */
   private final long dueMillis;
 
   private final List<String> gaps = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
-  private final Set<Record> sound = new HashSet<>();
+  private final Set<List<Record>> sound = new HashSet<>();
   private @Nullable String lastChange;
   private long objects;
   private long bytes;
 
-  private Verifier(Archive archive, long dueMillis) {
+  private Verifier(Archive archive, @Nullable ShardPlaces places, long dueMillis) {
+    this.places = places;
     this.archive = archive;
     this.dueMillis = dueMillis;
   }
 
   /** The catalog's report comes first. The shards are those that its backup names. */
   public static List<Report> verify(Backup backup) {
-    Verifier catalog = new Verifier(backup.catalog(), 0);
+    Verifier catalog = new Verifier(backup.catalog(), null, 0);
     List<Verifier> shards = new ArrayList<>();
     catalog.check(() -> {
       Archive archive = backup.catalog();
       long reached = archive.chainFrom(archive.requireSnapshots().getLast()).completeMillis();
       for (int shard : new CatalogHistory(archive).shards()) {
-        shards.add(new Verifier(backup.shard(shard), reached - LEFT_BEHIND.toMillis()));
+        shards.add(
+            new Verifier(
+                backup.shard(shard), backup.placesOf(shard), reached - LEFT_BEHIND.toMillis()));
       }
     });
     return Stream.concat(Stream.of(catalog), shards.stream())
@@ -72,57 +83,94 @@ public final class Verifier {
   private Report run() {
     List<String> earlierFaults = List.copyOf(faults);
     while (true) {
-      List<Point> snapshots = new ArrayList<>();
-      check(() -> snapshots.addAll(archive.requireSnapshots()));
+      List<PlacedSnapshot> snapshots = new ArrayList<>();
+      check(() -> snapshots.addAll(snapshots()));
       if (snapshots.isEmpty()) {
         return new Report(archive.title(), null, null, 0, 0, gaps, faults);
       }
-      Point oldest = snapshots.getFirst();
-      check(() -> judgeFrom(oldest));
-      if (archive.has(oldest)) {
-        return new Report(
-            archive.title(), oldest.time().toString(), lastChange, objects, bytes, gaps, faults);
+      PlacedSnapshot oldest = snapshots.getFirst();
+      check(() -> judge(snapshots));
+      if (snapshots.stream().allMatch(it -> it.archive().has(it.point()))) {
+        String from = oldest.point().time().toString();
+        return new Report(archive.title(), from, lastChange, objects, bytes, gaps, faults);
       }
       faults.retainAll(earlierFaults);
       gaps.clear();
     }
   }
 
-  private void judgeFrom(Point oldest) {
-    Chain.Listing listing = archive.listFrom(oldest);
-    listing.snapshots().forEach(snapshot -> checkOnce(snapshot, () -> read(snapshot)));
-    listing.log().forEach(segment -> checkOnce(segment, () -> read(segment)));
-    Chain chain = listing.from(oldest);
-    for (Point snapshot : listing.snapshots()) {
-      if (snapshot.isAfter(chain.end().position())) {
-        Chain next = listing.from(snapshot);
-        if (!chain.isAboutToReach(snapshot) || next.completeMillis() > snapshot.timeMillis()) {
-          gaps.add("from " + chain.completeAsOf() + " to " + snapshot.time());
-        }
+  /** Oldest first. The latest state needs no place that the shard has left, so that may be gone. */
+  private List<PlacedSnapshot> snapshots() {
+    List<Point> latest = archive.requireSnapshots();
+    if (places == null) {
+      return latest.stream().map(it -> new PlacedSnapshot(archive, it, List.of())).toList();
+    }
+    NavigableMap<String, PlacedSnapshot> found = new TreeMap<>();
+    try {
+      places.snapshots().forEachOrdered(it -> found.putIfAbsent(it.point().name(), it));
+    } catch (Failure failure) {
+      if (found.isEmpty()) {
+        throw failure;
+      }
+      gaps.add(
+          "before %s, since %s"
+              .formatted(found.firstEntry().getValue().point().time(), failure.getMessage()));
+    }
+    return List.copyOf(found.values());
+  }
+
+  private Chain.Listing listAndRead(PlacedSnapshot oldest) {
+    Archive place = oldest.archive();
+    Chain.Listing listing = place.listFrom(oldest.point());
+    listing
+        .snapshots()
+        .forEach(snapshot -> checkOnce(place, snapshot, () -> read(place, snapshot)));
+    listing.log().forEach(segment -> checkOnce(place, segment, () -> read(place, segment)));
+    return listing;
+  }
+
+  private void judge(List<PlacedSnapshot> snapshots) {
+    Map<Archive, Chain.Listing> listings = new HashMap<>();
+    NavigableMap<Point, Chain.Listing> starts = new TreeMap<>(Comparator.comparing(Point::name));
+    for (PlacedSnapshot it : snapshots) {
+      starts.put(it.point(), listings.computeIfAbsent(it.archive(), _ -> listAndRead(it)));
+    }
+    // It may have gained a snapshot meanwhile.
+    Chain.Listing latest = starts.lastEntry().getValue();
+    latest.snapshots().forEach(it -> starts.put(it, latest));
+    Chain chain = starts.firstEntry().getValue().from(starts.firstKey());
+    for (Map.Entry<Point, Chain.Listing> start : starts.entrySet()) {
+      Point snapshot = start.getKey();
+      Chain next = start.getValue().from(snapshot);
+      if (snapshot.isAfter(chain.end().position())
+          && (!chain.isAboutToReach(snapshot) || next.completeMillis() > snapshot.timeMillis())) {
+        gaps.add("from " + chain.completeAsOf() + " to " + snapshot.time());
+      }
+      if (next.end().isAfter(chain.end().position())) {
         chain = next;
       }
     }
     lastChange = chain.end().time().toString();
-    chain.checkIsLatest();
+    chain.knowing(snapshots.getLast().noted()).checkIsLatest();
     chain.checkReaches(dueMillis);
   }
 
-  private void checkOnce(Record object, Runnable reading) {
-    if (!sound.contains(object)) {
+  private void checkOnce(Archive place, Record object, Runnable reading) {
+    if (!sound.contains(List.of(place, object))) {
       check(() -> {
         reading.run();
-        sound.add(object);
+        sound.add(List.of(place, object));
       });
     }
   }
 
-  private void read(Point snapshot) {
-    objects += 1 + archive.parts(snapshot).mapToLong(_ -> 1).sum();
-    bytes += archive.manifest(snapshot).getBytes();
+  private void read(Archive place, Point snapshot) {
+    objects += 1 + place.parts(snapshot).mapToLong(_ -> 1).sum();
+    bytes += place.manifest(snapshot).getBytes();
   }
 
-  private void read(Segment segment) {
-    var _ = archive.entries(segment);
+  private void read(Archive place, Segment segment) {
+    var _ = place.entries(segment);
     objects++;
     bytes += segment.bytes();
   }

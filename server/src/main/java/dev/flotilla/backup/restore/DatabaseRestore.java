@@ -5,6 +5,7 @@ import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.catalog.Changes;
@@ -22,8 +23,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Makes a SQLite file of one database as it was at a time, with no help from the fleet. It replays
@@ -31,50 +33,57 @@ import java.util.Optional;
  * delete.
  */
 public final class DatabaseRestore {
-  /** What the file holds, and the group that pinned the database to a site, if any did. */
-  public record Restored(String id, Instant lastCommit, long bytes, Optional<Group> pinnedGroup) {}
+  /**
+   * What the file holds.
+   *
+   * @param isBlank the database had never been written
+   * @param pinnedGroup the group that pinned it to a site, if any did
+   */
+  public record Restored(
+      String id, Instant lastCommit, long bytes, boolean isBlank, Optional<Group> pinnedGroup) {}
 
-  private final Archive archive;
+  private final Backup backup;
   private final CatalogHistory.Stay stay;
   private final Optional<Group> pinnedGroup;
   private final long atMillis;
+
+  /** The time that the shard's backup must reach, unless the stay ends before. */
+  private final long dueMillis;
+
   private final Path file;
 
   /** The replay has come to the database's delete, or to a move's freeze. */
   private boolean hasStayEnded;
 
   private DatabaseRestore(
-      Archive archive,
+      Backup backup,
       CatalogHistory.Stay stay,
       Optional<Group> pinnedGroup,
       long atMillis,
+      long dueMillis,
       Path file) {
-    this.archive = archive;
+    this.backup = backup;
     this.stay = stay;
     this.pinnedGroup = pinnedGroup;
     this.atMillis = atMillis;
+    this.dueMillis = dueMillis;
     this.file = file;
   }
 
-  /**
-   * With no time, it is the database's last state. The scratch store is made beside the file, and
-   * is as large as the shard.
-   */
-  public static Restored toFile(
-      Backup backup, String slug, String name, Optional<Instant> at, Path file) throws IOException {
-    long atMillis = at.map(Instant::toEpochMilli).orElse(Long.MAX_VALUE);
-    CatalogHistory.Found found = new CatalogHistory(backup.catalog()).find(slug, name, atMillis);
+  /** {@code due} gives the time that a shard's backup must reach. */
+  static Restored toFile(
+      Backup backup, CatalogHistory.Found found, long atMillis, IntToLongFunction due, Path file)
+      throws IOException {
     // Around a move, only the shards know which of them had the database at that very time.
     for (CatalogHistory.Stay stay : found.stays()) {
-      List<Archive> places = backup.placesOf(stay.route().getShard()).asOf(atMillis);
-      Archive archive =
-          places.stream()
-              .filter(it -> baseOf(it, it.snapshots(), stay, atMillis).isPresent())
-              .findFirst()
-              .orElse(places.getFirst());
+      long dueMillis = due.applyAsLong(stay.route().getShard());
       DatabaseRestore restore =
-          new DatabaseRestore(archive, stay, found.pinnedGroup(), atMillis, file);
-      Optional<Restored> restored = restore.write(archive.requireSnapshots(), Long.MAX_VALUE);
+          new DatabaseRestore(backup, stay, found.pinnedGroup(), atMillis, dueMillis, file);
+      PlacedSnapshot base =
+          restore
+              .baseBefore(Long.MAX_VALUE)
+              .orElseThrow(() -> noBase(backup.shard(stay.route().getShard())));
+      Optional<Restored> restored = restore.write(base, Long.MAX_VALUE);
       if (found.doubt().isPresent() && (restored.isEmpty() || restore.hasStayEnded)) {
         throw found.doubt().get();
       }
@@ -83,24 +92,43 @@ public final class DatabaseRestore {
       }
     }
     throw Code.NOT_FOUND.because(
-        "the backup does not hold the data of " + name + at.map(time -> " at " + time).orElse(""));
+        "the backup does not hold the data of that database"
+            + (atMillis == Long.MAX_VALUE ? "" : " at " + Instant.ofEpochMilli(atMillis)));
   }
 
-  /** The last snapshot from before both the time and the end of the stay. */
-  private static Optional<Point> baseOf(
-      Archive archive, List<Point> snapshots, CatalogHistory.Stay stay, long atMillis) {
-    return snapshots.reversed().stream()
-        .filter(it -> it.timeMillis() <= atMillis)
-        .filter(it -> archive.manifest(it).getFeedCursor() < stay.endedBy())
-        .findFirst();
+  private static Failure noBase(Archive archive) {
+    return startsAt(archive, archive.requireSnapshots().getFirst());
+  }
+
+  private static Failure startsAt(Archive archive, Point snapshot) {
+    return Code.NOT_FOUND.because(
+        "the backup of " + archive.title() + " starts at " + snapshot.time());
+  }
+
+  /** The last snapshot from before both the time and the end of the stay, or else the oldest. */
+  private Optional<PlacedSnapshot> baseBefore(long era) {
+    return snapshotsBefore(era)
+        .filter(this::isEarlyEnough)
+        .findFirst()
+        .or(() -> snapshotsBefore(era).reduce((_, older) -> older));
+  }
+
+  private Stream<PlacedSnapshot> snapshotsBefore(long era) {
+    return backup
+        .placesOf(stay.route().getShard())
+        .snapshotsAsOf(atMillis)
+        .filter(it -> it.point().era() < era);
+  }
+
+  private boolean isEarlyEnough(PlacedSnapshot snapshot) {
+    return snapshot.point().timeMillis() <= atMillis && snapshot.feedCursor() < stay.endedBy();
   }
 
   /**
    * Empty only if the backup shows that this stay had not begun, so that an earlier one counts. The
    * shard had lost the database by {@code lostInEra}.
    */
-  private Optional<Restored> write(List<Point> snapshots, long lostInEra) throws IOException {
-    Point snapshot = baseOf(archive, snapshots, stay, atMillis).orElse(snapshots.getFirst());
+  private Optional<Restored> write(PlacedSnapshot snapshot, long lostInEra) throws IOException {
     long layer = stay.route().getSequence();
     try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
       ShardReplay shard = replay(snapshot, lostInEra, store);
@@ -122,12 +150,11 @@ public final class DatabaseRestore {
                 stay.route().getId(),
                 Instant.ofEpochMilli(revision.get().getTimeMillis()),
                 Files.size(file),
+                revision.get().getVersion() == 0 && revision.get().getPageCount() == 0,
                 pinnedGroup));
       }
-      if (snapshot.timeMillis() > atMillis
-          || archive.manifest(snapshot).getFeedCursor() >= stay.endedBy()) {
-        throw Code.NOT_FOUND.because(
-            "the backup of " + archive.title() + " starts at " + snapshot.time());
+      if (!isEarlyEnough(snapshot)) {
+        throw startsAt(snapshot.archive(), snapshot.point());
       }
       if (record.isPresent()
           || layer > shard.state.summary().getLostThrough()
@@ -135,32 +162,36 @@ public final class DatabaseRestore {
         return Optional.empty();
       }
     }
-    return Optional.of(writeFromBeforeLoss(snapshot, snapshots));
+    return Optional.of(writeFromBeforeLoss(snapshot));
   }
 
   /** The shard was founded anew without the database, whose last state is in an earlier era. */
-  private Restored writeFromBeforeLoss(Point afterLoss, List<Point> snapshots) throws IOException {
+  private Restored writeFromBeforeLoss(PlacedSnapshot afterLoss) throws IOException {
     Failure lost =
         Code.NOT_FOUND.because(
             "%s had lost the database by %s; ask for an earlier time"
-                .formatted(archive.title(), afterLoss.time()));
-    List<Point> before = snapshots.stream().filter(it -> it.era() < afterLoss.era()).toList();
-    if (atMillis != Long.MAX_VALUE || before.isEmpty()) {
+                .formatted(afterLoss.archive().title(), afterLoss.point().time()));
+    if (atMillis != Long.MAX_VALUE) {
       throw lost;
     }
-    return write(before, afterLoss.era()).orElseThrow(() -> lost);
+    long era = afterLoss.point().era();
+    return write(baseBefore(era).orElseThrow(() -> lost), era).orElseThrow(() -> lost);
   }
 
   /** It refuses if an earlier state would pass for the one that was asked for. */
-  private ShardReplay replay(Point snapshot, long lostInEra, ScratchStore store) {
-    Chain chain = archive.chainFrom(snapshot).until(atMillis);
+  private ShardReplay replay(PlacedSnapshot snapshot, long lostInEra, ScratchStore store) {
+    Chain chain = snapshot.chain().until(atMillis);
     ShardReplay shard = ShardReplay.fromSnapshotOf(chain, store, stay.route().getShard());
-    if (!archive.entries(chain).allMatch(entry -> tryApply(shard, entry))) {
+    if (!chain.archive().entries(chain).allMatch(entry -> tryApply(shard, entry))) {
       return shard;
     }
     Point beyond = chain.beyond();
     if (atMillis != Long.MAX_VALUE || (beyond != null && beyond.era() < lostInEra)) {
       chain.checkReaches(atMillis);
+    } else if (lostInEra == Long.MAX_VALUE && chain.completeMillis() < dueMillis) {
+      throw Code.CONFLICT.because(
+          "the backup of %s is behind, and may lack the last writes; --at %s takes what it has"
+              .formatted(chain.archive().title(), chain.completeAsOf()));
     }
     return shard;
   }

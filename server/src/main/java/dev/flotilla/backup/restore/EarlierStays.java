@@ -9,7 +9,7 @@ import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Chain;
-import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.host.state.ObjectRecords;
@@ -116,17 +116,17 @@ final class EarlierStays {
 
   /** A snapshot from after a stay shows nothing of it, so the one before is tried. */
   private void search(int shard, List<Search> searches) {
-    Archive archive = backup.shard(shard);
     Map<Route, Search> open = byRoute(searches);
-    for (Point snapshot : archive.snapshots().reversed()) {
-      if (!open.isEmpty()) {
-        try (ScratchStore store = ScratchStore.in(tempDir)) {
-          replay(shard, archive.chainFrom(snapshot), store, open);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
+    var _ = backup.placesOf(shard).snapshots().anyMatch(it -> settlesAll(shard, it, open));
+  }
+
+  private boolean settlesAll(int shard, PlacedSnapshot snapshot, Map<Route, Search> open) {
+    try (ScratchStore store = ScratchStore.in(tempDir)) {
+      replay(shard, snapshot.chain(), store, open);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return open.isEmpty();
   }
 
   /** Takes the searches that this chain settles out of {@code open}. */

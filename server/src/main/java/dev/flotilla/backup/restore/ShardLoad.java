@@ -83,7 +83,7 @@ final class ShardLoad {
         if (origin.isOwn() && !backup.catalog().forks().isEmpty()) {
           throw aheadOfCatalog();
         }
-        restore(backup.shard(shard), origin);
+        restore(backup, origin);
         return;
       }
     }
@@ -123,14 +123,16 @@ final class ShardLoad {
             + " --accept-older` takes this");
   }
 
-  private void restore(Archive archive, Origin origin) {
-    List<Point> snapshots = archive.snapshots();
-    Point snapshot =
-        snapshots.reversed().stream()
-            .filter(it -> archive.manifest(it).getFeedCursor() <= origin.cut().lastCursorOf(shard))
+  private void restore(Backup backup, Origin origin) {
+    Chain chain =
+        backup
+            .placesOf(shard)
+            .snapshots()
+            .filter(it -> it.feedCursor() <= origin.cut().lastCursorOf(shard))
             .findFirst()
-            .orElseThrow(ShardLoad::noSnapshot);
-    Chain chain = archive.latestFrom(snapshot);
+            .orElseThrow(ShardLoad::noSnapshot)
+            .latest();
+    List<Point> snapshots = chain.archive().snapshots();
     if (!order.getAcceptOlder() && chain.end().era() < feed(Long.MAX_VALUE).getWholeSinceEra()) {
       throw ofEarlierEra(chain);
     }
@@ -148,7 +150,7 @@ final class ShardLoad {
     onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
     archive.parts(chain.snapshot()).forEachOrdered(this::write);
     index = chain.end().index();
-    WithinCatalog allowed = new WithinCatalog(cut);
+    WithinCatalog allowed = new WithinCatalog(cut, shard);
     apply(
         archive
             .entries(chain)

@@ -67,7 +67,7 @@ public final class StoredEnds {
 
   private LogEnd read(int log) {
     try {
-      Archive archive = log == BackupCalls.CATALOG_LOG ? backup.catalog() : backup.shard(log);
+      Archive archive = backup.log(log);
       Chain chain = archive.latest();
       if (!archive.isWhole(chain.snapshot())) {
         throw Code.NOT_FOUND.because("the last snapshot of " + archive.title() + " lacks a part");

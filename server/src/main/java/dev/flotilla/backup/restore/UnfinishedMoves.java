@@ -1,9 +1,8 @@
 package dev.flotilla.backup.restore;
 
-import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
-import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -33,11 +32,11 @@ final class UnfinishedMoves {
    */
   record Undo(UndoneMove move, Entry start, Database database) {}
 
-  private record Snapshot(int shard, Point point, long cursor) {}
+  private record Snapshot(int shard, PlacedSnapshot stored, long cursor) {}
 
   private final Backup backup;
   private final long lastEntry;
-  private final Map<Integer, List<Snapshot>> snapshots = new HashMap<>();
+  private final Map<Integer, Optional<Snapshot>> lastSnapshots = new HashMap<>();
   private final Map<Snapshot, ShardEnd> ends = new HashMap<>();
 
   /** By id, a database's entries since its first move that no snapshot is known to have. */
@@ -84,7 +83,7 @@ final class UnfinishedMoves {
     return unlessDamaged(
         false,
         () ->
-            snapshotsOf(entry.getShard()).stream()
+            lastSnapshotOf(entry.getShard()).stream()
                 .anyMatch(it -> it.cursor() >= entry.getSequence()));
   }
 
@@ -144,28 +143,28 @@ final class UnfinishedMoves {
     return unlessDamaged(
         inDoubt,
         () ->
-            snapshotsOf(shard).reversed().stream()
-                .filter(it -> it.cursor() <= lastCursor)
-                .findFirst()
+            lastSnapshotOf(shard)
+                .flatMap(it ->
+                    it.cursor() <= lastCursor ? Optional.of(it) : snapshotOf(shard, lastCursor))
                 .map(snapshot -> question.test(ends.computeIfAbsent(snapshot, this::endAfter)))
                 .orElse(inDoubt));
   }
 
   private ShardEnd endAfter(Snapshot snapshot) {
-    return new ShardEnd(
-        snapshot.shard(), backup.shard(snapshot.shard()).latestFrom(snapshot.point()));
+    return new ShardEnd(snapshot.shard(), snapshot.stored().latest());
   }
 
-  /** Oldest first. */
-  private List<Snapshot> snapshotsOf(int shard) {
-    Archive archive = backup.shard(shard);
-    return snapshots.computeIfAbsent(
-        shard,
-        _ ->
-            archive.snapshots().stream()
-                .map(it -> new Snapshot(shard, it, archive.manifest(it).getFeedCursor()))
-                .filter(it -> it.cursor() <= lastEntry)
-                .toList());
+  private Optional<Snapshot> lastSnapshotOf(int shard) {
+    return lastSnapshots.computeIfAbsent(shard, _ -> snapshotOf(shard, lastEntry));
+  }
+
+  private Optional<Snapshot> snapshotOf(int shard, long lastCursor) {
+    return backup
+        .placesOf(shard)
+        .snapshots()
+        .map(it -> new Snapshot(shard, it, it.feedCursor()))
+        .filter(it -> it.cursor() <= lastCursor)
+        .findFirst();
   }
 
   /** One shard's damage must not keep the others from being restored. */

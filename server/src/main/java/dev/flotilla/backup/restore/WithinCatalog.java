@@ -3,6 +3,7 @@ package dev.flotilla.backup.restore;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Entry;
@@ -17,11 +18,13 @@ import java.util.function.UnaryOperator;
  */
 public final class WithinCatalog implements UnaryOperator<ByteString> {
   private final CatalogCut cut;
+  private final int shard;
 
   /** The shard went on to collect the pages of a database that now stays. */
   private boolean hasKeptDatabase;
 
-  public WithinCatalog(CatalogCut cut) {
+  public WithinCatalog(CatalogCut cut, int shard) {
+    this.shard = shard;
     this.cut = cut;
   }
 
@@ -36,7 +39,11 @@ public final class WithinCatalog implements UnaryOperator<ByteString> {
       hasKeptDatabase |= Changes.ending(entry).getSequence() != 0;
       return isBeyond ? ByteString.EMPTY : placeOf(entry);
     }
-    return hasKeptDatabase && isGarbage(command) ? ByteString.EMPTY : command;
+    if (cut.equals(CatalogCut.NONE) || CommitEntry.isOne(command)) {
+      return command;
+    }
+    Command parsed = Records.parse(Command.parser(), command);
+    return !Shards.isLedger(shard) && dropsWhatMayStay(parsed) ? ByteString.EMPTY : command;
   }
 
   /** It does nothing, but lets the shard's next entry follow on. */
@@ -47,9 +54,9 @@ public final class WithinCatalog implements UnaryOperator<ByteString> {
         .toByteString();
   }
 
-  private static boolean isGarbage(ByteString command) {
-    return !CommitEntry.isOne(command)
-        && Records.parse(DataCommand.parser(), Records.parse(Command.parser(), command).getOwn())
-            .hasGarbage();
+  /** The ledger has the shard forget an account again, if that is deleted in this catalog too. */
+  private boolean dropsWhatMayStay(Command command) {
+    DataCommand own = Records.parse(DataCommand.parser(), command.getOwn());
+    return own.hasForgetAccount() || (hasKeptDatabase && own.hasGarbage());
   }
 }

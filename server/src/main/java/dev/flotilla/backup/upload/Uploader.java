@@ -107,6 +107,9 @@ final class Uploader {
   private Duration reviewPeriod = REVIEW;
   private long expiryMillis = Long.MAX_VALUE;
 
+  /** A snapshot that nothing in the archive comes before. */
+  private @Nullable Point oldestObject;
+
   /** The segment that ends at {@link #uploaded}, if there is one. */
   private @Nullable Segment tail;
 
@@ -250,14 +253,25 @@ final class Uploader {
       goOnFrom(last);
     }
     noteDueAt = last;
-    expiryMillis =
-        snapshots.size() > 1
-            ? snapshots.get(1).timeMillis() + retention.toMillis()
-            : Long.MAX_VALUE;
+    expiryMillis = nextExpiryMillis(snapshots);
     reviewPeriod =
         REVIEW.plus(
             REVIEW_FOR_EACH_SEGMENT.multipliedBy(chain == null ? 0 : chain.segments().size()));
     reviewedNanos = loop.nanoTime();
+  }
+
+  /** Objects expire with the first snapshot that comes after them. */
+  private long nextExpiryMillis(List<Point> snapshots) {
+    if (!snapshots.isEmpty()
+        && !snapshots.getFirst().equals(oldestObject)
+        && !archive.hasObjectsBefore(snapshots.getFirst())) {
+      oldestObject = snapshots.getFirst();
+    }
+    return snapshots.stream()
+        .filter(it -> !it.equals(oldestObject))
+        .mapToLong(it -> it.timeMillis() + retention.toMillis())
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**

@@ -233,9 +233,10 @@ class FleetRestoreTest {
         .forEach(it -> store.write(Restoration.batchOf(it.getKeysList(), it.getValuesList())));
     ShardReplay replay = new ShardReplay(store, shard);
     long cursor = archive.manifest(snapshot).getFeedCursor();
-    WithinCatalog allowed = new WithinCatalog(cut);
+    WithinCatalog allowed = new WithinCatalog(cut, shard);
     long index = snapshot.index();
-    for (Archive.Logged logged : archive.entries(archive.latestFrom(snapshot)).toList()) {
+    for (Archive.Logged logged :
+        archive.entries(archive.latestFrom(snapshot, List.of())).toList()) {
       ByteString command = allowed.apply(Restoration.commandOf(logged.bytes()));
       if (!command.isEmpty()) {
         replay.apply(++index, command);

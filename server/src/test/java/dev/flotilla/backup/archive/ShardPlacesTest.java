@@ -58,6 +58,25 @@ class ShardPlacesTest {
   }
 
   @Test
+  void norIsAPlaceWhoseDiskIsNotMounted() {
+    lead("asia", 1);
+    asia.objects.clear();
+
+    assertThatThrownBy(() -> backup.shard(1000)).hasMessageContaining("is its disk mounted?");
+  }
+
+  @Test
+  void theSnapshotsOfAllPlacesComeInOrderAndEachPlaceIsReadInItsTurn() {
+    lead("america", 1);
+    lead("asia", 2);
+    lead("america", 3);
+    assertThat(places.snapshots().map(it -> it.point().term())).containsExactly(3L, 2L, 1L);
+
+    asia.isDown = true;
+    assertThat(places.snapshots().findFirst().orElseThrow().latest().end().term()).isEqualTo(3);
+  }
+
+  @Test
   void twoRegionsMayShareAStore() {
     lead("eu-west", 1);
     lead("eu-east", 2);

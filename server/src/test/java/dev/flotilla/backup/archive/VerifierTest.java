@@ -7,6 +7,7 @@ import dev.flotilla.backup.MemoryBlobs;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,25 @@ class VerifierTest {
     catalog.mark(90_000);
     assertThat(Verifier.verify(backup).getLast().faults())
         .containsExactly("the backup of shard 1000 reaches only to 1970-01-01T00:00:50Z");
+  }
+
+  @Test
+  void anEarlierPlaceIsCheckedAndTheGapAfterItIsNamed() {
+    MemoryBlobs main = new MemoryBlobs();
+    Backup backup = new Backup(main, Map.of("europe", new MemoryBlobs()), "fleet", RETENTION);
+    Entry.Builder placed = Entry.newBuilder().setPlacement(Placement.newBuilder().setShard(1000));
+    new ArchivedLog(backup.catalog()).snapshot(0, placed.build());
+    new ArchivedLog(backup.shard(1000)).snapshot(1_000);
+    ArchivedLog later = new ArchivedLog(backup.placesOf(1000).forLeaderIn("europe"));
+    later.term = 2;
+    later.snapshot(9_000);
+    backup.placesOf(1000).note("europe", later.archive.snapshots().getLast());
+    main.objects.remove(main.names("1000/parts/").getFirst());
+
+    Verifier.Report report = Verifier.verify(backup).getLast();
+
+    assertThat(report.gaps()).containsExactly("from 1970-01-01T00:00:01Z to 1970-01-01T00:00:09Z");
+    assertThat(report.faults()).hasSize(1);
   }
 
   private static Backup threeSnapshots(MemoryBlobs store) {

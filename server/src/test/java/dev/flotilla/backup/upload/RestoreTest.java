@@ -7,19 +7,21 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.ArchivedLog;
 import dev.flotilla.backup.MemoryBlobs;
 import dev.flotilla.backup.archive.Backup;
-import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.TermHistory;
 import dev.flotilla.backup.archive.Verifier;
 import dev.flotilla.backup.restore.CatalogCut;
 import dev.flotilla.backup.restore.CatalogRestore;
-import dev.flotilla.backup.restore.DatabaseRestore;
+import dev.flotilla.backup.restore.DatabaseSearch;
+import dev.flotilla.backup.restore.Present;
 import dev.flotilla.backup.restore.WithinCatalog;
 import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -37,9 +39,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,10 +57,15 @@ class RestoreTest {
   private static final Database APP = database(2);
 
   private final MemoryBlobs store = new MemoryBlobs();
-  private final Backup backup = new Backup(store, "fleet", Duration.ofDays(1));
+  private final MemoryBlobs europe = new MemoryBlobs();
+  private final Backup backup =
+      new Backup(store, Map.of("europe", europe), "fleet", Duration.ofDays(1));
   private final ArchivedLog catalog = new ArchivedLog(backup.catalog());
   private final ArchivedLog shard = new ArchivedLog(backup.shard(1000));
   private Path folder;
+
+  /** What a running fleet does while a restore waits for it. */
+  private Optional<Runnable> fleet = Optional.empty();
 
   @BeforeEach
   void begin(@TempDir Path folder) {
@@ -103,9 +112,10 @@ class RestoreTest {
   @Test
   void timeBeforeTheBackupBeganIsRefusedWithItsStart() {
     Backup late = new Backup(store, "late", Duration.ofDays(1));
-    new ArchivedLog(late.catalog()).snapshot(5_000);
+    new ArchivedLog(late.catalog()).snapshot(5_000, ACCOUNT);
 
-    assertThatThrownBy(() -> new CatalogHistory(late.catalog()).find("acme", "app", 1_000))
+    assertThatThrownBy(
+            () -> state(late, Optional.empty(), Optional.of(Instant.ofEpochMilli(1_000))))
         .hasMessageEndingWith("at that time; it starts at 1970-01-01T00:00:05Z");
   }
 
@@ -179,9 +189,17 @@ class RestoreTest {
 
     assertThat(
             Stream.of(ByteString.EMPTY, create, write, garbage, delete, garbage, write)
-                .map(new WithinCatalog(new CatalogCut(2, List.of())))
+                .map(new WithinCatalog(new CatalogCut(2, List.of()), 1000))
                 .filter(it -> !it.isEmpty()))
         .containsExactly(write, garbage, write);
+  }
+
+  @Test
+  void usageStaysOfAnAccountThatMayHaveBeenDeletedPastTheCatalog() {
+    ByteString own = DataCommand.newBuilder().setForgetAccount(1).build().toByteString();
+    ByteString forget = Command.newBuilder().setOwn(own).build().toByteString();
+
+    assertThat(new WithinCatalog(new CatalogCut(2, List.of()), 1000).apply(forget)).isEmpty();
   }
 
   @Test
@@ -283,6 +301,100 @@ class RestoreTest {
   }
 
   @Test
+  void importThatFailedDoesNotHideItEither() throws IOException {
+    Entry deleted = entry(3).setPreviousInShard(2).setDatabaseDeleted(APP).build();
+    Entry blank = created(database(4)).toBuilder().setPreviousInShard(3).build();
+    Entry undone = entry(5).setPreviousInShard(4).setDatabaseDeleted(database(4)).build();
+    catalog.add(5_000, deleted.toByteString(), blank.toByteString());
+    shard.add(5_000, follow(deleted), follow(blank));
+    assertThat(lastState()).isZero();
+
+    catalog.add(9_000, undone.toByteString());
+    shard.add(9_000, follow(undone));
+    assertThat(lastState()).isEqualTo(900);
+  }
+
+  @Test
+  void earlierOrganizationOfTheNameIsReachedOnlyByItsId() throws IOException {
+    catalog.add(20_000, entry(3).setDatabaseDeleted(APP).build().toByteString());
+    catalog.add(40_000, laterOwner(4));
+
+    assertThatThrownBy(() -> stateAt(950)).hasMessageContaining("had the ids [1]");
+    assertThatThrownBy(this::lastState).hasMessageContaining("had the ids [1]");
+    assertThat(state(backup, Optional.of(1L), Optional.empty())).isEqualTo(900);
+  }
+
+  @Test
+  void laterOrganizationCountsBeforeTheBackupHasIt() {
+    fleet = Optional.of(() -> {});
+    assertThatThrownBy(() -> stateAt(950)).hasMessageContaining("may be another organization");
+
+    goOnAfter(() -> catalog.add(2_000, laterOwner(3)));
+    assertThatThrownBy(() -> stateAt(950)).hasMessageContaining("had the ids [1]");
+  }
+
+  @Test
+  void lastStateHasTheWritesThatTheFleetHadYetToUpload() throws IOException {
+    goOnAfter(() -> shard.add(2_000, commit(2, 1_500)));
+
+    assertThat(lastState()).isEqualTo(1_500);
+  }
+
+  @Test
+  void lastStateIsRefusedWhileTheShardsBackupStaysBehind() {
+    AtomicLong now = new AtomicLong(1_000);
+    fleet = Optional.of(() -> catalog.mark(now.addAndGet(4_000)));
+
+    assertThatThrownBy(this::lastState).hasMessageContaining("--at 1970-01-01T00:00:01Z takes");
+  }
+
+  @Test
+  void placeThatTheShardHasLeftDoesNotPassForItsEnd() throws IOException {
+    catalog.add(5_000, entry(3).setDatabaseDeleted(APP).build().toByteString());
+    goOnIn("europe", 2, 9_000, 3);
+
+    assertThat(stateAt(950)).isEqualTo(900);
+    assertThatThrownBy(this::lastState).hasMessageContaining("has a gap after");
+  }
+
+  @Test
+  void databaseThatWasLostWithItsRegionHasItsLastStateInTheEarlierPlace() throws IOException {
+    ArchivedLog restored = goOnIn("europe", NEXT_ERA, 9_000, 0);
+    foundAnew(restored, 60_000);
+    restored.add(61_000, follow(created(APP)));
+
+    assertThat(lastState()).isEqualTo(900);
+  }
+
+  /** The first dates that appear were taken before the restore began. */
+  private void goOnAfter(Runnable upload) {
+    AtomicLong polls = new AtomicLong();
+    fleet =
+        Optional.of(() -> {
+          long poll = polls.incrementAndGet();
+          if (poll == 2) {
+            upload.run();
+          }
+          catalog.mark(1_001 * poll);
+          shard.mark(1_001 * poll);
+        });
+  }
+
+  private ArchivedLog goOnIn(String region, long term, long timeMillis, long cursor) {
+    ArchivedLog log = new ArchivedLog(backup.placesOf(1000).forLeaderIn(region));
+    log.term = term;
+    log.index = 100;
+    log.snapshot(
+        timeMillis, Part.getDefaultInstance(), Manifest.newBuilder().setFeedCursor(cursor));
+    backup.placesOf(1000).note(region, log.archive.snapshots().getLast());
+    return log;
+  }
+
+  private static ByteString laterOwner(long id) {
+    return entry(id).setAccount(ACCOUNT.getAccount().toBuilder().setId(id)).build().toByteString();
+  }
+
+  @Test
   void catalogIsWrittenAgainOverAnAttemptOfTheSameFleetOnly() {
     String url = "jdbc:sqlite:" + folder.resolve("catalog.db");
     try (JdbcCatalogStore own = new JdbcCatalogStore(url, "new");
@@ -351,7 +463,13 @@ class RestoreTest {
   }
 
   private long state(Optional<Instant> at) throws IOException {
-    return DatabaseRestore.toFile(backup, "acme", "app", at, folder.resolve("app.db"))
+    return state(backup, Optional.empty(), at);
+  }
+
+  private long state(Backup from, Optional<Long> account, Optional<Instant> at) throws IOException {
+    Present present = new Present(from, _ -> fleet.isPresent(), () -> fleet.orElseThrow().run());
+    return new DatabaseSearch(from, present)
+        .toFile(new DatabaseSearch.Wanted("acme", account, "app", at), folder.resolve("app.db"))
         .lastCommit()
         .toEpochMilli();
   }

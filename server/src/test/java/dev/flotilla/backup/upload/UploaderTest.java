@@ -507,6 +507,20 @@ class UploaderTest {
     assertRestoresAll();
   }
 
+  @Test
+  void dataLeavesInTimeAfterTheSnapshotsOfAnIdleLogWereDeleted() {
+    write(10);
+    run(6);
+    store.names("/snapshots/").forEach(store.objects::remove);
+    run(30);
+    clock.advance(RETENTION.toMillis());
+    run(1_000);
+
+    assertThat(store.names("/log/")).isEmpty();
+    assertThat(store.names("/parts/")).hasSize(1);
+    assertRestoresAll();
+  }
+
   private Uploader newLeader() {
     return new Uploader(source, backup, clock, Runnable::run, Runnable::run);
   }
