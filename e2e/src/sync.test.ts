@@ -9,6 +9,7 @@ import { Worker } from "node:worker_threads";
 import type { Database } from "./support/account.js";
 import { Cluster } from "./support/cluster.js";
 import { assertError, call, ok } from "./support/http.js";
+import { lossyProxy } from "./support/lossy-proxy.js";
 import { configure, minted, moveElsewhere, readerOf, restorePoint } from "./support/reshape.js";
 import { eventually, isWaiting } from "./support/wait.js";
 
@@ -215,6 +216,64 @@ describe("a push", () => {
     const replica = await openTurso(database, await newFile());
     await assert.rejects(replica.write("REPLACE INTO notes VALUES (1, 'b')"), /ON DELETE/);
     assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
+  });
+});
+
+describe("a libSQL replica's writes", () => {
+  const open = async (syncUrl: string, authToken: string) =>
+    createClient({ url: `file:${await newFile()}`, syncUrl, authToken });
+  const FAMILY = `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`;
+  const REBUILD = [
+    "CREATE TABLE next (id INTEGER PRIMARY KEY, body NOT NULL)",
+    "INSERT INTO next SELECT * FROM notes",
+    "DROP TABLE notes",
+    "ALTER TABLE next RENAME TO notes",
+  ];
+
+  it("have foreign keys off in a migration, and on afterward", async () => {
+    const database = await cluster.newDatabase(FAMILY);
+    const client = await open(database.url(), database.token);
+    await client.migrate(REBUILD);
+    assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
+    await client.execute("DELETE FROM notes");
+    assert.deepEqual(await database.column("SELECT note FROM tags"), []);
+  });
+
+  it("are refused a migration through an unknown proxy", async (test) => {
+    const database = await cluster.newDatabase(FAMILY);
+    const client = await open(await lossyProxy(test, database.url(), []), database.token);
+    await assert.rejects(client.migrate(REBUILD), /public_url/);
+    await client.execute(add("b"));
+    assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
+  });
+
+  it("go on after a lost answer, and never split a transaction", async (test) => {
+    const database = await cluster.newDatabase(SETUP);
+    const url = await lossyProxy(test, database.url(), ["'b'", "'d'", "COMMIT", "'lost'"]);
+    const client = await open(url, database.token);
+    await assert.rejects(client.execute(add("b")));
+    await client.execute(add("c"));
+    await assert.rejects(client.execute(add("d")));
+    await assert.rejects(client.executeMultiple(add("x")), /STREAM_EXPIRED/);
+    await assert.rejects(client.batch([add("e")]));
+
+    const transaction = await client.transaction("deferred");
+    await assert.rejects(transaction.execute("SELECT 'lost'"));
+    await assert.rejects(transaction.execute(add("x")), /STREAM_EXPIRED/);
+    await assert.rejects(transaction.execute(add("x")), /STREAM_EXPIRED/);
+    await transaction.rollback();
+    await client.execute(add("f"));
+    assert.deepEqual(await database.column(BODIES), ["a", "b", "c", "d", "e", "f"]);
+  });
+
+  it("go on in the database that has taken its name", async () => {
+    const first = await cluster.newDatabase(SETUP);
+    const client = await open(first.url(), await first.account.groupToken());
+    await client.execute(`${add("b")} RETURNING id`);
+    ok(await first.account.tryDelete("app"));
+    const second = await first.account.create("app", SETUP);
+    await client.execute(add("c"));
+    assert.deepEqual(await second.column(BODIES), ["a", "c"]);
   });
 });
 

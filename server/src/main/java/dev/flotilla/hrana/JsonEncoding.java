@@ -14,11 +14,14 @@ import dev.flotilla.wire.shard.Answer;
 
 /** Hrana as JSON, turned into protobuf and back with no tree between. */
 public final class JsonEncoding implements Encoding {
+  /** An edge may add this field to an answer. It never passes between nodes. */
+  public static final int BASE_URL_FIELD = 15;
+
   private static final Word BATON = new Word("baton");
   private static final Word REQUESTS = new Word("requests");
 
   private static final byte[] BODY = raw("{'baton':");
-  private static final byte[] BASE_URL = raw(",'base_url':null");
+  private static final byte[] BASE_URL = raw(",'base_url':");
   private static final byte[] RESULTS = raw(",'results':[");
   private static final byte[] OK = raw("{'type':'ok','response':");
   private static final byte[] ERROR = raw("{'type':'error'");
@@ -148,6 +151,7 @@ public final class JsonEncoding implements Encoding {
 
   private static JsonOutput beginBody(Tools tools, Buffer answer) {
     WireReader answered = tools.answered.open(answer);
-    return tools.out.put(BODY).stringOrNull(answered, Answer.BATON_FIELD_NUMBER).put(BASE_URL);
+    tools.out.put(BODY).stringOrNull(answered, Answer.BATON_FIELD_NUMBER);
+    return tools.out.put(BASE_URL).stringOrNull(answered, BASE_URL_FIELD);
   }
 }

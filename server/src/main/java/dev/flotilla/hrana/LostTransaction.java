@@ -94,6 +94,11 @@ public final class LostTransaction {
           result.getOkBuilder().getBatchBuilder().setResult(onlyFirstRan(request));
         }
       }
+      case StreamRequest.DESCRIBE_FIELD_NUMBER -> {
+        if (isRollback(request, SqlText.SQL_FIELD_NUMBER)) {
+          result.getOkBuilder().getDescribeBuilder().getResultBuilder();
+        }
+      }
       default -> {}
     }
     return (result.hasOk() ? result : result.setError(nextError())).build();
@@ -118,12 +123,15 @@ public final class LostTransaction {
   }
 
   private boolean rollsBack(WireReader at, int textField) {
-    boolean rollsBack =
-        at.enter(at).next(textField)
-            && at.until() - at.from() <= MAX_ROLLBACK_BYTES
-            && ROLLBACK.matcher(at.string()).matches();
+    boolean rollsBack = isRollback(at, textField);
     ended |= rollsBack;
     return rollsBack;
+  }
+
+  private static boolean isRollback(WireReader at, int textField) {
+    return at.enter(at).next(textField)
+        && at.until() - at.from() <= MAX_ROLLBACK_BYTES
+        && ROLLBACK.matcher(at.string()).matches();
   }
 
   /** Only the first has the whole message, so that the answer is about as small as the request. */

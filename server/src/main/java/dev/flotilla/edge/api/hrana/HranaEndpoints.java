@@ -88,6 +88,7 @@ public final class HranaEndpoints {
   public @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
     if (!(head.targetEndsWith(PIPELINE) || head.targetEndsWith(CURSOR))
         || head.contentLength() > maxBodyBytes
+        || head.hasField(LibsqlClient.HEADER)
         || head.hasField(Headers.ENCRYPTION_KEY)) {
       return null;
     }
@@ -172,10 +173,14 @@ public final class HranaEndpoints {
     QueryEndpoint endpoint = authorize(request, target);
     Queries.Caller caller =
         new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
+    LibsqlClient libsql =
+        QueryShortcut.takes(target.format)
+            ? LibsqlClient.of(request, urls, clientLoop.context())
+            : null;
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,
         clientLoop.intake(endpoint.tenant()),
-        (body, release) -> bodies.run(endpoint, caller, body, release));
+        (body, release) -> bodies.run(endpoint, caller, libsql, body, release));
   }
 }

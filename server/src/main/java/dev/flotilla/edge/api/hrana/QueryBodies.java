@@ -14,12 +14,14 @@ import dev.flotilla.hrana.Output;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.SqlError;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes queries and answers of any size within a client loop's budget, the large ones off its loop.
@@ -41,7 +43,11 @@ final class QueryBodies {
   }
 
   CompletableFuture<Response> run(
-      QueryEndpoint endpoint, Queries.Caller caller, ByteString body, Runnable onDecoded) {
+      QueryEndpoint endpoint,
+      Queries.Caller caller,
+      @Nullable LibsqlClient libsql,
+      ByteString body,
+      Runnable onDecoded) {
     Buffer requests = new Buffer();
     return budget
         .decode(
@@ -56,20 +62,32 @@ final class QueryBodies {
                     && QueryShortcut.takes(endpoint.format())
                     && !TrackedTransactions.isRepeat(baton, caller.idempotencyKey(), requests)
                 ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
-                : run(endpoint, caller, baton, requests));
+                : run(endpoint, caller, libsql, baton, requests));
   }
 
   private CompletableFuture<Response> run(
-      QueryEndpoint endpoint, Queries.Caller caller, String baton, Buffer requests) {
-    String sent = QueryShortcut.takes(endpoint.format()) ? BatonMarks.original(baton) : baton;
+      QueryEndpoint endpoint,
+      Queries.Caller caller,
+      @Nullable LibsqlClient libsql,
+      String baton,
+      Buffer requests) {
+    String own = QueryShortcut.takes(endpoint.format()) ? BatonMarks.original(baton) : baton;
+    String sent = libsql != null && baton.isEmpty() ? libsql.firstBaton() : own;
+    String nextUrl = libsql == null ? "" : libsql.urlAfter(requests);
     return budget
         .holding(
             endpoint.tenant(),
             requests.array().length,
             () -> clientLoop.run(endpoint.access().checkCurrent(), sent, requests, caller))
-        .thenCompose(result -> respond(endpoint, requests, result))
+        .thenCompose(result -> {
+          LibsqlClient.redirect(result.answer(), nextUrl);
+          return respond(endpoint, requests, result);
+        })
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
+          if (libsql != null && !baton.isEmpty() && failure.code() == Code.STREAM_EXPIRED) {
+            return leaveExpired(endpoint, caller, libsql, own, requests, failure);
+          }
           return TrackedTransactions.covers(baton, requests, failure)
               ? refuse(
                   endpoint,
@@ -80,11 +98,27 @@ final class QueryBodies {
         });
   }
 
+  /** libSQL keeps its baton after any HTTP error, and would send a dead one for good. */
+  private CompletableFuture<Response> leaveExpired(
+      QueryEndpoint endpoint,
+      Queries.Caller caller,
+      LibsqlClient libsql,
+      String baton,
+      Buffer requests,
+      Failure expired) {
+    if (LibsqlClient.isInTransaction(baton)) {
+      return refuse(endpoint, BatonMarks.lost(baton), requests, expired);
+    }
+    return LibsqlClient.onlyDescribes(requests)
+        ? run(endpoint, caller, libsql, "", requests)
+        : refuse(endpoint, "", requests, expired);
+  }
+
   /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */
   private CompletableFuture<Response> refuse(
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
-    if (!BatonMarks.in(EncodedResult.batonIn(answer)).isLost()) {
+    if (!baton.isEmpty() && !BatonMarks.in(EncodedResult.batonIn(answer)).isLost()) {
       clientLoop.close(endpoint.access(), BatonMarks.original(baton));
     }
     return budget.encode(

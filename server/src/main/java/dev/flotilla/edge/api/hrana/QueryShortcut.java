@@ -67,6 +67,7 @@ final class QueryShortcut implements Shortcut {
               endpoint,
               new Queries.Caller(
                   head.idempotencyKey(), responder::isAwaited, responder.hangUpCheck()),
+              /* libsql= */ null,
               whole,
               () -> {})
           .exceptionally(

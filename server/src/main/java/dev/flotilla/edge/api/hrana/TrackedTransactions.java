@@ -69,6 +69,7 @@ final class TrackedTransactions {
             || LostTransaction.beginsWithRollback(requests));
   }
 
+  /** With no baton, the client is told that its stream has ended. */
   static Buffer refuse(String baton, Buffer requests, Failure failure) {
     SqlError error =
         SqlError.newBuilder()
