@@ -8,7 +8,10 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 
-/** Syncs now and then. A node answers heartbeats without its disk, so nothing else may try it. */
+/**
+ * Syncs now and then, and watches reads. A node answers heartbeats without its disk, so nothing
+ * else would show that it hangs.
+ */
 final class DiskProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
@@ -22,6 +25,8 @@ final class DiskProbe {
   /** Any sync that completes resets it, so a slow disk with a queue is not hung. */
   private int periodsBegun;
 
+  private int periodsOfOneRead;
+
   DiskProbe(NodeContext context) {
     this.context = context;
   }
@@ -31,19 +36,27 @@ final class DiskProbe {
   }
 
   boolean isHung() {
+    return hasHungSync() || periodsOfOneRead >= HUNG_PERIODS;
+  }
+
+  private boolean hasHungSync() {
     return periodsBegun > HUNG_PERIODS;
   }
 
   void describe(NodeStatus.Builder status) {
-    if (isHung()) {
+    if (hasHungSync()) {
       status.addStuck(
           "the disk has not finished a sync for " + (periodsBegun - 1) * PERIOD.toSeconds() + " s");
+    } else if (isHung()) {
+      status.addStuck(
+          "the disk has not finished a read for " + periodsOfOneRead * PERIOD.toSeconds() + " s");
     }
   }
 
   private void probe() {
     periodsBegun++;
-    if (!isHung()) {
+    periodsOfOneRead = context.store().hasLingeringRead() ? periodsOfOneRead + 1 : 0;
+    if (!hasHungSync()) {
       context.store().write(new Batch().put(Space.STORE, KEY, new byte[0]));
       context.store().sync().thenRun(() -> periodsBegun = 0);
     }

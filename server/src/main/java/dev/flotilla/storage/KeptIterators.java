@@ -70,7 +70,7 @@ final class KeptIterators {
     Kept kept = take();
     kept.boundBytes.put(0, until);
     kept.bound.setLength(until.length);
-    return new RocksScan(kept.iterator, from, onError, () -> give(kept));
+    return new RocksScan(rocks.reads, kept.iterator, from, onError, () -> give(kept));
   }
 
   /** No iterator that exists now serves a later scan. */

@@ -44,6 +44,8 @@ final class Rocks implements AutoCloseable {
     }
   }
 
+  final ReadWatch reads = new ReadWatch();
+
   private final RocksOptions settings;
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final RocksDB db;

@@ -12,6 +12,7 @@ import org.rocksdb.Slice;
 
 /** A scan of RocksDB. One that stays within a prefix skips the files that lack the prefix. */
 final class RocksScan implements View.Scan {
+  private final ReadWatch reads;
   private final byte[] from;
   private final RocksIterator iterator;
   private final Function<RocksDBException, StoreFailure> onError;
@@ -21,10 +22,12 @@ final class RocksScan implements View.Scan {
   private boolean closed;
 
   RocksScan(
+      ReadWatch reads,
       RocksIterator iterator,
       byte[] from,
       Function<RocksDBException, StoreFailure> onError,
       Runnable release) {
+    this.reads = reads;
     this.iterator = iterator;
     this.from = from;
     this.onError = onError;
@@ -48,6 +51,7 @@ final class RocksScan implements View.Scan {
     }
     RocksIterator iterator = rocks.db().newIterator(rocks.family(space), options);
     return new RocksScan(
+        rocks.reads,
         iterator,
         from,
         onError,
@@ -76,7 +80,9 @@ final class RocksScan implements View.Scan {
     if (!valid) {
       return false;
     }
-    iterator.next();
+    try (var _ = reads.begin()) {
+      iterator.next();
+    }
     return settle();
   }
 
@@ -84,7 +90,9 @@ final class RocksScan implements View.Scan {
   public boolean seek(byte[] key) {
     checkState(!closed, "the scan has been closed");
     started = true;
-    iterator.seek(key);
+    try (var _ = reads.begin()) {
+      iterator.seek(key);
+    }
     return settle();
   }
 

@@ -217,6 +217,11 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   @Override
+  public boolean hasLingeringRead() {
+    return resources.rocks.reads.hasLingering();
+  }
+
+  @Override
   public Room room() {
     return reserve.room();
   }

@@ -81,7 +81,7 @@ final class RocksTables implements Tables {
 
   @Override
   public byte @Nullable [] get(Space space, byte[] key) {
-    try {
+    try (var _ = rocks.reads.begin()) {
       return rocks.db().get(rocks.family(space), key);
     } catch (RocksDBException e) {
       throw failedRead(e);
@@ -140,7 +140,7 @@ final class RocksTables implements Tables {
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
-      try {
+      try (var _ = rocks.reads.begin()) {
         return rocks.db().get(rocks.family(space), openOptions(), key);
       } catch (RocksDBException e) {
         throw failedRead(e);

@@ -53,6 +53,9 @@ public interface Store extends View {
 
   Shelf shelf();
 
+  /** Whether a read that began before the last call is still under way. It is for one caller. */
+  boolean hasLingeringRead();
+
   /** The room on the disk, a moment ago. It is cheap, and any thread may ask. */
   Room room();
 

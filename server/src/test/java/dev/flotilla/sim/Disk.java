@@ -43,6 +43,9 @@ public final class Disk {
   /** See {@link Store#isCrowdedByCorruptCopy}. */
   public boolean isCrowdedByCorruptCopy;
 
+  /** See {@link Store#hasLingeringRead}. */
+  public boolean hasHungRead;
+
   private Store.Room room = new Store.Room(1L << 40, 1L << 40);
   private long syncNanos = 400_000;
   private long syncs;

@@ -125,6 +125,11 @@ public final class MemoryStore extends LoggedStore {
   }
 
   @Override
+  public boolean hasLingeringRead() {
+    return disk.hasHungRead;
+  }
+
+  @Override
   public Shelf shelf() {
     return disk.shelf;
   }
