@@ -22,4 +22,7 @@ The script failed on 923f892. Its replacement, in which that release makes the s
 - Reindexing every upload whose index disagrees would bless torn copies of live files. So that is only for files whose header names a fleet's SQLite as the last writer.
 - The first version let such a file have any finding past the b-trees. The test of random damage then got a broken record accepted, by a flipped bit in that very field. Now the findings are listed.
 
-**Left.** The *dump* of a unique index that holds duplicates, or with a generated column that fails for some row, does not load; the error names the line. The file does.
+**Later.** The dump of a unique index that holds duplicates did not load. `Duplicates` now refuses to make it, and names the index and the export that does work.
+That costs an `integrity_check` of each table with a unique index. The test is `ConversionTest.aDumpThatAUniqueColumnWouldKeepFromLoadingIsRefused`.
+
+**Left.** An edge with no room for a copy of the database skips that check, and its dump can still time out. Nothing was tried for those.

@@ -2,7 +2,7 @@
 
 - **Promise:** O19, D4
 - **State:** fixed, but for a stated limit
-- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `SqliteLimitsTest`
+- **Test:** `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; `StaleIndexesTest.aListedFullTextIndexIsNotSearchedUnderAnyNameUntilItIsRebuilt`; for what is left, `sql.KnownBugsTest`, expected to fail
 - **Cost:** the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured
 
 The journal had admitted it: a search for a real's present spelling missed its row. `FullTextIndexes` rebuilds an index that keeps its own text, if that has a real that
@@ -24,6 +24,8 @@ A real that a view or a virtual column has made into text is noticed by the text
 
 **Left.** Words that the app chose itself stay as they are, and no fix is possible, since their text is nowhere: `8` may have come from `0.8` or from `0.1 + 0.7`. That includes `content=''`.
 An FTS4 index of only some rows also stays if it has `matchinfo=fts3`, which keeps no lengths, and so do its rows with a `languageid` other than 0.
-So does an index that is too large to spell anew in half of a request's time.
 
 **In 0.4.0.** The SQL page states what is left as a limit. On the plain 3.54.1 library, an index of 3.40 finds all three such rows under the old spelling, and none under the new one.
+
+**When the work passes a limit.** A reviewer pointed out that such an index went on missing rows in silence. The upgrade and the import now list it, as they do other indexes, and later requests spell it anew.
+Until then its searches are refused. The owner's `'rebuild'` takes it off the list. The price is that a sound index is refused too, if even the scan of its table does not fit in a request.

@@ -1,9 +1,9 @@
 # A stored column that embeds inserted JSON changes at the next UPDATE
 
 - **Promise:** D4
-- **State:** fixed where a stored column is at stake; the rest is a stated limit
-- **Test:** `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`; for the limit, `SqliteLimitsTest`
-- **Cost:** none
+- **State:** fixed where an index or anything else relies on the value
+- **Test:** `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`, `JsonIndexCheckTest`; for the limit, `SqliteLimitsTest`
+- **Cost:** some writes of JSON are refused until they or the index are changed
 
 **Found by** the work on [stored JSON](last8-json-column-blocks-alter.md). With `s AS (json_array(j)) STORED`, inserting `json('[1]')` as `j` stores `[[1]]`. An `UPDATE` of another column makes that `["[1]"]`, and tells no index.
 
@@ -29,3 +29,15 @@ Only the last could serve an index on an expression, and then after each `INSERT
 A fix that changes no result belongs in SQLite's `UPDATE`, which picks the indexes to change by the columns that are set. Flotilla runs SQLite unchanged.
 
 **In 0.4.0.** The `UPDATE` is refused by [the check at the write](../stored-columns.md) if anything relies on the value. The index on an expression still lacks its row. The plain libraries of 3.40.1, 3.51.2 and 3.54.1 all do that, and the hook cannot see a subtype in an inserted row, so the SQL page states it as a limit.
+
+**Fix for the index.** A reviewer pointed out that the write can be refused. `WrittenJson` follows the results of JSON functions through the write's program to the fields of its rows.
+`JsonPassage` finds the columns that an index would embed. If they meet, the statement is refused before it runs, with two remedies.
+
+| Set aside, by reasoning | Why |
+|---|---|
+| Refuse the index | `json_array(a, b)` over plain values is sound, and databases already have such indexes. |
+| Refuse each write of the table that calls a JSON function | It may write another column. |
+
+The check errs towards refusing. It takes any `json_extract` or value of a virtual table for JSON, and in a table `WITHOUT ROWID` it does not tell the columns apart.
+
+**Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`.

@@ -2,7 +2,7 @@
 
 - **Promise:** D4, O19
 - **State:** fixed, but for a stated limit
-- **Test:** `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `SqliteLimitsTest`
+- **Test:** `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `sql.KnownBugsTest`, expected to fail
 - **Cost:** a table with such a conflict is updated up to nine times; not measured
 
 An independent test of [that fix](streams-stored-column-upgrade.md) saw it once. `UPDATE OR IGNORE` skipped a row whose new value another row had, even if that row was about to give it up.

@@ -18,6 +18,7 @@ import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.UncheckedRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,12 +69,16 @@ final class DumpLoader {
     boolean writesRows;
     boolean editsSchema;
     boolean callsChanges;
+    boolean isPragma;
+    boolean hasBegun;
 
     void observe(Action action, String subject, String detail) {
       boolean writes =
           action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;
       editsSchema |= writes && subject.startsWith("sqlite_") && subject.endsWith("_master");
       writesRows |= writes;
+      isPragma |= action == Action.PRAGMA && !hasBegun;
+      hasBegun = true;
       callsChanges |= action == Action.FUNCTION && detail.equals("changes");
       fills = action == Action.INSERT && fills.isEmpty() ? subject : fills;
       creates = action == Action.CREATE_TABLE && creates.isEmpty() ? subject : creates;
@@ -314,10 +319,18 @@ final class DumpLoader {
     connection.executeFlushing("SAVEPOINT flush", "RELEASE flush");
   }
 
-  private static void finish(Statement statement) {
-    while (statement.step() == Statement.Step.ROW) {
-      // Nobody reads a dump's results.
-    }
+  private void finish(Statement statement) {
+    int valueLimit = effects.isPragma ? Integer.MAX_VALUE : UncheckedRun.valueLimit(statement);
+    var _ =
+        UncheckedRun.within(
+            valueLimit,
+            connection,
+            () -> {
+              while (statement.step() == Statement.Step.ROW) {
+                // Nobody reads a dump's results.
+              }
+              return true;
+            });
   }
 
   private void endOwnTransaction() {

@@ -197,6 +197,9 @@ final class Integrity {
       }
       if (!isKept) {
         copy(before, file);
+        try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
+          new FullTextIndexes(database.upkeep()).listTheApps();
+        }
       }
     }
   }

@@ -47,12 +47,12 @@ class KnownBugsTest extends SessionFixture {
   @Test
   @ExpectedToFail("time to stop")
   void manySlowCallsWithNoLoopCanBeStopped() {
-    String calls = String.join(", ", Collections.nCopies(1_500, "length(x)"));
+    String calls = String.join(", ", Collections.nCopies(500, "length(x)"));
     Client client = connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS x");
     Run run = client.start(Requests.execute("SELECT " + calls + " FROM t"));
     CompletableFuture<Void> interrupt =
         CompletableFuture.runAsync(
-            run::interrupt, CompletableFuture.delayedExecutor(500, MILLISECONDS));
+            run::interrupt, CompletableFuture.delayedExecutor(100, MILLISECONDS));
 
     Stopwatch watch = Stopwatch.createStarted();
     run.advance();
@@ -60,7 +60,26 @@ class KnownBugsTest extends SessionFixture {
     interrupt.join();
     run.release();
 
-    assertThat(taken).as("time to stop").isLessThan(Duration.ofMillis(1_500));
+    assertThat(taken).as("time to stop").isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  @NeedsLongReals
+  @ExpectedToFail("rows found")
+  void anOlderIndexOfTheAppsOwnWordsFindsARealAsItIsNowSpelled() throws IOException {
+    assertThat(open("sqlite-3.40-search.db").query("SELECT count(*) FROM some('3000000000000003')"))
+        .as("rows found")
+        .isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail("stale rows")
+  void anOlderUniqueStoredColumnHoldsWhatItsExpressionGives() throws IOException {
+    assertThat(
+            open("sqlite-3.40-odd.db")
+                .query("SELECT count(*) FROM merged WHERE cents != round(x, 2)"))
+        .as("stale rows")
+        .isEqualTo("0");
   }
 
   @Test

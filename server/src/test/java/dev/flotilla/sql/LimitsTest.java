@@ -21,6 +21,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitsTest extends SessionFixture {
   private static final int MIB = 1 << 20;
@@ -371,8 +373,8 @@ class LimitsTest extends SessionFixture {
   void abandonedRunOfSlowCallsOnAStoredValueEnds() {
     Client client =
         connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS x, 0 AS n; BEGIN");
-    String lengths = ("max(" + "length(x), ".repeat(500) + "0) + ").repeat(20);
-    Run run = client.start(Requests.execute("UPDATE t SET n = " + lengths + "1"));
+    String steps = ("max(" + "x = x COLLATE NOCASE, ".repeat(500) + "0) + ").repeat(4);
+    Run run = client.start(Requests.execute("UPDATE t SET n = " + steps + "1"));
     CompletableFuture<Void> abandoning =
         CompletableFuture.runAsync(
             client.session::abandon, CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS));
@@ -387,5 +389,31 @@ class LimitsTest extends SessionFixture {
     run.release();
     client.session.reset();
     assertThat(connect().query("SELECT length(x), n FROM t")).isEqualTo("4000000|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"length(x)", "x = y COLLATE NOCASE", "CASE WHEN n THEN 0 ELSE length(x) END"})
+  void aRunThatNothingCouldStopMeetsOnlyShortValues(String step) {
+    Client client = connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS v");
+    String steps = ("max(" + (step + ", ").repeat(500) + "0) + ").repeat(10);
+    String query =
+        "SELECT " + steps + "1 > 0 FROM (SELECT max(v) AS x, min(v) AS y, sum(0) AS" + " n FROM t)";
+
+    assertThat(client.error(query)).startsWith("SQLITE_TOOBIG").endsWith("split it");
+
+    assertThat(client.query("SELECT length(trim(v, 'a')) FROM t")).isEqualTo("4000000");
+    client.run("UPDATE t SET v = 'short'");
+    assertThat(client.query(query)).isEqualTo("1");
+  }
+
+  @Test
+  void aLongListOfRowsIsNoSuchRun() {
+    Client client = connect("CREATE TABLE t (v)");
+
+    client.run("INSERT INTO t VALUES " + "(unhex('00')), ".repeat(5_000) + "(zeroblob(8000000))");
+    client.run("INSERT INTO t VALUES " + "(random()), ".repeat(5_000) + "(zeroblob(8000000))");
+
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("10002");
   }
 }

@@ -83,10 +83,12 @@ public abstract class SessionFixture {
 
   /** Call it before the first stream connects. */
   public void limitTransactionsTo(int bytes) {
+    setLimit("transactionBytes", bytes);
+  }
+
+  void setLimit(String name, int bytes) {
     ObjectMapper json = new ObjectMapper();
-    limits =
-        json.convertValue(
-            json.<ObjectNode>valueToTree(limits).put("transactionBytes", bytes), Limits.class);
+    limits = json.convertValue(json.<ObjectNode>valueToTree(limits).put(name, bytes), Limits.class);
   }
 
   @AfterEach

@@ -9,40 +9,22 @@ import org.junit.jupiter.api.Test;
 class SqliteLimitsTest extends SessionFixture {
   @Test
   @NeedsLongReals
-  void anIndexOfTheAppsOwnWordsKeepsTheOlderSpellingUntilItIsRebuilt() throws IOException {
+  void anIndexOfTheAppsOwnWordsHasThePresentSpellingOnceItIsRebuilt() throws IOException {
     Client client = open("sqlite-3.40-search.db");
     String search = "SELECT rowid FROM some(?) WHERE rowid = 3";
 
-    assertThat(client.query(search, "\"3.3\"")).isEqualTo("3");
-    assertThat(client.query(search, "3000000000000003")).isEmpty();
     client.run("INSERT INTO some (some) VALUES ('rebuild')");
     assertThat(client.query(search, "3000000000000003")).isEqualTo("3");
   }
 
   @Test
-  void aUniqueStoredColumnKeepsAnOlderValueWhileTheNewOneIsTaken() throws IOException {
+  void aUniqueStoredColumnGetsItsNewValueOnceThatIsFree() throws IOException {
     Client client = open("sqlite-3.40-odd.db");
     String stale = "SELECT cents FROM merged WHERE cents != round(x, 2)";
 
-    assertThat(client.query(stale)).isEqualTo("2.68");
     assertThat(client.error("UPDATE merged SET x = x")).contains("UNIQUE");
     client.run("DELETE FROM merged WHERE x = 2.67", "UPDATE merged SET x = x");
     assertThat(client.query(stale)).isEmpty();
-  }
-
-  @Test
-  void anIndexThatEmbedsInsertedJsonIsSoundOnlyIfItSaysJsonItself() {
-    Client client =
-        connect(
-            """
-            CREATE TABLE t (j);
-            CREATE INDEX bare ON t (json_array(j));
-            CREATE INDEX explicit ON t (json_array(json(j)));
-            """);
-
-    client.run("INSERT INTO t VALUES (json('[1]'))");
-
-    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("row 1 missing from index bare");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TursoFunctionsTest extends SessionFixture {
   @ParameterizedTest
@@ -104,6 +105,25 @@ class TursoFunctionsTest extends SessionFixture {
     nanosPerClockReading = REQUEST_NANOS / 2000;
 
     assertThat(client.error("SELECT x REGEXP '(a?){900}b' FROM t")).startsWith("SQLITE_INTERRUPT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "btrim(x)",
+        "encode(x, 'url')",
+        "repeat('é', 2000000)",
+        "dlevenshtein(substr(x, 1, 2040), substr(x, 1, 2040))"
+      })
+  void aCallsHeapCountsAsItsStreamsMemoryWhileItLasts(String call) {
+    setLimit("queryMemoryBytes", 12 << 20);
+    Client client = connect("CREATE TABLE t AS SELECT hex(zeroblob(1000000)) AS x");
+
+    assertThat(client.error("SELECT length(%s) FROM t".formatted(call))).startsWith("SQLITE_NOMEM");
+    assertThat(
+            client.query(
+                "SELECT count(btrim(substr(x, value, 300000))) FROM t, generate_series(1, 20)"))
+        .isEqualTo("20");
   }
 
   @Test

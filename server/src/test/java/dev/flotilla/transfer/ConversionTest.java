@@ -465,7 +465,17 @@ class ConversionTest {
     assertThat(read(restored, List.of("PRAGMA integrity_check"))).containsExactly("String ok");
     assertThat(read(restored, List.of("SELECT name FROM sqlite_schema WHERE type = 'trigger'")))
         .hasSize(hasDuplicates ? 2 : 0);
-    assertThat(new String(convert.dump(file), UTF_8)).contains("VALUES(2,");
+    if (hasDuplicates) {
+      assertThatThrownBy(() -> convert.dump(file)).hasMessageContaining("unique index i;");
+    }
+    assertThat(new String(convert.dump(hasDuplicates ? restored : file), UTF_8))
+        .contains("VALUES(2,");
+  }
+
+  @Test
+  void aDumpThatAUniqueColumnWouldKeepFromLoadingIsRefused() {
+    assertThatThrownBy(() -> convert.dump(stored("sqlite-3.40-constraint.db")))
+        .hasMessageContainingAll("two rows of item", "export it as a file");
   }
 
   @Test
@@ -643,9 +653,12 @@ class ConversionTest {
 
     nanosPerClockReading = 1_000_000;
     List<String> unchanged =
-        List.of("SELECT rowid FROM first('8')", "PRAGMA integrity_check(item)");
+        List.of(
+            "SELECT rowid FROM first('8')",
+            "PRAGMA integrity_check(item)",
+            "SELECT 'first' IN \"flotilla: indexes to rebuild\"");
     assertThat(read(load(stored("sqlite-3.40-endless.db")), unchanged))
-        .containsExactly("Integer 1", "String ok");
+        .containsExactly("Integer 1", "String ok", "Integer 1");
   }
 
   @Test

@@ -292,6 +292,17 @@ public final class Connection implements AutoCloseable {
     api.limit.call(handle, limit.code, value);
   }
 
+  int valueLimit() {
+    return (int) api.limit.call(handle, Limit.VALUE_BYTES.code, -1);
+  }
+
+  /** It does not undo an {@link #abandon} that came in between. */
+  synchronized void replaceValueLimit(int expected, int bytes) {
+    if (valueLimit() == expected) {
+      setLimit(Limit.VALUE_BYTES, bytes);
+    }
+  }
+
   /**
    * Makes each later LIKE or GLOB fail, for good. They are the only slow functions that neither
    * allocate nor pass through {@link CostlyFunctions}, so nothing else ends a long run of them. For

@@ -152,8 +152,6 @@ final class CostlyFunctions {
         close();
         throw e;
       }
-      int valueLimit = Connection.Limit.VALUE_BYTES.code;
-      api.limit.call(handle, valueLimit, api.limit.call(owner.handle(), valueLimit, -1));
     }
 
     void evaluate(int index, long result, long arguments) {
@@ -163,6 +161,7 @@ final class CostlyFunctions {
         statements[index] = prepare("SELECT " + function.name() + "(" + parameters + ")");
       }
       long statement = statements[index];
+      api.limit.call(handle, Connection.Limit.VALUE_BYTES.code, owner.valueLimit());
       try {
         for (int position = 0; position < function.arguments(); position++) {
           expect(OK, api.bindValue.call(statement, position + 1, argument(arguments, position)));

@@ -12,10 +12,15 @@ import java.util.Objects;
 public final class FunctionArguments {
   private static final Statement.Type[] TYPES = Statement.Type.values();
 
+  /** So little heap is not worth counting. */
+  private static final int UNCOUNTED_BYTES = 256 << 10;
+
   private final Connection connection;
   private final SqliteApi api;
   private final int count;
   private final long values;
+  private long heldBytes;
+  private long chargedBytes;
 
   FunctionArguments(Connection connection, int count, long values) {
     this.connection = connection;
@@ -81,6 +86,30 @@ public final class FunctionArguments {
     connection.functionWork().before(bytes);
   }
 
+  /**
+   * The function is about to take this much more heap, which counts as the connection's memory
+   * until the call ends. It throws if that is over a limit.
+   */
+  public void beforeHolding(long bytes) {
+    heldBytes += bytes;
+    long due = heldBytes - chargedBytes;
+    if (due > UNCOUNTED_BYTES) {
+      try {
+        connection.supervisor().checkAllocation(due);
+      } catch (RuntimeException refusal) {
+        throw new SqliteException(ResultCode.NOMEM, "out of memory", refusal);
+      }
+      connection.supervisor().allocated(due);
+      chargedBytes = heldBytes;
+    }
+  }
+
+  void release() {
+    if (chargedBytes > 0) {
+      connection.supervisor().allocated(-chargedBytes);
+    }
+  }
+
   /** The function may now work for long, with no call of {@link #beforeWork}. */
   public void beforeLongWork() {
     connection.supervisor().beforeLongWork();
@@ -88,7 +117,7 @@ public final class FunctionArguments {
 
   /** Throws if no value may be this large, so that the function need not make it first. */
   public void checkResultSize(long bytes) {
-    if (bytes > (int) api.limit.call(connection.handle(), Connection.Limit.VALUE_BYTES.code, -1)) {
+    if (bytes > connection.valueLimit()) {
       throw new SqliteException(ResultCode.TOOBIG, "string or blob too big", null);
     }
   }

@@ -44,11 +44,14 @@ public final class ScalarFunction extends SqlFunction {
   static void call(long context, int count, long values) {
     Connection connection = CallingThread.caller();
     FunctionResult result = new FunctionResult(connection.api(), context);
+    FunctionArguments arguments = new FunctionArguments(connection, count, values);
     try {
       var function = (ScalarFunction) withNumber(connection.api().userData.callLeaf(context, 0));
-      function.body.evaluate(new FunctionArguments(connection, count, values), result);
+      function.body.evaluate(arguments, result);
     } catch (RuntimeException | Error e) {
       result.setError(report(connection, e));
+    } finally {
+      arguments.release();
     }
   }
 }

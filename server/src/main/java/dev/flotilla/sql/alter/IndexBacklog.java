@@ -1,5 +1,6 @@
 package dev.flotilla.sql.alter;
 
+import com.google.common.collect.Sets;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
@@ -52,9 +53,7 @@ public final class IndexBacklog {
     try {
       var _ = terms.inHalfTheTimeLeft(this::rebuildWhileThereIsTime);
       if (hopeless != null && sql.tryRun("BEGIN IMMEDIATE")) {
-        // A full-text index with old words still answers for the words that it was given.
-        boolean isFullText = fullText.names().contains(hopeless);
-        commit(isFullText ? lists().without(Set.of(hopeless)) : lists().leavingToOwner(hopeless));
+        commit(lists().leavingToOwner(hopeless));
       }
       // If the client has left, the next may be as impatient.
       terms.checkBeforeStatement();
@@ -117,7 +116,7 @@ public final class IndexBacklog {
     if (!lists.waiting().isEmpty()) {
       return Optional.of(lists.waiting().getFirst());
     }
-    Set<String> existing = Set.copyOf(computed.names());
+    Set<String> existing = Sets.union(Set.copyOf(computed.names()), Set.copyOf(fullText.names()));
     return lists.byHand().stream().filter(index -> !existing.contains(index)).findFirst();
   }
 

@@ -1,5 +1,8 @@
 package dev.flotilla.sql.alter;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Ascii;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
 import dev.flotilla.sql.connection.Runner;
@@ -14,9 +17,10 @@ import java.util.Set;
  * A change of the schema in a database that has {@link IndexLists}, which must follow it. An index
  * leaves them once it is built anew, and that of a constraint is renamed along with its table.
  *
+ * @param rebuilt the full-text index that the statement rebuilds, if that is all it does
  * @param start has the runner start the tenant's statement again
  */
-record IndexListUpdate(Runnable start) implements CompoundStatement {
+record IndexListUpdate(Optional<String> rebuilt, Runnable start) implements CompoundStatement {
   @Override
   public boolean runParts(Runner runner, OwnStatements sql) {
     Map<String, Integer> before = rootPages(runner.definitions());
@@ -32,7 +36,10 @@ record IndexListUpdate(Runnable start) implements CompoundStatement {
     IndexLists updated =
         lists.replacing(name -> {
           if (after.containsKey(name)) {
-            boolean isNew = built.contains(name) || !before.containsKey(name);
+            boolean isNew =
+                built.contains(name)
+                    || rebuilt.equals(Optional.of(Ascii.toLowerCase(name)))
+                    || !before.containsKey(name);
             return isNew ? Optional.empty() : Optional.of(name);
           }
           return Optional.of(after.inverse().getOrDefault(before.get(name), name));
@@ -48,6 +55,18 @@ record IndexListUpdate(Runnable start) implements CompoundStatement {
     definitions.stream()
         .filter(Definition::isIndex)
         .forEach(index -> rootPages.forcePut(index.name(), index.rootPage()));
+    // A full-text index has no b-tree of its own, so that of its words stands for it.
+    Set<String> virtual =
+        definitions.stream()
+            .filter(Definition::isVirtualTable)
+            .map(Definition::name)
+            .collect(toSet());
+    for (Definition table : definitions) {
+      String owner = table.name().replaceFirst("_(data|segdir)$", "");
+      if (table.isOrdinaryTable() && virtual.contains(owner)) {
+        rootPages.forcePut(owner, table.rootPage());
+      }
+    }
     return rootPages;
   }
 }

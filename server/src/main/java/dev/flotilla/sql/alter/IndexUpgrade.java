@@ -74,8 +74,9 @@ public final class IndexUpgrade {
     UpgradeNeed need = runner.schema().upgradeNeed();
     onlyPatterns = need.isOnlyForPatterns();
     computed.setNeed(need);
-    List<String> indexes = computed.names();
-    if (indexes.isEmpty() && fullTextInDoubt().isEmpty()) {
+    List<String> indexes =
+        Stream.concat(computed.names().stream(), fullTextInDoubt().stream()).toList();
+    if (indexes.isEmpty()) {
       runner.schema().onNoIndexToUpgrade();
     }
     // Another stream may have done it meanwhile.
@@ -115,10 +116,13 @@ public final class IndexUpgrade {
       }
       runner.rollBack();
       LOG.warn(
-          "A database of account {} has full-text indexes that are left to its owner: {}",
+          "A database of account {} has full-text indexes that will be spelled anew one by one: {}",
           terms.account(),
           failure.toError().getCode());
-      return commit(this::rebuild);
+      return commit(() -> {
+        rebuild();
+        fullText.listTheApps();
+      });
     }
   }
 

@@ -9,12 +9,14 @@ import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sql.schema.FullTextIndexes;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.Quote;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,10 @@ public final class StaleIndexes {
     lists = IndexLists.in(Lists.transform(definitions, Definition::sql));
     Set<String> names = new HashSet<>(lists.all());
     names.addAll(unlisted);
-    indexes = definitions.stream().filter(it -> it.isIndex() && names.contains(it.name())).toList();
+    indexes =
+        definitions.stream()
+            .filter(it -> (it.isIndex() || it.isVirtualTable()) && names.contains(it.name()))
+            .toList();
   }
 
   /**
@@ -53,15 +58,19 @@ public final class StaleIndexes {
       throw failure;
     }
     StaleIndexes stale = new StaleIndexes(definitions, terms.unlistedIndexes());
-    if (runner.started().kind() != Kind.DEFINE || stale.lists.all().isEmpty()) {
+    Optional<String> rebuilt = FullTextIndexes.rebuiltBy(runner.started().statement().sql());
+    if ((runner.started().kind() != Kind.DEFINE && rebuilt.isEmpty())
+        || stale.lists.all().isEmpty()) {
       stale.guardStarted(runner);
       return null;
     }
     runner.dropUnstarted();
-    return new IndexListUpdate(() -> {
-      start.run();
-      stale.guardStarted(runner);
-    });
+    return new IndexListUpdate(
+        rebuilt,
+        () -> {
+          start.run();
+          stale.guardStarted(runner);
+        });
   }
 
   /** Whether no row that it gives or changes can depend on an index, an integrity check's aside. */
@@ -82,11 +91,27 @@ public final class StaleIndexes {
 
   private void refuseIfUsed(Footprint footprint, Set<String> built) {
     for (Definition index : indexes) {
-      if (!built.contains(index.name())
+      if (index.isVirtualTable()) {
+        if (footprint.opensVirtualTable(index.name())) {
+          throw refusalOfSearch(index.name(), lists.byHand().contains(index.name()));
+        }
+      } else if (!built.contains(index.name())
           && (footprint.reads(index.rootPage()) || footprint.writes(index.rootPage()))) {
         throw refusal(index, lists.byHand().contains(index.name()));
       }
     }
+  }
+
+  private static SqlFailure refusalOfSearch(String table, boolean isLeftToOwner) {
+    return SQLITE_ERROR.because(
+        ("this statement would use the full-text index %s, which may hold real numbers as an older"
+                + " SQLite spelled them. %s INSERT INTO %s (%<s) VALUES ('rebuild'). To keep its"
+                + " words, drop the view that lists it, whose name starts with \"%s\"")
+            .formatted(table, advice(isLeftToOwner), Quote.name(table), IndexLists.VIEW));
+  }
+
+  private static String advice(boolean isLeftToOwner) {
+    return isLeftToOwner ? "Run" : "Try again once later requests have rebuilt it, or run";
   }
 
   private static SqlFailure refusal(Definition index, boolean isLeftToOwner) {
@@ -96,7 +121,7 @@ public final class StaleIndexes {
                 + " REINDEX %s. If that fails, %s")
             .formatted(
                 index.name(),
-                isLeftToOwner ? "Run" : "Try again once later requests have rebuilt it, or run",
+                advice(isLeftToOwner),
                 name,
                 index.sql().isEmpty()
                     ? "copy the rows FROM %s NOT INDEXED to a new table"

@@ -7,6 +7,7 @@ import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.UncheckedRun;
 import dev.flotilla.wire.hrana.Col;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Param;
@@ -34,6 +35,7 @@ public final class Prepared {
   private final boolean readsDataVersion;
   private final boolean countsTable;
   private final int parameterCount;
+  private final int valueLimit;
 
   /** The {@code cols} fields of its result, as of the last compilation. */
   private byte[] columns = NONE;
@@ -43,6 +45,7 @@ public final class Prepared {
   private byte[] text = NONE;
   private int cachedBytes;
   private boolean slow;
+  private boolean keepsIndexesSound;
   private @Nullable StatementShape shape;
   private @Nullable Needs needs;
 
@@ -62,6 +65,10 @@ public final class Prepared {
     boolean plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
     this.countsTable = plainQuery && this.traits.callsCount() && isBareCount(statement.sql());
     this.parameterCount = statement.parameterCount();
+    this.valueLimit =
+        traits.inspects() && SqlTokens.ofStatement(statement.sql()).isAt("PRAGMA")
+            ? Integer.MAX_VALUE
+            : UncheckedRun.valueLimit(statement);
     refreshColumns();
   }
 
@@ -187,6 +194,20 @@ public final class Prepared {
     if (slow && nanos <= SLOW_NANOS) {
       slow = false;
     }
+  }
+
+  /** See {@link UncheckedRun}. */
+  int valueLimit() {
+    return valueLimit;
+  }
+
+  /** Whether it has passed the {@link JsonIndexCheck}. */
+  boolean keepsIndexesSound() {
+    return keepsIndexesSound;
+  }
+
+  void setKeepsIndexesSound() {
+    keepsIndexesSound = true;
   }
 
   int parameterCount() {

@@ -21,6 +21,7 @@ import dev.flotilla.sqlite.Lookaside;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.UncheckedRun;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.TableRules;
@@ -533,6 +534,7 @@ public final class Runner {
         sandbox.terms().beforeLongWork();
       }
       Consumer<Footprint> innerCheck = checkRights(prepared);
+      checkJsonIndexes(prepared);
       if (prepared.readsDataVersion()) {
         // It is a counter of the connection.
         sandbox.guard().tieStream();
@@ -560,6 +562,21 @@ public final class Runner {
       sandbox.terms().onRejected(prepared.shape());
       prepared.release();
       throw e instanceof SqliteException error ? SqlFailure.of(error, limits) : e;
+    }
+  }
+
+  private void checkJsonIndexes(Prepared prepared) {
+    boolean mayMatter =
+        freshness.schema().mayEmbedJson()
+            || (prepared.traits().usesJson() && (freshness.isAheadOfSchema() || isTied()));
+    if (mayMatter && prepared.kind().changesRows() && !prepared.keepsIndexesSound()) {
+      sandbox.terms().beforeLongWork();
+      var _ =
+          whileCompiling(() -> {
+            JsonIndexCheck.check(prepared, definitions);
+            return true;
+          });
+      prepared.setKeepsIndexesSound();
     }
   }
 
@@ -595,7 +612,11 @@ public final class Runner {
       if (prepared.kind() == Kind.COMMIT && !terms.isUpkeep()) {
         file.onCommitting();
       }
-      finished = execution.advance(terms);
+      finished =
+          prepared.valueLimit() < limits.valueBytes()
+              ? UncheckedRun.within(
+                  prepared.valueLimit(), connection, () -> execution.advance(terms))
+              : execution.advance(terms);
     } catch (SqliteException e) {
       if (e.getCause() != null) {
         freshness.onCutShort();

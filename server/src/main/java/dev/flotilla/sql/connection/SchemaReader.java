@@ -18,6 +18,8 @@ import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
+import dev.flotilla.sql.text.JsonInputs;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.SqlFunction;
 import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
@@ -55,6 +57,7 @@ final class SchemaReader {
   private boolean mayJoinByName;
   private boolean mayStorePatterns;
   private boolean mayStoreRegularExpressions;
+  private boolean mayEmbedJson;
   private boolean mayIgnoreCase;
   private boolean hasBacklog;
 
@@ -114,6 +117,7 @@ final class SchemaReader {
         mayJoinByName,
         mayStorePatterns,
         mayStoreRegularExpressions,
+        mayEmbedJson,
         mayIgnoreCase,
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
         hasBacklog,
@@ -157,6 +161,7 @@ final class SchemaReader {
     if (kind.equals("table") || kind.equals("index")) {
       mayStorePatterns |= hasPattern(text);
       mayStoreRegularExpressions |= text.contains("REGEXP");
+      mayEmbedJson |= text.contains("JSON") && JsonInputs.mayEmbed(SqlTokens.words(text));
     }
     functions.addAll(AddedFunctions.ALL.mentionedIn(text));
     mayIgnoreCase |= text.contains("NOCASE");

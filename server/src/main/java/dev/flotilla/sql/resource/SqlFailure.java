@@ -73,7 +73,7 @@ public final class SqlFailure extends RuntimeException {
   /** SQLite's message, with the limit added where SQLite does not give it. */
   private static String explain(SqliteException error, Limits limits) {
     String message = error.getMessage();
-    if (error.code() == ResultCode.TOOBIG) {
+    if (error.code() == ResultCode.TOOBIG && !message.contains(" bytes")) {
       return message + ": the limit for one value or row is " + size(limits.valueBytes());
     }
     if (message.startsWith("too many SQL variables")) {

@@ -60,6 +60,7 @@ public final class Traits {
   private boolean readsTable;
   private boolean callsCount;
   private boolean callsChanges;
+  private boolean usesJson;
   private boolean callsLike;
   private boolean callsGlob;
   private boolean callsVectorMarker;
@@ -110,6 +111,10 @@ public final class Traits {
     return callsVectorMarker;
   }
 
+  public boolean usesJson() {
+    return usesJson;
+  }
+
   public boolean callsCount() {
     return callsCount;
   }
@@ -155,6 +160,7 @@ public final class Traits {
       case READ -> {
         readsTable = true;
         String table = Ascii.toLowerCase(subject);
+        usesJson |= table.startsWith("json");
         if (table.startsWith("pragma_")) {
           inspects = true;
           checksIntegrity |= Pragmas.checksIntegrity(table.substring("pragma_".length()));
@@ -218,6 +224,7 @@ public final class Traits {
       case FUNCTION -> {
         callsCount |= detail.equals("count");
         callsChanges |= detail.equals("changes");
+        usesJson |= detail.startsWith("json") || detail.equals("->");
         callsLike |= detail.equals("like");
         callsGlob |= detail.equals("glob");
         callsVectorMarker |= detail.equals(VectorFunctions.INDEX_MARKER);

@@ -38,6 +38,10 @@ public record Definition(String type, String name, String table, int rootPage, S
     return type.equals("table") && rootPage != 0;
   }
 
+  public boolean isVirtualTable() {
+    return type.equals("table") && rootPage == 0;
+  }
+
   public boolean isIndex() {
     return type.equals("index");
   }

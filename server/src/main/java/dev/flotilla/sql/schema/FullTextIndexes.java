@@ -94,6 +94,28 @@ public final class FullTextIndexes {
     tables().stream().filter(table -> !table.keepsContent()).forEach(this::bringUpToDate);
   }
 
+  /** Adds those to the {@link IndexLists}, so that none is searched until it is up to date. */
+  public void listTheApps() {
+    IndexLists.read(sql)
+        .adding(tables().stream().filter(table -> !table.keepsContent()).map(Table::name).toList())
+        .write(sql);
+  }
+
+  /** The table, in lower case, to which a statement gives the command {@code 'rebuild'}. */
+  public static Optional<String> rebuiltBy(String statement) {
+    SqlTokens tokens = SqlTokens.ofStatement(statement);
+    if (!tokens.skip("INSERT", "INTO")) {
+      return Optional.empty();
+    }
+    String first = tokens.nextName();
+    String table = first.equals("main") && tokens.skip(".") ? tokens.nextName() : first;
+    return tokens.skip("(")
+            && tokens.nextName().equals(table)
+            && tokens.skip(")", "VALUES", "(", "'rebuild'", ")")
+        ? Optional.of(table)
+        : Optional.empty();
+  }
+
   public void bringUpToDate(Table table) {
     if (!table.keepsContent()) {
       var _ = sql.takingCorruptionForData().succeedsOrIsUndone(() -> respell(table));

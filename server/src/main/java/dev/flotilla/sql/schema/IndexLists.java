@@ -82,6 +82,13 @@ public record IndexLists(List<String> waiting, List<String> byHand) {
         byHand.stream().map(replacement).flatMap(Optional::stream).toList());
   }
 
+  IndexLists adding(List<String> indexes) {
+    IndexLists others = without(Set.copyOf(indexes));
+    List<String> more = new ArrayList<>(others.waiting);
+    more.addAll(indexes);
+    return new IndexLists(more, others.byHand);
+  }
+
   public IndexLists without(Set<String> indexes) {
     return replacing(name -> Optional.of(name).filter(it -> !indexes.contains(it)));
   }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
  * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
  * @param mayStoreRegularExpressions whether any such text says {@code REGEXP}
+ * @param mayEmbedJson whether any such text names a function that tells JSON from other text
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param withStored the tables whose text says {@code STORED}, in any case
  * @param hasBacklog whether it has a view of the {@link IndexLists}
@@ -36,6 +37,7 @@ public record Schema(
     boolean mayJoinByName,
     boolean mayStorePatterns,
     boolean mayStoreRegularExpressions,
+    boolean mayEmbedJson,
     boolean mayIgnoreCase,
     ImmutableSortedSet<String> withStored,
     boolean hasBacklog,
@@ -47,6 +49,7 @@ public record Schema(
           ImmutableSet.of(),
           ImmutableSet.of(),
           _ -> true,
+          true,
           true,
           true,
           true,

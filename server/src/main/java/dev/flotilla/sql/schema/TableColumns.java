@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.flotilla.sql.text.ColumnNames;
 import dev.flotilla.sql.text.JsonInputs;
+import dev.flotilla.sql.text.JsonPassage;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TableText;
 import dev.flotilla.sqlite.Quote;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -139,11 +141,15 @@ public final class TableColumns {
 
   /** These columns, and all that they are computed from, if only through others. */
   private BitSet withInputs(BitSet columns) {
+    return closure(columns, this::inputsOf);
+  }
+
+  private static BitSet closure(BitSet columns, IntFunction<BitSet> step) {
     BitSet found = new BitSet();
     for (BitSet left = (BitSet) columns.clone(); !left.isEmpty(); left.andNot(found)) {
       int position = left.nextSetBit(0);
       found.set(position);
-      left.or(inputsOf(position));
+      left.or(step.apply(position));
     }
     return found;
   }
@@ -165,6 +171,37 @@ public final class TableColumns {
   /** What the columns that these words name are computed with, if only through others. */
   Stream<String> expressionsBehind(Collection<String> words) {
     return withInputs(named(words)).stream().mapToObj(expressions::get).filter(Objects::nonNull);
+  }
+
+  /** The columns of the stored row that one of its indexes would embed, if they were JSON. */
+  public BitSet embeddedBy(Definition index) {
+    BitSet embedded = named(JsonPassage.in(index.sql()).embedded());
+    BitSet read = named(index.sql().isEmpty() ? constrained : SqlTokens.words(index.sql()));
+    throughVirtual(read, this::inputsOf).stream()
+        .filter(this::isVirtual)
+        .forEach(position -> embedded.or(named(passageIn(position).embedded())));
+    return throughVirtual(embedded, position -> named(passageIn(position).passed()));
+  }
+
+  /** The columns that these fields of a row hold, in a table with rowids. */
+  public BitSet inFields(BitSet fields) {
+    BitSet columns = new BitSet();
+    for (int position = 0, field = 0; position < names.size(); position++) {
+      columns.set(position, !isVirtual(position) && fields.get(field++));
+    }
+    return columns;
+  }
+
+  private JsonPassage passageIn(int position) {
+    return JsonPassage.in(expressions.getOrDefault(position, ""));
+  }
+
+  private boolean isVirtual(int position) {
+    return expressions.containsKey(position) && !stored.get(position);
+  }
+
+  private BitSet throughVirtual(BitSet columns, IntFunction<BitSet> step) {
+    return closure(columns, position -> isVirtual(position) ? step.apply(position) : new BitSet());
   }
 
   /** The stored columns that are computed from this one, and the stored inputs of those. */

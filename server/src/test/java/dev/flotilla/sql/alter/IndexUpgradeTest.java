@@ -490,23 +490,26 @@ class IndexUpgradeTest extends SessionFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {3_040_001, 3_054_001})
+  @NeedsLongReals
   void respellingThatTakesTooLongIsUndoneAndTheRestIsDone(int writer) throws IOException {
     load("sqlite-3.40-endless.db", writer);
     nanosPerClockReading = REQUEST_NANOS / 20_000;
 
     assertThat(connect().query("PRAGMA integrity_check(item)")).isEqualTo("ok");
-    assertThat(connect().query("SELECT rowid FROM first('8')")).isEqualTo("1");
-    assertThat(database.commits).containsExactly(Backing.UPKEEP);
+    assertThat(connect().query("SELECT rowid FROM first('79999999999999993')")).isEqualTo("1");
+    assertThat(database.commits).containsOnly(Backing.UPKEEP);
   }
 
   @Test
+  @NeedsLongReals
   void respellingThatWritesTooMuchIsUndoneAndTheRestIsDone() throws IOException {
     load("sqlite-3.40-words.db", 3_040_001);
     limitTransactionsTo(16_384);
 
     assertThat(connect().query("PRAGMA integrity_check(item)")).isEqualTo("ok");
-    assertThat(connect().query("SELECT rowid FROM plain('8')")).isEqualTo("1");
-    assertThat(database.commits).containsExactly(Backing.UPKEEP);
+    assertThat(connect().error("SELECT rowid FROM plain('8')"))
+        .contains("full-text index plain", "VALUES ('rebuild')");
+    assertThat(database.commits).containsOnly(Backing.UPKEEP);
   }
 
   @Test

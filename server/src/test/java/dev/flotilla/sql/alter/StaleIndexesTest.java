@@ -83,6 +83,27 @@ class StaleIndexesTest extends SessionFixture {
     assertThat(connect().query(LISTS)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fts4", "fts5"})
+  void aListedFullTextIndexIsNotSearchedUnderAnyNameUntilItIsRebuilt(String module) {
+    connect(
+        """
+        CREATE VIRTUAL TABLE old USING %s (body);
+        INSERT INTO old VALUES ('boats');
+        CREATE VIEW "%s by hand" ("flotilla: index") AS VALUES ('old');
+        """
+            .formatted(module, IndexLists.VIEW));
+    Client client = connect();
+    String search = "SELECT rowid FROM Notes WHERE body MATCH 'boats'";
+    client.run("SELECT * FROM json_each('[1]')", "ALTER TABLE old RENAME TO Notes");
+
+    String refusal = client.error(search);
+    client.run(refusal.substring(refusal.indexOf("INSERT"), refusal.indexOf(". To keep")));
+
+    assertThat(client.query(search)).isEqualTo("1");
+    assertThat(client.query(LISTS)).isEmpty();
+  }
+
   @Test
   void aPatternThatSearchesOneIsRefusedToo() {
     connect(

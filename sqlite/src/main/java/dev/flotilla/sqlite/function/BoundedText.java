@@ -19,6 +19,7 @@ final class BoundedText {
     long added = (long) part.length() * times;
     given.arguments().checkResultSize(text.length() + added);
     given.arguments().beforeWork(1 + added);
+    given.arguments().beforeHolding(Operands.HEAP_PER_BYTE * added);
     text.repeat(part, part.isEmpty() ? 0 : times);
     return this;
   }

@@ -20,6 +20,8 @@ final class CompiledPatterns {
   private static final Pattern COUNT =
       Pattern.compile("(\\)|\\\\E)?\\{(\\d{1,9})(?:,(\\d{0,9}))?\\}");
 
+  private static final int HEAP_PER_WEIGHT = 16;
+
   private record Source(String expression, Edition edition) {}
 
   private record Compiled(Pattern pattern, int ranges) {
@@ -47,6 +49,7 @@ final class CompiledPatterns {
       LATEST.put(source, compiled);
       given.arguments().beforeWork(compiled.weight());
     }
+    given.arguments().beforeHolding((long) HEAP_PER_WEIGHT * compiled.weight());
     Pattern pattern = compiled.pattern();
     return pattern.matcher(new WatchedText(text, given.arguments(), pattern.programSize()));
   }

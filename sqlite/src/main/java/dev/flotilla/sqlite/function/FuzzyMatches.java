@@ -60,6 +60,7 @@ final class FuzzyMatches {
         2,
         given -> {
           given.beforeComparing(given.size(0) + 1, given.size(1) + 1, MAX_PRODUCT);
+          given.arguments().beforeHolding(Integer.BYTES * given.size(0) * given.size(1));
           String a = given.text(0);
           String b = given.text(1);
           int[] alphabet =

@@ -14,6 +14,9 @@ record Operands(String function, FunctionArguments arguments) {
   /** Far past the end of any value, and small enough that two of them can be added. */
   private static final int MAX_INTEGER = 1 << 29;
 
+  /** An argument is copied, decoded, and often made into a result, which is encoded again. */
+  static final int HEAP_PER_BYTE = 8;
+
   int count() {
     return arguments.count();
   }
@@ -24,6 +27,7 @@ record Operands(String function, FunctionArguments arguments) {
 
   byte[] bytes(int position) {
     arguments.beforeWork(size(position));
+    arguments.beforeHolding(HEAP_PER_BYTE * size(position));
     return arguments.view(position).toArray(JAVA_BYTE);
   }
 

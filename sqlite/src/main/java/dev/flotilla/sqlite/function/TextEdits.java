@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes new text from old: joined, trimmed, translated or in another case. */
 final class TextEdits {
   private static final int DROPPED = -1;
+  private static final int HEAP_PER_MAPPING = 72;
 
   private TextEdits() {}
 
@@ -83,6 +84,9 @@ final class TextEdits {
   }
 
   private static String translate(Operands given) {
+    given
+        .arguments()
+        .beforeHolding(HEAP_PER_MAPPING * Math.min(given.size(1), Character.MAX_CODE_POINT));
     Map<Integer, Integer> mapping = new HashMap<>();
     PrimitiveIterator.OfInt targets = given.text(2).codePoints().iterator();
     given

@@ -1,0 +1,49 @@
+package dev.flotilla.sql.connection;
+
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
+
+import com.google.common.base.Ascii;
+import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sql.schema.TableColumns;
+import dev.flotilla.sqlite.WrittenJson;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Refuses a write that would leave its row out of an index. If {@code j} is written as {@code
+ * json('[1]')}, an index on {@code json_array(j)} files the row under {@code [[1]]}. Once the row
+ * is stored, {@code j} is plain text, and SQLite looks for it under {@code ["[1]"]}.
+ */
+final class JsonIndexCheck {
+  private JsonIndexCheck() {}
+
+  static void check(Prepared write, Definitions definitions) {
+    for (WrittenJson.Row row : WrittenJson.in(write.statement())) {
+      definitions.refresh(/* needsMain= */ true);
+      List<Definition> schema = row.isInMain() ? definitions.main() : definitions.temporary();
+      schema.stream()
+          .filter(it -> it.isOrdinaryTable() && it.rootPage() == row.rootPage())
+          .forEach(table -> check(table, row, schema));
+    }
+  }
+
+  private static void check(Definition table, WrittenJson.Row row, List<Definition> schema) {
+    TableColumns columns = new TableColumns(table.name(), table.sql());
+    for (Definition index : schema) {
+      if (index.isIndex() && Ascii.equalsIgnoreCase(index.table(), table.name())) {
+        BitSet embedded = columns.embeddedBy(index);
+        // A table WITHOUT ROWID stores its columns in another order, so there any of them counts.
+        if (row.hasRowid()) {
+          embedded.and(columns.inFields(row.fields()));
+        }
+        if (!embedded.isEmpty()) {
+          throw SQLITE_ERROR.because(
+              ("this statement may write %1$s.%2$s as JSON, which the index %3$s would embed now"
+                   + " and take for a string later, and so miss the row. Write the value as plain"
+                   + " text, with || '' after it, or put json(%2$s) in the indexed expression")
+                  .formatted(table.name(), columns.name(embedded.nextSetBit(0)), index.name()));
+        }
+      }
+    }
+  }
+}
