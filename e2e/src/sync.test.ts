@@ -188,6 +188,28 @@ describe("a push", () => {
     assert.deepEqual(await replica.column("SELECT id FROM notes"), [2, 3]);
   });
 
+  for (const [name, hadPushed] of [
+    ["first", false],
+    ["later", true],
+  ] as const) {
+    it(`is not sent again after a restore has undone a ${name} one`, async () => {
+      const database = await cluster.newDatabase(SETUP);
+      const replica = await openTurso(database, await newFile());
+      if (hadPushed) await replica.write("UPDATE notes SET body = 'a'");
+      const restore = await restorePoint(database);
+      await replica.write("DELETE FROM notes WHERE id = 1");
+      await database.column(
+        "INSERT INTO turso_sync_last_change_id SELECT 'it''s ' || value, 1, 2 FROM generate_series(1, 50000)",
+      );
+      await restore();
+      await replica.write("INSERT INTO notes VALUES (2, 'b')");
+      await assertSyncs(replica, "ab");
+      await replica.write(add("c"));
+      assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
+      assert.deepEqual(await database.column("PRAGMA integrity_check"), ["ok"]);
+    });
+  }
+
   it("has a trigger's rows written once", async () => {
     const database = await cluster.newDatabase(
       `${SETUP}; CREATE TABLE log (body);

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.host.copy.RestoreSql;
 import dev.flotilla.host.disk.DiskWatch;
 import dev.flotilla.host.disk.OwnCopies;
 import dev.flotilla.host.disk.Quarantine;
@@ -99,6 +100,7 @@ public final class Host {
   private final JobDesk jobs;
   private final JobRunner jobRunner;
   private final OutcomeKeeper outcomes;
+  private final RestoreSql restoreSql;
   private int phase;
 
   public Host(
@@ -151,6 +153,7 @@ public final class Host {
             number -> shard(number, LedgerShard.class));
     this.outcomes = new OutcomeKeeper(context, shardClient);
     this.jobRunner = new JobRunner(services, gates, outcomes, sqlWorkers.cores());
+    this.restoreSql = new RestoreSql(context.loop(), sqlWorkers, sessions::library);
     this.copies = new OwnCopies(context, replicas);
     this.heartbeats = new Heartbeats(context, routing, shards, replicas);
   }
@@ -345,7 +348,7 @@ public final class Host {
     network.serve(
         CopyCalls.RESTORE,
         (_, restore) ->
-            atRest(restore.getRoute(), leader -> leader.uploads.restores.run(restore))
+            atRest(restore.getRoute(), leader -> leader.uploads.restores.run(restore, restoreSql))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     network.serve(
         CopyCalls.TEMPLATE,

@@ -12,15 +12,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A snapshot whose pages are fetched as SQLite asks for them, so that a dump needs no disk. A dump
- * writes only to the schema, and those pages stay in memory. One thread at a time.
+ * A snapshot whose pages are fetched as SQLite asks for them, so that a dump needs no disk. The
+ * pages that are written stay in memory. One thread at a time.
  */
-final class RemoteFile implements VfsFile {
+public final class RemoteFile implements VfsFile {
   private static final int KEPT_PAGES = 2_048;
   private static final int LEAST_RUN = 4;
 
   /** It blocks until it has the pages. */
-  interface Source {
+  public interface Source {
     byte[] read(int first, int count);
   }
 
@@ -38,7 +38,7 @@ final class RemoteFile implements VfsFile {
   /** A check may take a failed read for a finding and go on, so all later reads fail too. */
   private @Nullable RuntimeException failure;
 
-  RemoteFile(int pageCount, Source source) {
+  public RemoteFile(int pageCount, Source source) {
     this.source = source;
     this.pageCount = pageCount;
     this.size = (long) pageCount * Page.BYTES;
@@ -76,7 +76,12 @@ final class RemoteFile implements VfsFile {
   @Override
   public void close() {}
 
-  private byte[] page(int number) {
+  /** The pages that have been changed, by their numbers. */
+  public Map<Integer, byte[]> written() {
+    return written;
+  }
+
+  public byte[] page(int number) {
     if (failure != null) {
       throw failure;
     }

@@ -3,6 +3,7 @@ package dev.flotilla.host.copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
@@ -15,6 +16,7 @@ import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Divergence;
 import dev.flotilla.pages.Page;
+import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
@@ -23,6 +25,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transfer.RemoteFile;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Requester;
@@ -32,10 +35,14 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Gives one database the content of a snapshot, in one ordinary commit of the pages that differ.
@@ -56,6 +63,8 @@ final class Restore {
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration MARKS_TIME = Duration.ofSeconds(20);
+
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
@@ -65,8 +74,12 @@ final class Restore {
   private final Window.Budget windows;
   private final RestoreDatabase request;
   private final long sequence;
-  private final int pageCount;
   private final long deadlineNanos;
+
+  // The content's, with the pages that are changed to keep the marks of pushes.
+  private int pageCount;
+  private int pagesInUse;
+  private Map<Integer, byte[]> patched = Map.of();
 
   /** The pages that the commit has to write. */
   private final BitSet differing = new BitSet();
@@ -96,6 +109,7 @@ final class Restore {
     this.request = request;
     this.sequence = request.getRoute().getSequence();
     this.pageCount = request.getContent().getRevision().getPageCount();
+    this.pagesInUse = request.getContent().getRevision().getPagesInUse();
     this.deadlineNanos = context.loop().nanoTime() + CopyCalls.RESTORE_TIME.toNanos();
   }
 
@@ -110,7 +124,7 @@ final class Restore {
     }
   }
 
-  CompletableFuture<Void> run() {
+  CompletableFuture<Void> run(RestoreSql sql) {
     return completedFuture(null)
         .thenCompose(_ -> compare(checkedRecord().getVolume()))
         .thenCompose(_ -> confirmAwaited())
@@ -119,8 +133,9 @@ final class Restore {
           if (!held) {
             throw Code.UNAVAILABLE.because("the database is busy with a move, a file or a commit");
           }
-          return confirmAwaited();
+          return keepPushMarks(sql, checkedRecord().getVolume());
         })
+        .thenCompose(_ -> confirmAwaited())
         .thenCompose(_ -> write(checkedRecord().getVolume()))
         // History that stayed held could block the account's writes, just after a large undo.
         .thenRun(() -> snapshots.release(request.getContent()))
@@ -219,6 +234,46 @@ final class Restore {
     return holding;
   }
 
+  private CompletableFuture<Void> keepPushMarks(RestoreSql sql, Volume volume) {
+    PageReader reader = leader.state().volumes.reader(sequence, volume);
+    Revision head = volume.getHead();
+    RemoteFile current =
+        new RemoteFile(
+            head.getPageCount(),
+            (first, count) ->
+                Bytes.concat(
+                    Arrays.stream(reader.stream(first, count, head.getVersion()))
+                        .map(Page::bytes)
+                        .toArray(byte[][]::new)));
+    RemoteFile content = new RemoteFile(pageCount, this::awaitContent);
+    long endNanos = context.loop().nanoTime() + MARKS_TIME.toNanos();
+    BooleanSupplier isOverdue = () -> context.loop().nanoTime() - endNanos > 0;
+    return leader
+        .readPages(() -> PushMarks.mayBeIn(current), this::checkedRecord)
+        .thenCompose(hasMarks ->
+            !hasMarks
+                ? completedFuture(null)
+                : sql.run(
+                        request.getGrant().getAccount(),
+                        library -> new PushMarks(library, current, content, isOverdue).carryOver())
+                    .thenAccept(patch -> patch.ifPresent(this::apply)));
+  }
+
+  /** For a worker, which it blocks. */
+  private byte[] awaitContent(int first, int count) {
+    return completedFuture(IntStream.range(first, first + count).boxed().toList())
+        .thenComposeAsync(this::readContent, context.loop())
+        .join()
+        .toByteArray();
+  }
+
+  private void apply(PushMarks.Patch patch) {
+    patched = patch.pages();
+    pageCount = patch.pageCount();
+    pagesInUse = patch.pagesInUse();
+    patched.keySet().forEach(differing::set);
+  }
+
   private CompletableFuture<Void> write(Volume volume) {
     Revision head = volume.getHead();
     differing.set(Math.min(head.getPageCount(), pageCount) + 1, pageCount + 1);
@@ -244,9 +299,10 @@ final class Restore {
     }
     List<Integer> numbers = takeSome(differing);
     boolean areLast = differing.isEmpty();
+    List<Integer> unpatched = numbers.stream().filter(it -> !patched.containsKey(it)).toList();
     CompletableFuture<CompletableFuture<Void>> proposed =
         lastProposed.thenCombine(
-            readContent(numbers), (_, pages) -> proposePages(numbers, pages, areLast));
+            readContent(unpatched), (_, pages) -> proposePages(numbers, pages, areLast));
     lastProposed = proposed;
     return proposed.thenCompose(replicated -> replicated);
   }
@@ -254,8 +310,10 @@ final class Restore {
   /** The last pages stay in the writer, for the part that ends the commit. */
   private CompletableFuture<Void> proposePages(
       List<Integer> numbers, ByteString pages, boolean areLast) {
-    for (int i = 0; i < numbers.size(); i++) {
-      writer.add(numbers.get(i), null, pageAt(pages, i).toByteArray());
+    int taken = 0;
+    for (int number : numbers) {
+      byte[] own = patched.get(number);
+      writer.add(number, null, own != null ? own : pageAt(pages, taken++).toByteArray());
     }
     return areLast ? completedFuture(null) : Futures.unavailableIfLost(propose(writer.endPart()));
   }
@@ -295,7 +353,6 @@ final class Restore {
     ObjectRecord record = leader.state().records.require(request.getRoute());
     Grants.checkWrite(request.getGrant(), record.getDatabase());
     JobMarks.checkRoomForRestore(record);
-    int pagesInUse = request.getContent().getRevision().getPagesInUse();
     boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
     leader.checkWrite(record.getDatabase().getAccount(), grows);
     if (grows) {
@@ -305,7 +362,6 @@ final class Restore {
   }
 
   private Revision after(Revision head, long nowMillis) {
-    int pagesInUse = request.getContent().getRevision().getPagesInUse();
     return CommitWriter.next(head, pageCount, pagesInUse, nowMillis);
   }
 

@@ -55,8 +55,8 @@ public final class Restores {
   }
 
   /** A leader that has been deposed may not know the database, so it is confirmed first. */
-  public CompletableFuture<Void> run(RestoreDatabase request) {
-    return leader.confirmLeadership().thenCompose(_ -> start(request));
+  public CompletableFuture<Void> run(RestoreDatabase request, RestoreSql sql) {
+    return leader.confirmLeadership().thenCompose(_ -> start(request, sql));
   }
 
   /** Whether a query must wait for a restore. One in a transaction may first end that. */
@@ -95,7 +95,7 @@ public final class Restores {
     }
   }
 
-  private CompletableFuture<Void> start(RestoreDatabase request) {
+  private CompletableFuture<Void> start(RestoreDatabase request, RestoreSql sql) {
     long sequence = request.getRoute().getSequence();
     if (running.containsKey(sequence)) {
       throw Code.CONFLICT.because("the database is already being restored");
@@ -106,7 +106,7 @@ public final class Restores {
         new Restore(context, shards, leader, snapshots, moveGate, gate, windows, request);
     running.put(sequence, restore);
     return restore
-        .run()
+        .run(sql)
         .whenComplete((_, _) -> {
           running.remove(sequence);
           places.giveBack(Tenant.of(account));

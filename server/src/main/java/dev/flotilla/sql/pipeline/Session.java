@@ -4,6 +4,7 @@ import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.resource.StatementCounts;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
@@ -24,8 +25,12 @@ public interface Session extends AutoCloseable {
     /** Between a {@link #reset} and the next start, the backing may turn to another database. */
     Session open(Backing backing);
 
-    /** That of the SQLite that they run on. */
-    WriterMark writerMark();
+    /** The SQLite that they run on. */
+    Sqlite library();
+
+    default WriterMark writerMark() {
+      return WriterMark.of(library());
+    }
 
     /** What its large statements are not using. */
     default Loan.Lender spareMemory() {

@@ -13,7 +13,6 @@ import dev.flotilla.sql.connection.SessionResources;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.WriterMark;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -109,8 +108,8 @@ public final class Sessions implements Session.Factory {
   }
 
   @Override
-  public WriterMark writerMark() {
-    return WriterMark.of(shared.library());
+  public Sqlite library() {
+    return shared.library();
   }
 
   /** Roughly the memory of the connections that are kept for later streams. */

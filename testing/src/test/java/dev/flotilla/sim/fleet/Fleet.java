@@ -23,7 +23,6 @@ import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
@@ -238,8 +237,8 @@ final class Fleet implements AutoCloseable {
       }
 
       @Override
-      public WriterMark writerMark() {
-        return factory.writerMark();
+      public Sqlite library() {
+        return factory.library();
       }
     };
   }
