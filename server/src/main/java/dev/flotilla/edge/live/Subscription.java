@@ -2,12 +2,14 @@ package dev.flotilla.edge.live;
 
 import dev.flotilla.change.NoticeLog;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.Grants;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.change.NewCommits;
+import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +58,16 @@ final class Subscription {
     this.log = new NoticeLog(first.getAfter());
     append(first);
     context.loop().execute(() -> ask(OptionalLong.empty()));
+  }
+
+  /**
+   * The record that let a listener in may be older than this one, whose change has then passed it
+   * by. It may also be newer, and a token from after a rotation is not refused for that.
+   */
+  void checkRead(Grant grant) {
+    if (grant.getTokenGeneration() <= database.getTokenGeneration()) {
+      Grants.checkRead(grant, database);
+    }
   }
 
   void add(CommitListener listener) {

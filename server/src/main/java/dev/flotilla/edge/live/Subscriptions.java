@@ -97,6 +97,7 @@ public final class Subscriptions {
                         locator.call(
                             access.name(), next.getKnown().getRoute(), at -> ask(at, next)),
                     () -> open.remove(id)));
+    subscription.checkRead(access.grant());
     CommitListener listener = new CommitListener(queries, access, subscription.log, after, first);
     subscription.add(listener);
     rounds.add(listener);
