@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -17,10 +19,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Where one role of a node puts its entries of the audit list. They wait on its disk until a ledger
- * shard has them. No call waits for its entry.
+ * shard has them.
  */
 public final class AuditLog {
   private static final List<Caller> CALLERS_AT_EDGE =
@@ -34,11 +37,15 @@ public final class AuditLog {
 
   static final Duration FLUSH_DELAY = Duration.ofMillis(100);
 
+  /** A stalled disk must not cost a change its deadline. */
+  private static final Duration SYNC_PATIENCE = Duration.ofMillis(100);
+
   private final NodeContext context;
   private final ShardClient shards;
   private final List<RingSender> senders = new ArrayList<>();
   private final Map<Caller, Ring> rings;
   private Batch unwritten = new Batch();
+  private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private long lastMicros;
 
   private AuditLog(NodeContext context, ShardClient shards, List<Caller> callers) {
@@ -73,6 +80,13 @@ public final class AuditLog {
     requireNonNull(rings.get(made.getCaller())).add(made, unwritten);
   }
 
+  /** Completes once the entries so far are on the disk, or that is found slow. It never fails. */
+  public CompletableFuture<Void> save() {
+    return Futures.within(
+            context.loop(), SYNC_PATIENCE, flush(), () -> Code.UNAVAILABLE.because("late"))
+        .exceptionally(_ -> null);
+  }
+
   /** It reads like the call that would have deleted the database, so the same filters find it. */
   public void addExpiry(String organization, Database database) {
     add(
@@ -95,11 +109,15 @@ public final class AuditLog {
     return this;
   }
 
-  private void flush() {
+  private CompletableFuture<Void> flush() {
+    if (unwritten.isEmpty()) {
+      return synced;
+    }
     context.store().write(unwritten);
-    context.store().syncUnhurried();
+    synced = context.store().syncUnhurried();
     unwritten = new Batch();
     rings.values().forEach(Ring::onStored);
     senders.forEach(RingSender::wake);
+    return synced;
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.node.Roles;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.PlainServices;
@@ -72,6 +73,28 @@ class AuditTest {
     HOSTS.forEach(this::replaceDisk);
 
     assertThat(list(Caller.OPERATOR)).containsExactly("/first");
+  }
+
+  @Test
+  void aSavedCallOutlastsAPowerCut() {
+    add("a", Caller.OPERATOR, "/first");
+    world.await(logs.get("a").save());
+    world.machine("a").powerLoss();
+    world.machine("a").restart();
+    runSeconds(5);
+
+    assertThat(list(Caller.OPERATOR)).containsExactly("/first");
+  }
+
+  @Test
+  @ExpectedToFail("a list that lacks a call")
+  void theListShowsThatACutOffEdgesCallsAreMissing() {
+    AuditList whole = read(query(Caller.OPERATOR));
+    world.network().isolate("a");
+    add("a", Caller.OPERATOR, "/first");
+    runSeconds(5);
+
+    assertThat(read(query(Caller.OPERATOR))).as("a list that lacks a call").isNotEqualTo(whole);
   }
 
   @Test

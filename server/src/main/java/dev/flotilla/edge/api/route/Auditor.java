@@ -100,8 +100,16 @@ public final class Auditor {
           completedFuture(body)
               .thenCompose(respond)
               .exceptionally(thrown -> Response.of(Failure.of(thrown)))
-              .thenApply(response -> record(call, body, response));
+              .thenApply(response -> record(call, body, response))
+              .thenCompose(this::onceSaved);
     };
+  }
+
+  /** No crash may leave a confirmed change off the list. */
+  private CompletableFuture<Response> onceSaved(Response response) {
+    return response.status() < 300
+        ? log.save().thenApply(_ -> response)
+        : completedFuture(response);
   }
 
   private Response record(ApiCall call, ByteString body, Response response) {
