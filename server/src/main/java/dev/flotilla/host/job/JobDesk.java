@@ -55,6 +55,7 @@ public final class JobDesk {
 
   private static final Duration CANCEL_POLL = Duration.ofMillis(20);
 
+  private static final int ERA_LEVEL = 5;
   private static final int BILLED_REDUCE_LEVEL = 5;
   private static final Duration BILL_TIMEOUT = Duration.ofSeconds(10);
 
@@ -170,6 +171,7 @@ public final class JobDesk {
         .getJobBuilder()
         .setRef(ref)
         .setTerms(wanted.getTerms())
+        .setLedgerEra(log.ledger().level() < ERA_LEVEL ? 0 : log.ledger().replica().era())
         .setCreatedAtMillis(context.loop().wallMillis())
         .setIdempotencyKey(wanted.getIdempotencyKey())
         .setFingerprint(fingerprint(wanted))

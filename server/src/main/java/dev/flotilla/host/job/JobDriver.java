@@ -12,7 +12,6 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobRecord;
-import dev.flotilla.wire.job.JobScript;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.RunJob;
@@ -75,7 +74,10 @@ final class JobDriver {
   private final JobCatalog catalog;
   private final JobLog log;
   private final JobRecord first;
-  private final JobScript script;
+
+  /** What all of its lots have in common. */
+  private final RunJob template;
+
   private final TargetReader reader;
 
   /** By data shard. One that has just had a lot comes last. */
@@ -100,8 +102,24 @@ final class JobDriver {
     this.catalog = catalog;
     this.log = log;
     this.first = job;
-    this.script = log.jobs().script(job.getRef());
+    this.template = templateOf(log, job);
     this.reader = new TargetReader(log.jobs(), job);
+  }
+
+  private static RunJob templateOf(JobLog log, JobRecord job) {
+    RunJob.Builder run =
+        RunJob.newBuilder()
+            .setRef(job.getRef())
+            .setTerms(job.getTerms())
+            .setScript(log.jobs().script(job.getRef()));
+    if (JobRules.isMigration(job.getTerms())
+        && job.getLedgerEra() < log.ledger().replica().wholeSinceEra()) {
+      run.setIsSetBack(true);
+      log.jobs().ofAccount(job.getRef().getAccount()).stream()
+          .filter(it -> it.getNumber() < job.getNumber())
+          .forEach(it -> run.addEarlierJobs(it.getRef().getId()));
+    }
+    return run.build();
   }
 
   void start() {
@@ -203,12 +221,9 @@ final class JobDriver {
 
   private void send(int shard, Lane lane, List<JobTarget> lot) {
     RunJob run =
-        RunJob.newBuilder()
-            .setRef(first.getRef())
+        template.toBuilder()
             .setShard(shard)
             .setEra(shards.directory().era(shard))
-            .setTerms(first.getTerms())
-            .setScript(script)
             .addAllTargets(lot)
             .setFailuresToStop(JobRules.failuresToStop(job().orElseThrow()))
             .setLot(context.random().nextLong())

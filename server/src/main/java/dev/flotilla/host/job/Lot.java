@@ -116,10 +116,25 @@ final class Lot {
             .thenCompose(_ ->
                 isApplied(target.getRoute())
                     ? completedFuture(inState(target, TargetState.DONE))
-                    : unlessApplied.apply(target))
+                    : unlessForgotten(target, unlessApplied))
             .exceptionally(thrown -> TargetLookup.unreached(target, Failure.of(thrown)))
             .thenApply(this::count));
     return outcomes.getLast();
+  }
+
+  private CompletableFuture<JobTarget> unlessForgotten(
+      JobTarget target, Function<JobTarget, CompletableFuture<JobTarget>> visit) {
+    if (job.getIsSetBack()
+        && JobMarks.mayHaveForgotten(
+            TargetLookup.recordOf(leader, target.getRoute()), job.getEarlierJobsList())) {
+      return completedFuture(
+          JobPipeline.failed(
+              target,
+              "MIGRATION_UNKNOWN",
+              "the job's record was restored or overridden, and the database has had too many"
+                  + " migrations since to tell whether it has had this one"));
+    }
+    return visit.apply(target);
   }
 
   private JobTarget count(JobTarget outcome) {

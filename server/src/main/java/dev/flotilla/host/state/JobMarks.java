@@ -44,6 +44,20 @@ public final class JobMarks {
         || jobs.stream().filter(later::contains).count() >= JobRules.LIVE_MIGRATIONS;
   }
 
+  /**
+   * Whether a job's mark may have been displaced, if any but these {@code earlier} jobs may have
+   * followed it. Fewer than {@link JobRules#LIVE_MIGRATIONS} of those can have run after it.
+   */
+  public static boolean mayHaveForgotten(ObjectRecord record, List<Long> earlier) {
+    return record.getJobsList().stream()
+                .map(JobMark::getJob)
+                .distinct()
+                .filter(it -> !earlier.contains(it))
+                .count()
+            > KEPT - JobRules.LIVE_MIGRATIONS
+        && record.getJobsCount() >= KEPT;
+  }
+
   /** The jobs that a version has had, oldest first. */
   public static List<Long> at(ObjectRecord record, long version) {
     return record.getJobsList().stream()

@@ -20,6 +20,8 @@ import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.job.TargetState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,22 @@ class JobsTest extends JobsRig {
     assertThat(stateAfter(lookUp)).isEqualTo(TargetState.DONE);
     lookUp.getRefBuilder().setId(job.getRef().getId() + 1);
     assertThat(stateAfter(lookUp)).isEqualTo(TargetState.WAITING);
+  }
+
+  @Test
+  void aDatabaseThatMayHaveForgottenAMigrationFailsItOnceTheLedgerIsSetBack() {
+    boot(1);
+    JobRecord job = run(INCREMENT, PLAIN);
+    List<Long> others = new ArrayList<>();
+    for (int later = 0; later < 2 * JobRules.LIVE_MIGRATIONS; later++) {
+      others.add(run("SELECT 1", PLAIN).getRef().getId());
+    }
+    Route route = databases.getFirst().getRoute();
+    RunJob.Builder lookUp = RunJob.newBuilder().setRef(job.getRef()).setShard(route.getShard());
+    lookUp.addTargetsBuilder().setRoute(route).setState(TargetState.STARTED);
+
+    assertThat(stateAfter(lookUp.setIsSetBack(true))).isEqualTo(TargetState.FAILED);
+    assertThat(stateAfter(lookUp.addAllEarlierJobs(others))).isEqualTo(TargetState.WAITING);
   }
 
   @Test
