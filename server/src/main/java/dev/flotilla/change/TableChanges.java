@@ -64,19 +64,20 @@ public final class TableChanges {
     return change.getInserted() + change.getUpdated() + change.getDeleted() > 0;
   }
 
+  /** A table has counts only if all of its changes have, or they would pass for the whole. */
   private TableChanges with(TableChange change) {
     int at = 0;
     while (at < tables.size() && !tables.get(at).getTable().equals(change.getTable())) {
       at++;
     }
-    if (at < tables.size() && !hasCounts(change)) {
+    if (at < tables.size() && !hasCounts(tables.get(at))) {
       return this;
     }
     List<TableChange> all = new ArrayList<>(tables);
     if (at == all.size()) {
       all.add(change);
     } else {
-      all.set(at, sum(all.get(at), change));
+      all.set(at, hasCounts(change) ? sum(all.get(at), change) : change);
     }
     return of(all);
   }

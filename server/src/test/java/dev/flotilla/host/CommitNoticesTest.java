@@ -34,6 +34,9 @@ class CommitNoticesTest extends OneDatabase {
         "CREATE VIRTUAL TABLE words USING fts5(body)",
         "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
         "CREATE VIEW front AS SELECT k FROM keyed",
+        "CREATE VIEW swap AS SELECT k FROM keyed",
+        "CREATE TRIGGER e INSTEAD OF INSERT ON swap BEGIN DELETE FROM keyed; INSERT INTO keyed"
+            + " VALUES (new.k); END",
         "CREATE TRIGGER a INSTEAD OF INSERT ON front BEGIN INSERT INTO keyed VALUES (new.k); END",
         "CREATE TRIGGER b AFTER INSERT ON parent WHEN new.id = 7 BEGIN INSERT INTO audit VALUES"
             + " (NULL); END",
@@ -59,7 +62,7 @@ class CommitNoticesTest extends OneDatabase {
           INSERT INTO parent VALUES (6, 'c') | Parent+1~0-0
           INSERT INTO parent VALUES (7, 'c') | Parent+1~0-0 audit+1~0-0
           REPLACE INTO parent VALUES (3, 'a') | Parent+1~0-1 child+0~0-2
-          REPLACE INTO parent VALUES (8, 'b') | Parent+1~0-1 audit+0~0-0 child+0~0-0 keyed+0~0-0
+          REPLACE INTO parent VALUES (8, 'b') | Parent+1~0-1 keyed+0~0-1
           INSERT INTO parent VALUES (2, 'c') ON CONFLICT DO UPDATE SET v = 'd' | Parent+0~1-0
           DELETE FROM keyed | keyed+0~0-1
           INSERT INTO front VALUES (2) | keyed+1~0-0
@@ -82,6 +85,10 @@ class CommitNoticesTest extends OneDatabase {
           BEGIN; ALTER TABLE t RENAME TO old; DROP TABLE old; CREATE TABLE t(v); COMMIT | old+0~0-0 t+0~0-0
           ALTER TABLE t ADD w; BEGIN; ALTER TABLE t DROP w; ALTER TABLE t ADD w; COMMIT | t+0~0-0 / t+0~0-0
           CREATE TABLE boxes_data (v) | boxes_data+0~0-0
+          BEGIN; DROP TABLE t; CREATE TABLE t(v); INSERT INTO t VALUES (1); COMMIT | t+0~0-0
+          BEGIN; INSERT INTO t VALUES (1); ALTER TABLE t ADD w; COMMIT | t+0~0-0
+          INSERT INTO t VALUES (1); BEGIN; ALTER TABLE T ALTER COLUMN v TO v text; ALTER TABLE T ALTER COLUMN v TO v; COMMIT | t+1~0-0 / flotilla: the schema has changed+0~0-0 t+0~0-0
+          INSERT INTO swap VALUES (5) | keyed+1~0-1 swap+0~0-0
           CREATE INDEX i ON t (v) | ""
           ANALYZE | ""
           VACUUM | unknown

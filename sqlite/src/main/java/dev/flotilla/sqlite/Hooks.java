@@ -43,7 +43,9 @@ final class Hooks {
                   Memory.getString(subject),
                   detail(action, detail),
                   Memory.getString(schema));
-      return wanted ? OK : IGNORE;
+      // Told to ignore a DELETE, SQLite takes the rows one by one, so that the hook sees them.
+      boolean goesByRow = action == Action.DELETE && trigger != Memory.NULL;
+      return wanted && !goesByRow ? OK : IGNORE;
     } catch (RuntimeException refusal) {
       connection.denied(refusal);
       return DENY;

@@ -281,6 +281,8 @@ final class ColumnChange {
     sql.runUnchecked("DROP TABLE main." + name(TWIN));
     define(after);
     var _ = sql.column("REINDEX main." + name(table));
+    sql.column("SELECT name FROM main.sqlite_schema WHERE " + rowOf(table))
+        .forEach(sql::onRewritten);
   }
 
   private void fillTwin(StoredTable rows, TableText after, List<Integer> kept) {

@@ -55,6 +55,11 @@ public final class OwnStatements implements SchemaEditor {
   }
 
   @Override
+  public void onRewritten(String table) {
+    runner.noteChanged(table);
+  }
+
+  @Override
   public List<Definition> definitions() {
     return runner.definitions();
   }

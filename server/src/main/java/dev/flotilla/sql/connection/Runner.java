@@ -450,6 +450,15 @@ public final class Runner {
     writeUnchecked(() -> connection.updateUnchecked(sql));
   }
 
+  public void noteChanged(String table) {
+    tally.add(
+        new TransactionTally.Effect(
+            0,
+            TransactionTally.Change.NONE,
+            TransactionTally.Change.NONE,
+            TableChanges.named(List.of(table))));
+  }
+
   private void writeUnchecked(Runnable write) {
     beginCompiling();
     try {

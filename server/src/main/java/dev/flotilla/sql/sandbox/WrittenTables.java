@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tables of the main database that a statement may write, with those of its triggers and
  * cascades. The authorizer names them all. SQLite's hook for rows tells which of them were written,
- * but it sees neither a virtual table nor a {@code DELETE} that empties a table at once.
+ * but it sees neither a virtual table nor a statement's own {@code DELETE} that empties a table at
+ * once.
  */
 public final class WrittenTables {
   /** Whether each may get an insert or an update, and so a {@code REPLACE}. */
