@@ -49,7 +49,7 @@ describe("an operator's limits", () => {
     assert.deepEqual([...new Set(verdicts)], ["ok", "SQLITE_INTERRUPT"]);
   });
 
-  it("cut a history that is too large from its oldest end, and say so", async () => {
+  it("keep a history whole past history_bytes, while the disk has room", async () => {
     const database = await cluster.newDatabase("CREATE TABLE doc AS SELECT 0 AS body");
     const historyFrom = async (): Promise<string> => {
       const path = `/databases/${database.name}`;
@@ -64,9 +64,10 @@ describe("an operator's limits", () => {
     await eventually(async () => {
       const { writes, history_bytes } = await database.account.usage();
       assert.equal(writes, 41);
-      assert.ok(history_bytes > 2_000_000 && history_bytes < 6_100_000, String(history_bytes));
+      assert.ok(history_bytes > 19_000_000, String(history_bytes));
     });
-    assert.ok((await historyFrom()) > born);
+    await sleep(2500); // Two passes of the trimmer.
+    assert.equal(await historyFrom(), born);
     assert.deepEqual(await database.column("SELECT length(body) FROM doc"), [500000]);
   });
 

@@ -7,8 +7,8 @@ package dev.flotilla.fleet;
  * @param requestMillis one request's running time
  * @param transactionBytes the pages that one transaction changes
  * @param queryMemoryBytes what SQLite may allocate for one stream
- * @param historyBytes the history that an account may keep in one shard, beyond four times its
- *     storage there
+ * @param historyBytes an account's history in one shard, beyond four times its storage there, that
+ *     is cut last when the disk lacks room
  * @param deletedDatabases how many of an account's deleted databases one shard keeps the usage of,
  *     one by one
  */

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeldHistoryTest extends OneDatabase {
   private static final String REWRITE = "UPDATE t SET v = randomblob(4000)";
 
-  /** With 300 pages of storage, and the base of 1 MiB. */
+  /** With 300 pages of storage, and the base of 1 MiB. The disks allow no more. */
   private static final int BOUND = 6 << 20;
 
   private Transfers transfers;
@@ -39,6 +39,7 @@ class HeldHistoryTest extends OneDatabase {
 
   @BeforeEach
   void fillIt(@TempDir Path temporary) {
+    HistoryTest.allowHistory(world, BOUND);
     rig.run(database, fill(300));
     transfers =
         new Transfers(

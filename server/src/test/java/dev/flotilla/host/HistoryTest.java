@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.move.Pulled;
@@ -44,6 +45,12 @@ class HistoryTest extends OneDatabase {
     return SHORT_HISTORY;
   }
 
+  /** History gets a quarter of a disk. These have room for all else. */
+  static void allowHistory(World world, long bytes) {
+    HOSTS.forEach(host -> world.machine(host).disk().setRoom(1L << 40, 4 * bytes));
+    world.runFor(Duration.ofSeconds(2));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeadersSlowClockExpiresNothingEarly(boolean isLasting) {
@@ -62,6 +69,7 @@ class HistoryTest extends OneDatabase {
 
   @Test
   void aMoveWhoseTargetIsSilentIsCalledOffBeforeItBlocksWrites() {
+    allowHistory(world, MIB);
     rig.run(database, fill(50));
     MoveRig moves = new MoveRig(rig);
     world.network().dropIf(it -> it.body() instanceof Pulled);
@@ -155,6 +163,20 @@ class HistoryTest extends OneDatabase {
   }
 
   @Test
+  void historyLastsForItsPeriodHoweverMuchIsRewritten() {
+    rig.run(database, "INSERT INTO t VALUES (randomblob(100000))");
+    world.runFor(Duration.ofSeconds(1));
+    long before = world.context("a").loop().wallMillis();
+    for (int i = 0; i < 30; i++) {
+      rig.run(database, "UPDATE t SET v = randomblob(100000)");
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(rig.describe(database).getHistoryFromMillis()).isLessThanOrEqualTo(before);
+    assertThat(countAt(before)).isOne();
+  }
+
+  @Test
   void whatALargeDropAndVacuumCutOffCanBeBroughtBack() {
     rig.run(database, fill(1_000));
     world.runFor(Duration.ofSeconds(1));
@@ -167,9 +189,7 @@ class HistoryTest extends OneDatabase {
   }
 
   @Test
-  void theBoundFallsWithTheAccountsStorage() {
-    Database large = rig.create();
-    rig.run(large, "CREATE TABLE t(v)", fill(1_000));
+  void historyIsCutOnceItsShareOfTheDiskFalls() {
     rig.run(database, "INSERT INTO t VALUES (randomblob(100000))");
     rig.history = Duration.ofDays(1);
     for (int i = 0; i < 30; i++) {
@@ -178,7 +198,7 @@ class HistoryTest extends OneDatabase {
     world.runFor(Duration.ofSeconds(5));
     assertThat(rig.describe(database).getUsage().getHistoryBytes()).isGreaterThan(2_900_000);
 
-    rig.delete(large);
+    allowHistory(world, 2 * MIB);
     world.runFor(Duration.ofSeconds(5));
     assertThat(rig.describe(database).getUsage().getHistoryBytes()).isLessThan(2 * MIB);
   }

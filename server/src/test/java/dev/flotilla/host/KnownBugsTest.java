@@ -2,7 +2,6 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.fleet.Limits;
 import dev.flotilla.known.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -10,27 +9,6 @@ import org.junit.jupiter.api.Test;
 class KnownBugsTest extends OneDatabase {
   private static final String NUMBERS =
       "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) ";
-
-  @Override
-  Limits limits() {
-    return HistoryTest.SHORT_HISTORY;
-  }
-
-  @Test
-  @ExpectedToFail("history_from")
-  void historyLastsForItsPeriodHoweverMuchIsRewritten() {
-    rig.run(database, "INSERT INTO t VALUES (randomblob(100000))");
-    world.runFor(Duration.ofSeconds(1));
-    long before = world.context("a").loop().wallMillis();
-    for (int i = 0; i < 30; i++) {
-      rig.run(database, "UPDATE t SET v = randomblob(100000)");
-      world.runFor(Duration.ofSeconds(1));
-    }
-
-    assertThat(rig.describe(database).getHistoryFromMillis())
-        .as("history_from")
-        .isLessThanOrEqualTo(before);
-  }
 
   @Test
   @ExpectedToFail("rows_read")

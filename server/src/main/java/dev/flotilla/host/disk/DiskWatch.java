@@ -62,7 +62,10 @@ public final class DiskWatch {
   private Pressure own = Pressure.NONE;
   private long capacityBytes;
   private long historyBytes;
-  private int shardCount;
+
+  /** Of each shard, the smallest first. */
+  private long[] histories = {};
+
   private long bytesSinceLook;
 
   public DiskWatch(NodeContext context, Supplier<List<Share>> shards) {
@@ -81,7 +84,7 @@ public final class DiskWatch {
   public void tick() {
     long now = context.loop().nanoTime();
     List<Share> held = shards.get();
-    shardCount = held.size();
+    histories = held.stream().mapToLong(Share::historyBytes).sorted().toArray();
     historyBytes = held.stream().mapToLong(Share::historyBytes).sum();
     look();
     if (isShort()) {
@@ -157,12 +160,20 @@ public final class DiskWatch {
 
   /**
    * The history that a shard may keep. All shards share a quarter of the disk, or a sixteenth once
-   * a replica is short of room. Each is sure of an equal part, and may use what the others leave.
+   * a replica is short of room. Those that want much share equally what the others leave.
    */
   public long historyAllowance(Share shard) {
     long budget = capacityBytes / (among(shard.members()) == Pressure.NONE ? 4 : 16);
     long others = historyBytes - shard.historyBytes();
-    return Math.max(budget / Math.max(1, shardCount), budget - Math.max(0, others));
+    return Math.max(fairPart(budget), budget - Math.max(0, others));
+  }
+
+  private long fairPart(long budget) {
+    int small = 0;
+    while (small < histories.length - 1 && histories[small] < budget / (histories.length - small)) {
+      budget -= histories[small++];
+    }
+    return budget / Math.max(1, histories.length - small);
   }
 
   public void describe(NodeStatus.Builder status) {

@@ -2,8 +2,6 @@ package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
@@ -16,16 +14,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
- * Works out how much history each database of a shard may keep. An account has a bound of its own,
- * and all share the shard's allowance. Past either, the largest are cut down to one level, so small
- * histories stay whole. A cut goes to three quarters of the bound, so that cuts come in bulk.
+ * Works out whose history goes once a shard has more than its allowance. Each account has a bound,
+ * and what accounts keep beyond theirs goes first. The largest are cut down to one level, so small
+ * histories stay whole. A cut goes to three quarters, so that cuts come in bulk.
  */
 final class HistoryBounds {
   /** Beyond the base that every account has, it may keep this many times its storage. */
-  static final int TIMES_STORAGE = 4;
+  private static final int TIMES_STORAGE = 4;
 
   /**
    * And this many times what one database has given up, so that a drop or restore can be undone.
@@ -69,25 +68,26 @@ final class HistoryBounds {
     }
   }
 
-  /** The bounds of the accounts that have more history than the base. */
-  Map<Long, Long> largeBounds() {
-    return ImmutableMap.copyOf(
-        Maps.transformValues(
-            Maps.filterValues(accounts, it -> it.historyBytes > baseBytes), this::boundOf));
-  }
-
-  boolean isFarOver(long id) {
+  /** Whether it has a whole bound more than either its bound or the allowance would leave it. */
+  boolean isFarOver(long id, long allowanceBytes) {
     Account account = accounts.get(id);
-    return account != null && account.historyBytes / 2 > boundOf(account);
+    return account != null
+        && account.historyBytes - boundOf(account) > Math.max(boundOf(account), allowanceBytes);
   }
 
   /** The databases that must give history up, each with the bytes that it may keep. */
   List<Holder> cuts(long allowanceBytes) {
-    long accountLevel =
-        level(accounts.values().stream().mapToLong(this::withinBound), allowanceBytes);
+    if (each(it -> it.historyBytes).sum() <= allowanceBytes) {
+      return List.of();
+    }
+    long accountLevel = level(each(this::withinBound), allowanceBytes);
+    ToLongFunction<Account> share = it -> Math.min(withinBound(it), accountLevel);
+    long spareBytes = Math.max(0, afterCut(allowanceBytes) - each(share).sum());
+    long extraLevel =
+        fill(each(it -> it.historyBytes - share.applyAsLong(it)).toArray(), spareBytes);
     List<Holder> cuts = new ArrayList<>();
     for (Account account : accounts.values()) {
-      long keeps = Math.min(withinBound(account), accountLevel);
+      long keeps = LongMath.saturatedAdd(share.applyAsLong(account), extraLevel);
       long level = fill(account.holders.stream().mapToLong(Holder::bytes).toArray(), keeps);
       for (Holder holder : account.holders) {
         if (holder.bytes() > level) {
@@ -96,6 +96,10 @@ final class HistoryBounds {
       }
     }
     return cuts;
+  }
+
+  private LongStream each(ToLongFunction<Account> bytes) {
+    return accounts.values().stream().mapToLong(bytes);
   }
 
   private long boundOf(Account account) {

@@ -1,7 +1,6 @@
 package dev.flotilla.host.history;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
@@ -14,9 +13,7 @@ import dev.flotilla.pages.Volumes;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
-import dev.flotilla.wire.usage.Total;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +21,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps a shard's history within {@link HistoryBounds}, on its leader. The running totals say when
- * a bound may have been passed. Only then does it read the records, and raise floors.
+ * Keeps a shard's history within its allowance of the disk, on its leader. Only once that has been
+ * passed does it read the records, and raise floors by {@link HistoryBounds}.
  */
 final class HistoryTrimmer {
   /** A smaller history is judged by its stored record, which may lack the latest commits. */
@@ -33,39 +30,19 @@ final class HistoryTrimmer {
 
   private record Cut(long account, long sequence, Revision floor) {}
 
-  private record Plan(HistoryBounds bounds, List<Cut> cuts) {}
+  private record Plan(HistoryBounds bounds, long allowance, List<Cut> cuts) {}
 
   private final NodeContext context;
   private final ShardLeader leader;
   private final HistoryFloors floors;
 
-  /** By account, as of the last pass. The others are taken to have only the base. */
-  private Map<Long, Long> bounds = new HashMap<>();
-
-  /** The last storage of each account with more history than the base. Its bound follows that. */
-  private final Map<Long, Long> storages = new HashMap<>();
-
+  /** A reader held up the last pass, so some accounts may be blocked. */
   private boolean due;
 
   HistoryTrimmer(NodeContext context, ShardLeader leader, HistoryFloors floors) {
     this.context = context;
     this.leader = leader;
     this.floors = floors;
-  }
-
-  void onTotal(Total total) {
-    long account = total.getAccount();
-    long bytes = total.getUsage().getHistoryBytes();
-    long base = context.limits().historyBytes();
-    if (bytes <= base) {
-      storages.remove(account);
-      bounds.remove(account);
-      return;
-    }
-    long storage = total.getUsage().getStorageBytes();
-    long fall = requireNonNullElse(storages.put(account, storage), storage) - storage;
-    bounds.computeIfPresent(account, (_, bound) -> bound - HistoryBounds.TIMES_STORAGE * fall);
-    due |= bytes > bounds.getOrDefault(account, base);
   }
 
   CompletableFuture<Void> run() {
@@ -101,12 +78,11 @@ final class HistoryTrimmer {
         Revision floor = volumes.history(sequence, record.getVolume()).floorWithin(cut.bytes());
         cuts.add(new Cut(record.getDatabase().getAccount(), sequence, floor));
       }
-      return new Plan(found, cuts);
+      return new Plan(found, allowance, cuts);
     }
   }
 
   private CompletableFuture<Void> carryOut(Plan plan) {
-    bounds = new HashMap<>(plan.bounds().largeBounds());
     return floors
         .raise(plan.cuts().stream().collect(toMap(Cut::sequence, Cut::floor)))
         .thenAccept(held -> {
@@ -114,7 +90,7 @@ final class HistoryTrimmer {
           Set<Long> blocked = new HashSet<>();
           for (Cut cut : plan.cuts()) {
             if (held.contains(cut.sequence())
-                && plan.bounds().isFarOver(cut.account())
+                && plan.bounds().isFarOver(cut.account(), plan.allowance())
                 && !floors.makeWay(cut.sequence(), cut.floor())) {
               blocked.add(cut.account());
             }

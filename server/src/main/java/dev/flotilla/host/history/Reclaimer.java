@@ -13,7 +13,6 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
-import dev.flotilla.wire.usage.Total;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -82,10 +81,6 @@ public final class Reclaimer {
 
   public void onDeleted() {
     folding.onDeleted();
-  }
-
-  public void onTotal(Total total) {
-    trimmer.onTotal(total);
   }
 
   public void tick() {

@@ -172,7 +172,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     this.billing = new Billing(services, this, load, hot);
     this.slowStatements = new SlowStatements(services.context().loop());
     this.reclaimer = new Reclaimer(services.context(), this, services.retention(), load::onSwept);
-    this.totals = new TotalReports(services, this, reclaimer);
+    this.totals = new TotalReports(services, this);
     this.catchUp = new SharedRun<>(services.context().loop(), CATCH_UP_PAUSE, this::pullFeed);
   }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.AccountTotals;
@@ -42,17 +41,15 @@ public final class TotalReports {
   private final Services services;
   private final Loop loop;
   private final ShardLeader leader;
-  private final Reclaimer reclaimer;
   private final List<AccountTotals.Running> changed = new ArrayList<>();
 
   /** The ledger shards that are being asked for their counts. */
   private final Set<Integer> asked = new HashSet<>();
 
-  public TotalReports(Services services, ShardLeader leader, Reclaimer reclaimer) {
+  public TotalReports(Services services, ShardLeader leader) {
     this.services = services;
     this.loop = services.context().loop();
     this.leader = leader;
-    this.reclaimer = reclaimer;
   }
 
   /** Call it once the leader serves. */
@@ -135,7 +132,6 @@ public final class TotalReports {
     if (era >= summary().getEra()) {
       services.meter().record(total.toBuilder().setEra(era).clearBeforeEra().build());
     }
-    reclaimer.onTotal(total);
   }
 
   /** {@code era} is above those of all totals before this account. */

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class HistoryBoundsTest {
   private static final long BASE = 1_000_000;
-  private static final long PLENTY = Long.MAX_VALUE;
 
   private final HistoryBounds bounds = new HistoryBounds(BASE);
 
@@ -20,8 +19,20 @@ class HistoryBoundsTest {
     add(1, 3, 900_000);
     add(2, 4, BASE);
 
-    assertThat(bounds.cuts(PLENTY)).containsExactly(new Holder(2, 350_000), new Holder(3, 350_000));
-    assertThat(bounds.isFarOver(1)).isFalse();
+    assertThat(bounds.cuts(2_550_000)).isEmpty();
+    assertThat(bounds.cuts(2 * BASE))
+        .containsExactly(new Holder(2, 350_000), new Holder(3, 350_000));
+    assertThat(bounds.isFarOver(1, BASE)).isFalse();
+  }
+
+  @Test
+  void anAccountPastItsBoundKeepsWhatTheOthersLeave() {
+    add(1, 1, 8 * BASE);
+    add(2, 2, BASE);
+
+    assertThat(bounds.cuts(8 * BASE)).containsExactly(new Holder(1, 5 * BASE));
+    assertThat(bounds.isFarOver(1, 7 * BASE)).isFalse();
+    assertThat(bounds.isFarOver(1, 6 * BASE)).isTrue();
   }
 
   @Test
@@ -39,19 +50,20 @@ class HistoryBoundsTest {
     ObjectRecord.Builder large = record(1, 1, 3 * BASE);
     large.getVolumeBuilder().getHeadBuilder().setPagesInUse(200);
     bounds.add(large.build(), () -> 0);
+    add(2, 2, 2 * BASE);
 
-    assertThat(bounds.cuts(PLENTY)).isEmpty();
-    assertThat(bounds.largeBounds()).containsEntry(1L, BASE + 4 * 200 * Page.BYTES);
+    assertThat(bounds.cuts(4 * BASE)).containsExactly(new Holder(2, 750_000));
   }
 
   @Test
   void whatOneDatabaseHasDroppedIsKeptButNotWhatManyHave() {
     addEmptied(1, 1);
-    assertThat(bounds.cuts(PLENTY)).isEmpty();
+    add(2, 9, 20 * BASE);
+    assertThat(bounds.cuts(20 * BASE)).map(Holder::sequence).containsExactly(9L);
 
     addEmptied(1, 2);
     addEmptied(1, 3);
-    assertThat(bounds.cuts(PLENTY)).hasSize(3);
+    assertThat(bounds.cuts(20 * BASE)).map(Holder::sequence).containsExactly(1L, 2L, 3L, 9L);
   }
 
   private void addEmptied(long account, long sequence) {
