@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ final class Layer {
   }
 
   private final long sequenceBefore;
-  private final ChangeList changes = new ChangeList();
+  private final ChangeList changes;
   private final SortedKeys[] spaces =
       Stream.of(Space.values()).map(_ -> new SortedKeys()).toArray(SortedKeys[]::new);
 
@@ -58,7 +59,8 @@ final class Layer {
   private volatile ImmutableList<Tombstone> tombstones = ImmutableList.of();
   private long bytes;
 
-  Layer(long sequenceBefore) {
+  Layer(long sequenceBefore, UnaryOperator<RuntimeException> onDamage) {
+    this.changes = new ChangeList(onDamage);
     this.sequenceBefore = sequenceBefore;
   }
 
@@ -91,7 +93,7 @@ final class Layer {
         tombstones =
             ImmutableList.<Tombstone>builder()
                 .addAll(tombstones)
-                .add(new Tombstone(changes.add(null, NONE), range))
+                .add(new Tombstone(changes.addRange(range), range))
                 .build();
       }
     }
@@ -129,8 +131,8 @@ final class Layer {
   }
 
   /** A copy of the value that a change put, or null if it deleted the key. */
-  byte @Nullable [] value(int change) {
-    return changes.value(change);
+  byte @Nullable [] value(int change, byte[] key) {
+    return changes.value(change, key);
   }
 
   /**
@@ -139,8 +141,13 @@ final class Layer {
    */
   Iterable<Batch.Change> netChanges() {
     return Iterables.concat(
-        Lists.transform(tombstones, Tombstone::range),
+        Lists.transform(tombstones, this::checkedRange),
         FluentIterable.from(Space.values()).transformAndConcat(this::netChanges));
+  }
+
+  private Batch.DeleteRange checkedRange(Tombstone tombstone) {
+    changes.check(tombstone.change, tombstone.range.from(), tombstone.range.until());
+    return tombstone.range;
   }
 
   private Iterable<Batch.Change> netChanges(Space space) {
@@ -155,10 +162,10 @@ final class Layer {
 
   /** Empty if a range that was deleted later covers the key, or if it has come and gone here. */
   private Optional<Batch.Change> netChange(Space space, byte[] key, int change) {
+    byte[] value = value(change, key); // First, since a flip may have put the key in such a range.
     if (resolve(space, key, change, Long.MAX_VALUE) != change) {
       return Optional.empty();
     }
-    byte[] value = value(change);
     if (value != null) {
       return Optional.of(new Batch.Put(space, key, value));
     }
@@ -185,6 +192,6 @@ final class Layer {
 
   private void add(Space space, byte[] key, byte @Nullable [] value) {
     bytes += OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
-    keys(space).update(key, older -> changes.add(value, older));
+    keys(space).update(key, older -> changes.add(key, value, older));
   }
 }

@@ -163,7 +163,7 @@ final class MergedScan implements View.Scan {
     for (Cursor cursor : cursors) {
       int change = cursor.resolve(wanted);
       if (change != NONE) {
-        value = cursor.layer.value(change);
+        value = cursor.layer.value(change, wanted);
         return value != null;
       }
     }

@@ -16,13 +16,14 @@ final class Overlay implements View {
   private final Tables tables;
 
   /** Newest first. The first takes writes, and the others are on their way to the tables. */
-  private volatile ImmutableList<Layer> layers = ImmutableList.of(new Layer(0));
+  private volatile ImmutableList<Layer> layers;
 
   /** The last change of the last whole batch. */
   private volatile long visible;
 
   Overlay(Tables tables) {
     this.tables = tables;
+    this.layers = ImmutableList.of(new Layer(0, tables::onDamage));
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
@@ -48,7 +49,11 @@ final class Overlay implements View {
   /** Starts a new layer, and returns the one before it. */
   Layer freeze() {
     Layer frozen = layers.getFirst();
-    layers = ImmutableList.<Layer>builder().add(new Layer(visible)).addAll(layers).build();
+    layers =
+        ImmutableList.<Layer>builder()
+            .add(new Layer(visible, tables::onDamage))
+            .addAll(layers)
+            .build();
     return frozen;
   }
 
@@ -139,7 +144,7 @@ final class Overlay implements View {
       Layer layer = layers.get(i);
       int change = layer.resolve(space, key, layer.keys(space).get(key), sequence);
       if (change != SortedKeys.NONE) {
-        return layer.value(change);
+        return layer.value(change, key);
       }
     }
     return base.get(space, key);

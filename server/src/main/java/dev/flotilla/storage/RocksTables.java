@@ -104,6 +104,11 @@ final class RocksTables implements Tables {
     return new RocksSnapshot();
   }
 
+  @Override
+  public StoreFailure onDamage(RuntimeException damage) {
+    return faults.fail("read", damage);
+  }
+
   /** Closes RocksDB. No scan or snapshot may be in use. */
   void close() {
     iterators.retire();

@@ -15,4 +15,9 @@ public interface Tables extends View {
   void flush();
 
   Store.Snapshot snapshot();
+
+  /** A change that was meant for them has been damaged. Gives the exception to throw. */
+  default RuntimeException onDamage(RuntimeException damage) {
+    return damage;
+  }
 }

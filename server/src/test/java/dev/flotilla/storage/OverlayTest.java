@@ -2,11 +2,16 @@ package dev.flotilla.storage;
 
 import static dev.flotilla.storage.Space.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
+import java.lang.reflect.Field;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlayTest {
   private static final byte[] KEY = {1};
@@ -63,6 +68,42 @@ class OverlayTest {
     overlay.write(new Batch().delete(STATE, KEY).putNew(STATE, KEY, VALUE).delete(STATE, KEY));
 
     assertThat(overlay.freeze().netChanges()).singleElement().isInstanceOf(Batch.Delete.class);
+  }
+
+  @Test
+  void aBitThatFlipsInAValueReachesNoReaderAndNoCheckpoint() throws Exception {
+    overlay.write(new Batch().put(STATE, KEY, VALUE));
+    Layer layer = overlay.freeze();
+    ((byte[][]) field(field(layer, "changes"), "chunks"))[0][0] ^= 1;
+
+    assertFindsDamage(() -> overlay.get(STATE, KEY));
+    assertFindsDamage(() -> overlay.snapshot().get(STATE, KEY));
+    assertFindsDamage(() -> overlay.snapshot().scanPrefix(STATE, KEY).next());
+    assertFindsDamage(() -> layer.netChanges().iterator().next());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBitThatFlipsInAKeyReachesNoScanAndNoCheckpoint(boolean isDelete) throws Exception {
+    overlay.write(isDelete ? new Batch().delete(STATE, KEY) : new Batch().put(STATE, KEY, VALUE));
+    Layer layer = overlay.freeze();
+    SortedKeys keys = layer.keys(STATE);
+    ((long[]) field(keys, "words"))[keys.ceiling(KEY) + 1] ^= 1L << 60;
+
+    assertFindsDamage(() -> overlay.snapshot().scan(STATE, KEY, new byte[] {100}).next());
+    assertFindsDamage(() -> layer.netChanges().iterator().next());
+  }
+
+  private static void assertFindsDamage(ThrowingCallable use) {
+    assertThatThrownBy(use)
+        .isInstanceOfSatisfying(
+            Exception.class, e -> assertThat(StoreFolder.isCorruption(e)).isTrue());
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   private static final class EmptyTables implements Tables, Store.Snapshot, View.Scan {
