@@ -9,6 +9,7 @@ import { it } from "node:test";
 import { promisify } from "node:util";
 import { backedUp } from "./support/backup.js";
 import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
+import { unpackCluster } from "./support/stored.js";
 
 const STORED = join(import.meta.dirname, "../stored-backups");
 const execute = promisify(execFile);
@@ -64,7 +65,7 @@ if (process.env.STORE_AS) {
 for (const archive of await readdir(STORED)) {
   it(`the backup in ${archive} restores its fleet, and goes on after an upgrade`, async () => {
     const cluster = await Cluster.plan("stored-backup");
-    await execute("tar", ["-xzf", join(STORED, archive), "-C", cluster.dir, "--no-same-owner"]);
+    await unpackCluster(join(STORED, archive), cluster.dir);
     const folder = join(cluster.dir, "backup");
     const secret = randomBytes(32).toString("hex");
     await editFleetFile(cluster, {

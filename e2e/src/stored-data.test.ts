@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { it } from "node:test";
 import { promisify } from "node:util";
 import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
+import { unpackCluster } from "./support/stored.js";
 import { eventually } from "./support/wait.js";
 
 const STORED = join(import.meta.dirname, "../stored");
@@ -65,7 +66,7 @@ if (process.env.STORE_AS) {
 for (const archive of await readdir(STORED)) {
   it(`the cluster in ${archive} opens with its data after killed starts, and takes more`, async () => {
     const cluster = await Cluster.plan("stored");
-    await execute("tar", ["-xzf", join(STORED, archive), "-C", cluster.dir, "--no-same-owner"]);
+    await unpackCluster(join(STORED, archive), cluster.dir);
     const secret = randomBytes(32).toString("hex");
     await setSecrets(cluster, { admin_token: secret, node: secret, tokens: [secret] });
     await killWhileOpening(cluster, "site-1-a");

@@ -6,6 +6,7 @@
 - **Cost:** One look-up of the history for each read of a snapshot that is no longer the head.
 
 An independent tester of the core found it. An export began at a commit that an override then lost, and its client paused. After one new write the download went on, and ended with 200.
+If the lost commit had grown the database, the read met a missing page instead, and each of the three sound replicas in turn took itself for damaged.
 
 **Cause.** A snapshot was known by its version alone, and the new era gave that number out again.
 

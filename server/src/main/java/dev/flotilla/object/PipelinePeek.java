@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import com.google.common.base.Ascii;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -22,7 +23,6 @@ public final class PipelinePeek {
   private static final String[] ENDINGS = {"commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
   private static final String[] WITH = {"with"};
-  private static final int LOWER_CASE = 0x20;
 
   private final WireReader pipeline = new WireReader();
   private final WireReader request = new WireReader();
@@ -207,19 +207,47 @@ public final class PipelinePeek {
     return closes && startsWithOneOf(at, TRANSACTIONS);
   }
 
+  /** Passes over white space and comments. */
+  private static int firstWord(byte[] sql, int from, int until) {
+    int at = from;
+    while (at < until) {
+      if (sql[at] <= ' ') {
+        at++;
+      } else if (hasAt(sql, at, until, "--")) {
+        at = after(sql, at + 2, until, "\n");
+      } else if (hasAt(sql, at, until, "/*")) {
+        at = after(sql, at + 2, until, "*/");
+      } else {
+        break;
+      }
+    }
+    return at;
+  }
+
+  private static int after(byte[] sql, int from, int until, String mark) {
+    for (int at = from; at < until; at++) {
+      if (hasAt(sql, at, until, mark)) {
+        return at + mark.length();
+      }
+    }
+    return until;
+  }
+
+  private static boolean hasAt(byte[] sql, int at, int until, String lowerCase) {
+    int length = 0;
+    int most = Math.min(lowerCase.length(), until - at);
+    while (length < most
+        && Ascii.toLowerCase((char) sql[at + length]) == lowerCase.charAt(length)) {
+      length++;
+    }
+    return length == lowerCase.length();
+  }
+
   private static boolean startsWithOneOf(WireReader text, String[] words) {
     byte[] sql = text.array();
-    int start = text.from();
-    while (start < text.until() && sql[start] <= ' ') {
-      start++;
-    }
+    int start = firstWord(sql, text.from(), text.until());
     for (String word : words) {
-      int length = 0;
-      int most = Math.min(word.length(), text.until() - start);
-      while (length < most && (sql[start + length] | LOWER_CASE) == word.charAt(length)) {
-        length++;
-      }
-      if (length == word.length()) {
+      if (hasAt(sql, start, text.until(), word)) {
         return true;
       }
     }

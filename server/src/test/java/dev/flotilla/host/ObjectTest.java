@@ -4,6 +4,7 @@ import static dev.flotilla.host.HostRig.GRANT;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -59,16 +60,27 @@ class ObjectTest extends OneDatabase {
     assertThat(rig.number(database, "SELECT v FROM t")).isEqualTo(401);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-- name: Count\n", "/* insert */ /**/"})
+  void aLoneReadDoesNotWaitForAnothersCommit(String comment) {
+    assertAnsweredBesideASlowCommit(comment + COUNT);
+  }
+
   @Test
-  void aLoneReadDoesNotWaitForAnothersCommit() {
+  @ExpectedToFail("the other's commit")
+  void norDoesAPragmaThatOnlyReads() {
+    assertAnsweredBesideASlowCommit("PRAGMA user_version");
+  }
+
+  private void assertAnsweredBesideASlowCommit(String read) {
     rig.run(database, COUNT);
     world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
     world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
     CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
     world.runFor(Duration.ofMillis(20));
 
-    assertThat(rig.number(database, COUNT)).isZero();
-    assertThat(write).isNotDone();
+    assertThat(rig.number(database, read)).isZero();
+    assertThat(write).as("the other's commit").isNotDone();
     world.await(write);
     assertThat(rig.number(database, COUNT)).isEqualTo(1);
   }

@@ -385,6 +385,27 @@ final class RestartRuleTest {
   }
 
   @Test
+  void norWhileItsMarkShowsThatItIsOldUntilAnOperatorOverrides() {
+    Rig lone = new Rig(1, Rig.SMALL, "a");
+    lone.found(SHARD, "a");
+    lone.write(3);
+    Image old = lone.machine("a").disk().copy();
+    lone.write(2);
+    lone.machine("a").crash();
+    lone.machine("a").disk().restoreUnderMark(old);
+    lone.machine("a").restart();
+    lone.runSeconds(20);
+
+    assertThat(lone.leader()).isEmpty();
+    assertThat(lone.status("a").getStuck(0)).contains("latest disk, or for an override");
+
+    lone.history(SHARD).forgetAfter(3);
+    assertThat(lone.override(SHARD, List.of("a"))).isTrue();
+    lone.write(1);
+    assertThat(lone.tally("a").count()).isEqualTo(4);
+  }
+
+  @Test
   void norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts() {
     String first = "site-1-a";
     List<String> all = List.of(first, "site-2-a", "site-3-a");

@@ -96,6 +96,10 @@ public final class Recovering implements RaftRole {
     if (ticks <= Timing.STUCK_TICKS) {
       return Optional.empty();
     }
+    if (isOnlyCopyOld() && awaited().isEmpty()) {
+      return Optional.of(
+          "waits for this node's latest disk, or for an override, because this one is an old copy");
+    }
     if (committed.hasPosition() && awaited().isEmpty() && !eraWitnesses().isEmpty()) {
       return Optional.of(
           "waits to hear from %s, or from enough routing replicas, because this node's disk %s"
@@ -190,7 +194,7 @@ public final class Recovering implements RaftRole {
     boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
     boolean hasAll =
         !awaitsSequencer() && committed.hasPosition() && awaited().isEmpty() && tryLearnEra();
-    if (!isListening && (hasAll || mayTrustMark())) {
+    if (!isListening && !isOnlyCopyOld() && (hasAll || mayTrustMark())) {
       finish();
     }
   }
@@ -275,6 +279,11 @@ public final class Recovering implements RaftRole {
           .forEach(recoveryPeers::add);
     }
     return recoveryPeers;
+  }
+
+  /** Nobody can refill it, and only an operator may give up what it lacks. */
+  private boolean isOnlyCopyOld() {
+    return isAlone() && raft.hardState.isKnownOld();
   }
 
   private boolean awaitsSequencer() {

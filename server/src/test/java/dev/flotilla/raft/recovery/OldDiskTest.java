@@ -117,7 +117,7 @@ final class OldDiskTest {
   }
 
   @Test
-  void theOnlyHostOfAFleetGoesOnByItself() {
+  void theOnlyHostOfAFleetGoesOnIfItsMarkIsDeleted() {
     Rig lone = new Rig(1, Rig.SMALL, "a");
     Machine host = lone.machine("a");
     lone.found(SHARD, host.name());
@@ -125,7 +125,9 @@ final class OldDiskTest {
     Image old = host.disk().copy();
     host.restart();
     lone.runSeconds(3);
-    setBack(host, old);
+    host.crash();
+    host.disk().restore(old);
+    host.restart();
     assertThat(lone.world.await(lone.tally(lone.awaitLeader()).read())).isEqualTo(3);
   }
 
