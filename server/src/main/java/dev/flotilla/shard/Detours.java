@@ -1,9 +1,11 @@
 package dev.flotilla.shard;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ChangeCalls;
+import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -14,6 +16,7 @@ import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.shard.Detour;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,20 +25,39 @@ import java.util.concurrent.CompletableFuture;
  * leader. It fails as a direct call does: {@code UNREACHABLE} only if neither leg was sent.
  */
 public final class Detours {
+  /** What a change of the catalog needs of a shard. */
+  private static final List<Method<?, ?>> OF_CHANGES =
+      List.of(ShardCalls.FOLLOW, ShardCalls.AWAIT_ENTRY, ShardCalls.ENFORCE, CopyCalls.SNAPSHOT);
+
   /**
-   * What a query needs, from finding its database to settling it, and what a create or a listener
-   * waits for.
+   * Also what a query needs, from finding its database to settling it, and what a listener waits
+   * for.
    */
   private static final List<Method<?, ?>> METHODS =
-      List.of(
-          ShardCalls.QUERY,
-          ShardCalls.SETTLE,
-          ShardCalls.DESCRIBE,
-          ShardCalls.FIND_BY_NAME,
-          ShardCalls.AWAIT_ENTRY,
-          ChangeCalls.AWAIT);
+      ImmutableList.<Method<?, ?>>builder()
+          .add(
+              ShardCalls.QUERY,
+              ShardCalls.SETTLE,
+              ShardCalls.DESCRIBE,
+              ShardCalls.FIND_BY_NAME,
+              ChangeCalls.AWAIT)
+          .addAll(OF_CHANGES)
+          .build();
+
+  /** Members that still name a leader which has been out of reach for this long can reach it. */
+  private static final Duration PATIENCE = Duration.ofMillis(1_500);
+
+  /**
+   * The calls for a change of the catalog have only a second or two, and are harmless to repeat.
+   */
+  private static final Duration PATIENCE_OF_CHANGES = Duration.ofMillis(400);
 
   private Detours() {}
+
+  /** How long a call tries to reach a leader itself. */
+  static Duration patience(Method<?, ?> method) {
+    return OF_CHANGES.contains(method) ? PATIENCE_OF_CHANGES : PATIENCE;
+  }
 
   static boolean allow(Method<?, ?> method) {
     return METHODS.contains(method);

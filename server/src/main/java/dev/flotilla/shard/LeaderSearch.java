@@ -21,9 +21,6 @@ public abstract class LeaderSearch {
   /** A member that took this long to turn a call away was leading, so the search starts anew. */
   private static final long HELD_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Members that still name a leader which has been out of reach for this long can reach it. */
-  private static final long DETOUR_NANOS = Duration.ofMillis(1_500).toNanos();
-
   private final NodeContext context;
   private final Method<?, ?> method;
   private final Leaders leaders;
@@ -113,7 +110,9 @@ public abstract class LeaderSearch {
     }
     if (isOutOfTime()) {
       giveUp(noLeader());
-    } else if (wasDirect && now - searchStartNanos >= DETOUR_NANOS && isCutOff(hint)) {
+    } else if (wasDirect
+        && isCutOff(hint)
+        && now - searchStartNanos >= Detours.patience(method).toNanos()) {
       sendThrough(node, now);
     } else if (!redirected && !hint.equals(node) && context.topology().isInService(hint)) {
       // One redirect at a time, because during an election two members can name each other.
