@@ -13,6 +13,7 @@ import dev.flotilla.object.TurnRunners;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
+import dev.flotilla.routing.AccountDetour;
 import dev.flotilla.routing.Gateway;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.RoutingReplica;
@@ -156,6 +157,7 @@ public final class Roles {
       new Relay(context, shards).start();
     }
     if (context.self().has(Role.HOST)) {
+      AccountDetour.serve(context.network(), routing);
       Reporter reporter = new Reporter(context);
       Host host =
           new Host(

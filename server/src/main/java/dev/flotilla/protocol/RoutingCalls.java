@@ -34,6 +34,15 @@ public final class RoutingCalls {
       new Method<>(
           201, "routing.account", Lane.REQUEST, AccountQuery.parser(), AccountView.parser());
 
+  /** The same, which a host passes on to its own replicas for an edge. It needs level 5. */
+  public static final Method<AccountQuery, AccountView> ACCOUNT_BY_HOST =
+      new Method<>(
+          208,
+          "routing.account_by_host",
+          Lane.REQUEST,
+          AccountQuery.parser(),
+          AccountView.parser());
+
   /** Gives the wanted accounts, as far as the replica has them now. */
   public static final Method<AccountIds, AccountList> ACCOUNTS =
       new Method<>(

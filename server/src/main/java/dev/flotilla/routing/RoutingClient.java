@@ -9,6 +9,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Method;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,10 @@ public final class RoutingClient {
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> callUntil(
       Method<Q, A> method, Q request, Duration timeout, Predicate<A> enough) {
     return new Call<>(standInFirst(nearestFirst()), method, request, timeout, enough).start();
+  }
+
+  public AccountDetour detourBy(ShardClient shards) {
+    return new AccountDetour(context, shards);
   }
 
   /** Whether an answer of this age comes from a replica that is in touch with the catalog. */

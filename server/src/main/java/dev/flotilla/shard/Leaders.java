@@ -11,6 +11,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The member of each shard that last answered as its leader, and the calls that wait for one. */
@@ -43,6 +45,10 @@ final class Leaders {
 
   @Nullable String of(int shard) {
     return byShard.get(shard);
+  }
+
+  Set<String> all() {
+    return new TreeSet<>(byShard.values());
   }
 
   /** The calls that wait go on in a task, since this may be called from within a host. */

@@ -15,6 +15,7 @@ import dev.flotilla.wire.shard.Detour;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ public final class ShardClient {
   /** The member that last answered as the shard's leader, or empty. */
   public String lastLeader(int shard) {
     return Strings.nullToEmpty(leaders.of(shard));
+  }
+
+  /** The same, of every shard. */
+  public Set<String> lastLeaders() {
+    return leaders.all();
   }
 
   public Directory directory() {

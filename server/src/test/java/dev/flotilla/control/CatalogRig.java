@@ -12,8 +12,11 @@ import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.protocol.OrderSender;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.AccountDetour;
 import dev.flotilla.routing.Gateway;
+import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.RoutingReplica;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -100,6 +103,7 @@ final class CatalogRig {
     }
     if (context.self().has(Role.HOST)) {
       shards.serve(context);
+      AccountDetour.serve(context.network(), new RoutingClient(context));
     }
   }
 
@@ -113,6 +117,14 @@ final class CatalogRig {
           .toList()
           .forEach(world::await);
     }
+  }
+
+  /** These nodes give no status, so the sequencer never does it by itself. */
+  void reachNewestLevel() {
+    world.machines().stream()
+        .filter(Machine::isUp)
+        .forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
+    runSeconds(1);
   }
 
   Control control(String node) {

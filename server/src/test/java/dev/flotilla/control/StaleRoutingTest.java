@@ -6,6 +6,9 @@ import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.RoutingCalls;
@@ -13,6 +16,7 @@ import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.control.ApiTokenName;
@@ -22,7 +26,9 @@ import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Lookup;
 import dev.flotilla.wire.routing.Recall;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A routing replica that is out of date, and still answers the edge of its site. */
@@ -164,6 +170,30 @@ class StaleRoutingTest {
     rig.runSeconds(10);
 
     assertThat(world.await(cache.group(young, "default")).getTokenGeneration()).isOne();
+  }
+
+  @Test
+  void anEdgeThatReachesOnlyAHostHearsOfARotationThroughIt() {
+    List<Node> nodes = new ArrayList<>(Topologies.fleet(3, 1, 2).nodes());
+    nodes.add(new Node("host", "site-1", nodes.getFirst().region(), Set.of(Role.HOST)));
+    CatalogRig fleet = new CatalogRig(1, new Topology(nodes), 3_000).withAccount();
+    fleet.reachNewestLevel();
+    long id = fleet.account.getId();
+    NodeContext client = fleet.world.context(CatalogRig.CLIENT);
+    RoutingClient replicas = new RoutingClient(client);
+    AccountCache known =
+        new AccountCache(
+            client.loop(),
+            new Reads(replicas, new ShardClient(client, new ShardDirectory(client, replicas))));
+    assertThat(fleet.world.await(known.group(id, "default")).getTokenGeneration()).isZero();
+
+    fleet.replicas.forEach(replica -> fleet.world.network().cut(CatalogRig.CLIENT, replica));
+    fleet.manage(
+        ControlCalls.ROTATE_GROUP,
+        RotateGroup.newBuilder().setAccount(id).setName("default").build());
+    fleet.runSeconds(5);
+
+    assertThat(fleet.world.await(known.group(id, "default")).getTokenGeneration()).isOne();
   }
 
   private void cutOffNear() {

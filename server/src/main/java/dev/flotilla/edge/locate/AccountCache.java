@@ -1,12 +1,13 @@
 package dev.flotilla.edge.locate;
 
+import static dev.flotilla.routing.AccountDetour.isCurrent;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.protocol.RoutingCalls;
-import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.routing.AccountDetour;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -17,6 +18,7 @@ import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class AccountCache {
 
   private final Loop loop;
   private final Reads reads;
+  private final AccountDetour detour;
   private final Cache<Long, KnownAccount> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
 
   private final Cache<Long, Boolean> deleted = Caches.bounded(CACHED_ACCOUNTS).build();
@@ -59,6 +62,7 @@ public final class AccountCache {
     this.troubleNanos = loop.nanoTime() - TROUBLE_PERIOD.toNanos();
     this.loop = loop;
     this.reads = reads;
+    this.detour = reads.newDetour();
   }
 
   /**
@@ -114,20 +118,25 @@ public final class AccountCache {
     if (run != null) {
       query.setChangesAfter(run.through());
     }
+    Predicate<AccountView> learnIsCurrent =
+        view -> {
+          known.learn(view, askedNanos);
+          if (isCurrent(view)) {
+            Renewals renewed = renewOthers(run, view, askedNanos);
+            // The run may have named a change that this view is too early for.
+            known.renewBy(view.getPublished() >= renewed.through() ? renewed : null);
+          }
+          return isCurrent(view);
+        };
     return reads
-        .fromRouting(
-            RoutingCalls.ACCOUNT,
-            query.build(),
-            view -> {
-              known.learn(view, askedNanos);
-              if (isCurrent(view)) {
-                Renewals renewed = renewOthers(run, view, askedNanos);
-                // The run may have named a change that this view is too early for.
-                known.renewBy(view.getPublished() >= renewed.through() ? renewed : null);
-              }
-              return isCurrent(view);
-            })
+        .fromRouting(RoutingCalls.ACCOUNT, query.build(), learnIsCurrent)
         .handle((view, _) -> view != null && isCurrent(view))
+        .thenCompose(isCurrent ->
+            isCurrent
+                ? completedFuture(true)
+                : detour
+                    .ask(query.build())
+                    .thenApply(view -> view.filter(learnIsCurrent).isPresent()))
         .thenCompose(isCurrent -> {
           long nowNanos = loop.nanoTime();
           if (nowNanos - askedNanos > STOOD_STILL.toNanos()) {
@@ -152,10 +161,6 @@ public final class AccountCache {
     accounts.getAllPresent(view.getChanged().getIdsList()).values().forEach(it -> it.renewBy(null));
     run.extend(view, askedNanos);
     return run;
-  }
-
-  private static boolean isCurrent(AccountView view) {
-    return !view.getPredatesAccount() && RoutingClient.isCurrent(view.getAgeMillis());
   }
 
   /** A node that wakes from a pause finds its peers again in a moment. A partition lasts. */

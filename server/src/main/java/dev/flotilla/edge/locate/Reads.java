@@ -3,6 +3,7 @@ package dev.flotilla.edge.locate;
 import static dev.flotilla.runtime.Futures.unavailableIfLost;
 
 import com.google.protobuf.MessageLite;
+import dev.flotilla.routing.AccountDetour;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Method;
@@ -37,6 +38,10 @@ public final class Reads {
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> fromRouting(
       Method<Q, A> method, Q request, Predicate<A> enough) {
     return routing.callUntil(method, request, ROUTING_TIMEOUT, enough);
+  }
+
+  AccountDetour newDetour() {
+    return routing.detourBy(shards);
   }
 
   /** Asks a second time if the leader is lost meanwhile. */
