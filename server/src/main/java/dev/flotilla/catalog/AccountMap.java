@@ -72,6 +72,18 @@ public final class AccountMap {
         .toList();
   }
 
+  /** Every account that has a region, and is not deleted. */
+  public List<Account> pinnedAccounts() {
+    return subjects
+        .range(
+            CatalogKeys.PINNED_ACCOUNTS,
+            it -> it.getAccount().getState() != AccountState.DELETED,
+            Integer.MAX_VALUE)
+        .stream()
+        .map(Entry::getAccount)
+        .toList();
+  }
+
   /** The sequence number of the last entry about an account or any of its groups, or 0. */
   public long lastChange(long account) {
     List<Entry> groups =

@@ -3,6 +3,7 @@ package dev.flotilla.catalog;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.flotilla.storage.Key;
+import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
@@ -39,6 +40,7 @@ final class CatalogKeys {
   static final byte[] LEVEL = tag('w');
   static final byte[] OPENINGS = tag('i');
   static final byte[] EXPIRING = tag('x');
+  static final byte[] PINNED_ACCOUNTS = tag('b');
 
   private CatalogKeys() {}
 
@@ -108,8 +110,7 @@ final class CatalogKeys {
   /** The subjects that an entry is about. */
   static List<byte[]> subjects(Entry entry) {
     return switch (entry.getChangeCase()) {
-      case ACCOUNT ->
-          List.of(account(entry.getAccount().getId()), slug(entry.getAccount().getSlug()));
+      case ACCOUNT -> subjects(entry.getAccount());
       case DATABASE_CREATED, DATABASE_DELETED, DATABASE_CHANGED, MOVE_STARTED, MOVE_ENDED ->
           subjects(Changes.database(entry));
       case GROUP_CREATED -> subjects(entry.getGroupCreated());
@@ -128,6 +129,14 @@ final class CatalogKeys {
           throw new IllegalStateException(
               "catalog entry " + entry.getSequence() + " was written by a later release");
     };
+  }
+
+  private static List<byte[]> subjects(Account account) {
+    List<byte[]> keys = new ArrayList<>(List.of(account(account.getId()), slug(account.getSlug())));
+    if (!account.getRegion().isEmpty()) {
+      keys.add(new Key().tag('b').int64(account.getId()).bytes());
+    }
+    return keys;
   }
 
   private static List<byte[]> subjects(Database database) {

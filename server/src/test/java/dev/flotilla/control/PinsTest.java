@@ -3,19 +3,25 @@ package dev.flotilla.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect;
 import dev.flotilla.sim.Topologies;
+import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.CreateGroup;
+import dev.flotilla.wire.control.DeleteAccount;
 import dev.flotilla.wire.control.DeleteGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +61,8 @@ class PinsTest {
 
     assertThat(rig.shards.of(database).members).allMatch(host -> host.startsWith("west"));
     assertThat(rig.stuck())
-        .anyMatch(line -> line.contains("a spare host in west, to which groups are pinned"));
+        .anyMatch(line ->
+            line.contains("a spare host in west, to which organizations or groups are pinned"));
 
     fleet.add(List.of(spare));
     rig.await(() -> rig.shards.of(database).members.contains(spare.name()));
@@ -100,6 +107,50 @@ class PinsTest {
   @Test
   void aRegionThatCannotHoldThreeReplicasIsNoLocation() {
     assertThatThrownBy(() -> pin("lone-1")).hasMessageContaining("need 3 hosts in the region lone");
+  }
+
+  @Test
+  void anAccountsRegionHoldsItsLedgerThroughDrainsAndLossesUntilItIsDeleted() {
+    rig.reachNewestLevel();
+    Account account =
+        rig.manage(
+            ControlCalls.CREATE_ACCOUNT,
+            CreateAccount.newBuilder().setSlug("western").setRegion("west").build());
+    rig.world.machine(rig.sequencer()).restart();
+    rig.awaitHealth();
+    assertThatThrownBy(() -> fleet.put("west-3-a", State.DRAINING))
+        .hasMessageContaining("are pinned");
+
+    rig.world.machine("west-2-a").powerLoss();
+    rig.world.runFor(CatalogRig.LOST_AFTER.multipliedBy(3));
+    assertThat(rig.placements())
+        .filteredOn(it -> it.getShard() == account.getLedgerShard())
+        .flatMap(Shards::holders)
+        .hasSize(3)
+        .allMatch(host -> host.startsWith("west"));
+
+    rig.manage(
+        ControlCalls.DELETE_ACCOUNT,
+        DeleteAccount.newBuilder().setAccount(account.getId()).build());
+    rig.await(
+        () -> rig.placements().stream().noneMatch(it -> it.getMembersList().contains("west-2-a")));
+  }
+
+  @Test
+  void noReusedNameTakesADrainedSiteOutOfItsRegion() {
+    pin("west-1");
+    fleet.add(List.of(spare));
+    fleet.drain(List.of("west-1-a"));
+    NodeRecord old = rig.world.topology().node("west-1-a").toRecord().build();
+    rig.manage(FleetCalls.REMOVE_NODE, old);
+
+    NodeRecord sameNode = old.toBuilder().setSite("east-1").setRegion("east").build();
+    assertThatThrownBy(() -> rig.manage(FleetCalls.PUT_NODE, sameNode))
+        .hasMessageContaining("groups are pinned to the site west-1");
+    NodeRecord sameSite = old.toBuilder().setName("other").setRegion("east").build();
+    assertThatThrownBy(() -> rig.manage(FleetCalls.PUT_NODE, sameSite))
+        .hasMessageContaining("site west-1 is in the region west");
+    assertThat(rig.manage(FleetCalls.PUT_NODE, old).getSite()).isEqualTo("west-1");
   }
 
   private void pin(String site) {

@@ -36,6 +36,8 @@ public final class AccountCommands {
   private static final int MAX_GROUPS = 1_000;
   private static final int MAX_API_TOKENS = 100;
 
+  private static final int PINNED_ACCOUNT_LEVEL = 5;
+
   private final Epoch epoch;
   private final CatalogMap map;
   private final AccountMap accounts;
@@ -79,7 +81,20 @@ public final class AccountCommands {
     if (create.hasHistorySeconds()) {
       account.setHistorySeconds(create.getHistorySeconds());
     }
+    if (!create.getRegion().isEmpty() && epoch.context.level().get() >= PINNED_ACCOUNT_LEVEL) {
+      pins.check(create.getRegion());
+      account.setRegion(create.getRegion());
+    }
     save(request, account.build(), null);
+    pins.add(account.build());
+  }
+
+  /** Appends an account's last entry. */
+  void bury(AdmittedCall<Account> request, Account deleted, Entry earlier) {
+    save(request, deleted, earlier);
+    if (!deleted.getRegion().isEmpty()) {
+      pins.onLifted();
+    }
   }
 
   public void update(AdmittedCall<Account> request, UpdateAccount update) {
@@ -195,7 +210,7 @@ public final class AccountCommands {
           null, Code.BLOCKED.because("an organization can have " + MAX_GROUPS + " groups"));
     } else {
       if (!wanted.getLocation().isEmpty()) {
-        pins.check(wanted.getLocation());
+        pins.check(epoch.context.topology().regionOf(wanted.getLocation()));
       }
       Group group =
           Group.newBuilder()
@@ -205,7 +220,7 @@ public final class AccountCommands {
               .setId(Ids.random(epoch.context.random()))
               .build();
       save(request, Entry.newBuilder().setGroupCreated(group), group);
-      pins.add(group.getLocation());
+      pins.add(group);
     }
   }
 
@@ -244,7 +259,9 @@ public final class AccountCommands {
     } else {
       Group group = latest.getGroupCreated();
       save(request, Sequencer.replacing(latest).setGroupDeleted(group), group);
-      pins.remove(group.getLocation());
+      if (!group.getLocation().isEmpty()) {
+        pins.onLifted();
+      }
     }
   }
 

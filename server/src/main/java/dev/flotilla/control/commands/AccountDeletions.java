@@ -169,8 +169,7 @@ public final class AccountDeletions {
             .setState(AccountState.DELETED)
             .clearStorageLimitBytes()
             .build();
-    return this.<Account>attempt(
-        account, request -> AccountCommands.save(request, deleted, latest));
+    return this.<Account>attempt(account, request -> accounts.bury(request, deleted, latest));
   }
 
   private Entry entryOf(long account) {

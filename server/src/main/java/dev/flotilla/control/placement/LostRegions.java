@@ -12,6 +12,7 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
@@ -81,7 +82,7 @@ public final class LostRegions {
     lost.forEach(copies -> checkOthersAnswer(copies, order.getRegion()));
     epoch.log.map().placements().forEach(it -> plan.count(it, hostReports.weight(it.getShard())));
     LOG.warn("Moving {} shards from {} to {}", lost.size(), order.getRegion(), order.getTo());
-    repin(plan);
+    repin(order, plan);
     List<CompletableFuture<?>> published = new ArrayList<>();
     for (Copies copies : lost) {
       long weight = hostReports.weight(copies.placement().getShard());
@@ -125,7 +126,7 @@ public final class LostRegions {
   }
 
   /** Nothing waits for these entries to settle, since their ledger shards may be among the lost. */
-  private void repin(Rehoming plan) {
+  private void repin(RehomeRegion order, Rehoming plan) {
     AccountMap accounts = epoch.log.map().accounts();
     for (Group group : accounts.pinnedGroups()) {
       String site = plan.siteFor(group.getLocation());
@@ -136,10 +137,17 @@ public final class LostRegions {
             Sequencer.replacing(latest)
                 .setShard(owner.getAccount().getLedgerShard())
                 .setGroupCreated(group.toBuilder().setLocation(site)));
-        pins.remove(group.getLocation());
-        pins.add(site);
       }
     }
+    for (Account account : accounts.pinnedAccounts()) {
+      if (account.getRegion().equals(order.getRegion())) {
+        sequencer.append(
+            Sequencer.replacing(accounts.account(account.getId()))
+                .setShard(account.getLedgerShard())
+                .setAccount(account.toBuilder().setRegion(order.getTo())));
+      }
+    }
+    pins.onLifted();
   }
 
   private Rehomed unfinished(String region) {

@@ -9,11 +9,13 @@ import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.NodeRecord.State;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -112,6 +114,7 @@ public final class Nodes {
   private Optional<String> objection(NodeRecord known, NodeRecord next) {
     Collection<NodeRecord> all = map.nodesSince(0);
     return objection(known, next, all)
+        .or(() -> displacesPin(known, next))
         .or(() ->
             next.getState() == State.DRAINING
                 ? shortOfRegion(Node.of(next), othersInService(all, next))
@@ -137,12 +140,28 @@ public final class Nodes {
               .formatted(node.name()));
     }
     List<NodeRecord> others = othersInService(all, next);
-    for (NodeRecord other : others) {
-      if (other.getSite().equals(node.site()) && !other.getRegion().equals(node.region())) {
+    // A site that has been drained keeps its region too, since groups may be pinned to it.
+    for (NodeRecord other : known.getState() == State.REMOVED ? all : others) {
+      if (!other.getName().equals(node.name())
+          && other.getSite().equals(node.site())
+          && !other.getRegion().equals(node.region())) {
         return Optional.of("site %s is in the region %s".formatted(node.site(), other.getRegion()));
       }
     }
     return next.getState() == State.DRAINING ? shortOfRole(node, others) : Optional.empty();
+  }
+
+  private Optional<String> displacesPin(NodeRecord known, NodeRecord next) {
+    if (known.getState() != State.REMOVED) {
+      return Optional.empty();
+    }
+    List<NodeRecord> after = new ArrayList<>(epoch.context.topology().records());
+    after.removeIf(it -> it.getName().equals(next.getName()));
+    after.add(next);
+    return pins.siteDisplacedBy(Topology.of(after))
+        .map(site ->
+            "groups are pinned to the site %s, whose region is known only from the earlier node %s; give this one another name"
+                .formatted(site, next.getName()));
   }
 
   private Optional<String> shortOfRegion(Node leaver, List<NodeRecord> others) {
@@ -155,7 +174,7 @@ public final class Nodes {
       return Optional.empty();
     }
     return Optional.of(
-        "draining %s would leave %s hosts in the region %s, to which groups are pinned, and their replicas need %s; add one there first, or delete those groups"
+        "draining %s would leave %s hosts in the region %s, to which organizations or groups are pinned, and their replicas need %s; add one there first, or delete those"
             .formatted(leaver.name(), staying, leaver.region(), Shards.MEMBERS));
   }
 

@@ -1,36 +1,44 @@
 package dev.flotilla.control.placement;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the groups that have a location demand. Their databases are on shards whose home is that
- * site, or another site of its region once it has been drained, and whose members are all in that
- * region. Shards are shared, so no shard of such a region may leave it.
+ * The one rule for pinned data: no shard may leave a region to which a group or an account is
+ * pinned, since shards are shared. Every drain, repair and move asks here.
+ *
+ * <p>A pinned group's databases are on shards whose home is its site, or another site of its region
+ * once that has been drained, and whose members are all in that region. So are the members of a
+ * pinned account's ledger shard.
  */
 public final class Pins {
+  private record Pinned(Set<String> sites, Set<String> regions) {}
+
   private final Epoch epoch;
 
-  /** Each group's location. It is read on first use, which most epochs never come to. */
-  private @Nullable Multiset<String> sites;
+  /** It is read on first use, which most epochs never come to. */
+  private @Nullable Pinned pinned;
 
   public Pins(Epoch epoch) {
     this.epoch = epoch;
   }
 
-  /** Throws unless the site's region can hold whole shards. */
-  public void check(String site) {
-    String region = regionOf(site);
+  /** Throws unless the region can hold whole shards. */
+  public void check(String region) {
     int needed = Math.min(Shards.MEMBERS, epoch.context.topology().active(Role.HOST).size());
     long hosts =
         epoch.context.topology().active(Role.HOST).stream()
@@ -38,38 +46,71 @@ public final class Pins {
             .count();
     if (hosts < needed) {
       throw Code.BAD_REQUEST.because(
-          "a group cannot be pinned to %s: its replicas need %s hosts in the region %s, which has %s"
-              .formatted(site, needed, region, hosts));
+          "nothing can be pinned there: its replicas need %s hosts in the region %s, which has %s"
+              .formatted(needed, region, hosts));
     }
   }
 
-  public void add(String site) {
-    if (sites != null && !site.isEmpty()) {
-      sites.add(site);
+  public void add(Group group) {
+    if (pinned != null && !group.getLocation().isEmpty()) {
+      pinned.sites().add(group.getLocation());
     }
   }
 
-  public void remove(String site) {
-    if (sites != null) {
-      sites.remove(site);
+  public void add(Account account) {
+    if (pinned != null && !account.getRegion().isEmpty()) {
+      pinned.regions().add(account.getRegion());
     }
   }
 
-  /** Whether some group is pinned to a site of the region. */
+  /** Call it once the map shows that a pin has gone, or has moved. */
+  public void onLifted() {
+    pinned = null;
+  }
+
   boolean confine(String region) {
-    if (sites == null) {
-      sites =
-          HashMultiset.create(
-              Lists.transform(epoch.log.map().accounts().pinnedGroups(), Group::getLocation));
-    }
-    return sites.elementSet().stream().anyMatch(site -> regionOf(site).equals(region));
+    return pinned().regions().contains(region)
+        || pinned().sites().stream().anyMatch(site -> regionOf(site).equals(region));
   }
 
-  /** The hosts on which a pinned group forbids a replica of the shard. */
+  /** A group names only its site, so the nodes' records must go on giving that site's region. */
+  Optional<String> siteDisplacedBy(Topology next) {
+    return pinned().sites().stream()
+        .filter(site -> !regionOf(site).isEmpty() && !regionOf(site).equals(next.regionOf(site)))
+        .findFirst();
+  }
+
+  /** The hosts on which a pin forbids a replica of the shard. */
   List<String> forbidden(Placement shard, List<String> hosts) {
-    String region = regionOf(shard.getHomeSite());
+    String region = regionOf(shard);
     List<String> outside = hosts.stream().filter(host -> !isIn(region, host)).toList();
     return outside.isEmpty() || confine(region) ? outside : List.of();
+  }
+
+  /** A shard that has come to lie wholly in a region takes that one's pinned data. */
+  private String regionOf(Placement shard) {
+    String home = regionOf(shard.getHomeSite());
+    String present = epoch.context.topology().node(shard.getMembers(0)).region();
+    return !present.equals(home)
+            && shard.getMembersList().stream().allMatch(host -> isIn(present, host))
+            && confine(present)
+        ? present
+        : home;
+  }
+
+  private String regionOf(String site) {
+    return epoch.context.topology().regionOf(site);
+  }
+
+  private Pinned pinned() {
+    if (pinned == null) {
+      AccountMap accounts = epoch.log.map().accounts();
+      pinned =
+          new Pinned(
+              new TreeSet<>(Lists.transform(accounts.pinnedGroups(), Group::getLocation)),
+              new TreeSet<>(Lists.transform(accounts.pinnedAccounts(), Account::getRegion)));
+    }
+    return pinned;
   }
 
   /** The data shards that may take a database of a group that is pinned to {@code site}. */
@@ -87,9 +128,5 @@ public final class Pins {
 
   private boolean isIn(String region, String host) {
     return epoch.context.topology().node(host).region().equals(region);
-  }
-
-  private String regionOf(String site) {
-    return epoch.context.topology().regionOf(site);
   }
 }

@@ -99,7 +99,7 @@ final class ReplicaRebalancer {
       List<String> astray = pins.forbidden(placement, Spread.target(placement));
       if (!astray.isEmpty()) {
         status.addStuck(
-            "shard %s has replicas on %s, though groups are pinned to the region of %s"
+            "shard %s has replicas on %s, though organizations or groups are pinned to the region of %s"
                 .formatted(
                     placement.getShard(), String.join(" and ", astray), placement.getHomeSite()));
       }
@@ -151,7 +151,9 @@ final class ReplicaRebalancer {
 
   private String whereFor(String lostHost) {
     String region = epoch.context.topology().node(lostHost).region();
-    return pins.confine(region) ? " in " + region + ", to which groups are pinned," : "";
+    return pins.confine(region)
+        ? " in " + region + ", to which organizations or groups are pinned,"
+        : "";
   }
 
   /** Call it after a host poll. It completes once the changes that it began are published. */
