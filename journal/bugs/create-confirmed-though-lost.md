@@ -1,16 +1,17 @@
 # A create got 200, though an override had marked its database as lost
 
 - **Promise:** A database can be queried once its create is acknowledged
-- **State:** partly fixed
-- **Test:** `OverrideTest.aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade`
-- **Cost:** none
+- **State:** fixed
+- **Test:** `OverrideTest.aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade`, `norIsABranchOrADatabaseThatWasLostAfterAMove`
+- **Cost:** A branch takes one more round trip, from its edge to its shard's leader. Not timed.
 
 The last independent test of 0.4.0 found it. A create reached the catalog while its shard had no leader, and the operator overrode the shard. The create, or its repeat under the same key, got 200.
-Every query then got 503, because the database was marked as lost. No written data was lost.
+Every query then got 503, because the database was [marked as lost](override-loses-unconfirmed-create.md). No written data was lost.
 
-**Cause.** An edge acknowledges a create on the shard's own word, which saves a round trip. So the sequencer cannot tell whether the old era had committed it, and the override
-[must not make the database anew](ops3-override-serves-empty.md). The edge only asked whether the shard had passed the create's entry, which it had.
+**Cause.** The edge, or for a branch the sequencer, only asked whether the shard had passed the create's entry, which it had.
 
-**Fix.** The shard now also says whether that database is lost. The create then gets 504, with the advice to delete it and create it again.
+**Fix.** The shard also says whether that database is lost. The create then gets 504, with the advice to delete it and create it again.
 
-**Left.** The database is still marked as lost without need. A branch does not wait at the shard, so its repeat can still get 200.
+The first fix mended only one of the edge's three ways to the sequencer. A branch still got 200, and so did a repeat whose source had gone. All three now end in one method, which asks the shard.
+A repeat also asked the shard on which the database was born, though it might have moved and been lost elsewhere. The sequencer now names its present route.
+An upload begins with a plain create, and its parts go to the database itself, which refuses them if it is lost.

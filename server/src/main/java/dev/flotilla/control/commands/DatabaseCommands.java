@@ -83,7 +83,7 @@ public final class DatabaseCommands {
     if (first != null && first.hasRefusal()) {
       refusals.repeat(request, first);
     } else if (first != null && !first.getUnborn()) {
-      answerOnceBorn(request, first);
+      answerOnceBorn(request, first, withPresentRoute(first.getDatabaseCreated(), latest));
     } else if (suspension != null) {
       refuse(request, create, suspension, Suspensions.verdict());
     } else if (!settled.isDone()) {
@@ -143,7 +143,7 @@ public final class DatabaseCommands {
       Entry entry =
           request.append(
               Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key));
-      answerOnceBorn(request, entry);
+      answerOnceBorn(request, entry, database);
       if (create.getAwaitsShard() && !database.hasSeed()) {
         request.tellOncePublished(entry, database);
       }
@@ -214,8 +214,18 @@ public final class DatabaseCommands {
         .build();
   }
 
-  private void answerOnceBorn(AdmittedCall<Database> request, Entry create) {
-    Database database = create.getDatabaseCreated();
+  /** The edge asks the shard that has the database now whether it is lost. */
+  private static Database withPresentRoute(Database made, @Nullable Entry latest) {
+    Route present =
+        latest != null && Changes.isLiveDatabase(latest)
+            ? Changes.database(latest).getRoute()
+            : made.getRoute();
+    return present.getId().equals(made.getRoute().getId()) && !present.equals(made.getRoute())
+        ? made.toBuilder().setMovedTo(present).build()
+        : made;
+  }
+
+  private void answerOnceBorn(AdmittedCall<Database> request, Entry create, Database database) {
     request.onceSettled(
         create,
         () -> {

@@ -31,14 +31,17 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
    * Whether an override would lose nothing, and yet these nodes can elect no leader without one.
    */
   public boolean needHealing(Stamp sighted) {
+    return !haveLeader() && proofOfNoLoss(sighted).filter(it -> !it.wouldWinElection()).isPresent();
+  }
+
+  /** The survey must have sought the entry that the witness has {@code sighted}. */
+  Optional<NoLoss> proofOfNoLoss(Stamp sighted) {
     Copies able = withoutHungDisks();
-    return !haveLeader()
-        && byNode.values().stream().noneMatch(Copy::getHalted)
-        && able.best()
-            .filter(node -> mayHave(of(node), sighted))
-            .map(node -> new NoLoss(able, of(node)))
-            .filter(proof -> proof.isProven() && !proof.wouldWinElection())
-            .isPresent();
+    return able.best()
+        .filter(_ -> byNode.values().stream().noneMatch(Copy::getHalted))
+        .filter(node -> mayHave(of(node), sighted))
+        .map(node -> new NoLoss(able, of(node)))
+        .filter(NoLoss::isProven);
   }
 
   /** An era above all that the catalog, these nodes and a backup that they have loaded know of. */
@@ -129,6 +132,12 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
 
   public boolean areAllEmpty() {
     return byNode.values().stream().allMatch(Copy::getEmpty);
+  }
+
+  /** As if the survey had sought no entry. */
+  Copies withoutFinds() {
+    return new Copies(
+        placement, Maps.transformValues(byNode, it -> it.toBuilder().clearFound().build()));
   }
 
   Copies withoutHungDisks() {

@@ -37,9 +37,11 @@ public record OverrideSteps(Caller network) {
    * them again who has that entry. It changes nothing, and does not fail.
    */
   public CompletableFuture<Copies> survey(Placement placement) {
-    return survey(placement, placement.getPending().getSought())
-        .thenCompose(first ->
-            first.lacked().map(it -> survey(placement, it)).orElse(completedFuture(first)));
+    return survey(placement, placement.getPending().getSought()).thenCompose(this::seekLacked);
+  }
+
+  CompletableFuture<Copies> seekLacked(Copies first) {
+    return first.lacked().map(it -> survey(first.placement(), it)).orElse(completedFuture(first));
   }
 
   CompletableFuture<Copies> survey(Placement placement, Stamp sought) {

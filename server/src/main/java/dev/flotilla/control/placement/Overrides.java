@@ -48,7 +48,9 @@ import org.slf4j.LoggerFactory;
  * that stays open, because a member or the sequencer has failed, starts over in a later era.
  *
  * <p>An operator orders an override. The sequencer also begins one by itself, to <i>heal</i> a
- * shard that has lost one of its two voters, if {@link NoLoss} proves that this loses nothing.
+ * shard that has lost one of its two voters, if {@link NoLoss} proves that this loses nothing. With
+ * that proof an operator's order is carried out as a healing too, so that the shard need take no
+ * database for lost.
  */
 public final class Overrides {
   private static final Logger LOG = LoggerFactory.getLogger(Overrides.class);
@@ -68,6 +70,17 @@ public final class Overrides {
 
     /** Why the last one came to nothing, or empty. */
     String obstacle = "";
+  }
+
+  private record Survey(Copies copies, boolean provesNoLoss) {
+    /**
+     * An operator's consent to a loss is used only where there is no proof that nothing is lost.
+     */
+    PendingOverride termsFor(PendingOverride accepted) {
+      return accepted.getCountedOnCount() == 0
+          ? accepted
+          : accepted.toBuilder().setHeals(provesNoLoss).build();
+    }
   }
 
   private final Epoch epoch;
@@ -101,8 +114,9 @@ public final class Overrides {
   public CompletableFuture<Overridden> order(OverrideShard order, Validity validity) {
     validity.check();
     return epoch
-        .inOffice(steps.survey(placement(order.getShard())))
-        .thenCompose(copies -> {
+        .inOffice(survey(placement(order.getShard())))
+        .thenCompose(found -> {
+          Copies copies = found.copies();
           if (!relocations.isLatest(copies.placement())) {
             return epoch
                 .inOffice(Futures.delay(epoch.context.loop(), PUBLISHING_PAUSE))
@@ -111,7 +125,7 @@ public final class Overrides {
           validity.check();
           Overridden.Builder answer =
               Overridden.newBuilder().addAllMembers(copies.byNode().keySet());
-          return decide(order, copies).thenApply(it -> answer.setEra(it.getEra()).build());
+          return decide(order, found).thenApply(it -> answer.setEra(it.getEra()).build());
         });
   }
 
@@ -163,7 +177,22 @@ public final class Overrides {
     }
   }
 
-  private CompletableFuture<Placement> decide(OverrideShard order, Copies copies) {
+  private CompletableFuture<Survey> survey(Placement placement) {
+    if (placement.hasPending() && !placement.getPending().getHeals()) {
+      // That attempt may have given entries up.
+      return steps.survey(placement).thenApply(it -> new Survey(it, /* provesNoLoss= */ false));
+    }
+    Stamp sighted = sightings.apply(placement.getShard());
+    return steps
+        .survey(placement, sighted)
+        .thenCompose(first ->
+            steps
+                .seekLacked(first.withoutFinds())
+                .thenApply(it -> new Survey(it, first.proofOfNoLoss(sighted).isPresent())));
+  }
+
+  private CompletableFuture<Placement> decide(OverrideShard order, Survey found) {
+    Copies copies = found.copies();
     if (order.getFromBackup() || copies.areAllEmpty()) {
       return foundAnew(copies, order.getFromBackup());
     }
@@ -176,7 +205,7 @@ public final class Overrides {
           "the sequencer has no answer from %s, so nothing was changed"
               .formatted(String.join(" or ", missing)));
     }
-    return goOnFromBest(copies, copies.consent());
+    return goOnFromBest(copies, found.termsFor(copies.consent()));
   }
 
   /** Completes once the override is published. */
@@ -238,10 +267,7 @@ public final class Overrides {
 
   private void resumeIfDue(Placement placement) {
     attemptIfDue(
-        placement,
-        placement.getPending(),
-        () -> steps.survey(placement),
-        copies -> !copies.haveLeader());
+        placement, placement.getPending(), () -> survey(placement), copies -> !copies.haveLeader());
   }
 
   private void heal(Placement placement) {
@@ -249,14 +275,17 @@ public final class Overrides {
     attemptIfDue(
         placement,
         PendingOverride.newBuilder().setHeals(true).build(),
-        () -> steps.survey(placement, sighted),
+        () ->
+            steps
+                .survey(placement, sighted)
+                .thenApply(it -> new Survey(it, it.proofOfNoLoss(sighted).isPresent())),
         copies -> copies.needHealing(sighted));
   }
 
   private void attemptIfDue(
       Placement placement,
       PendingOverride accepted,
-      Supplier<CompletableFuture<Copies>> survey,
+      Supplier<CompletableFuture<Survey>> survey,
       Predicate<Copies> isNeeded) {
     Attempts attempts = attempts(placement.getShard());
     if (attempts.running > 0 || epoch.nanoTime() - attempts.dueNanos < 0) {
@@ -266,9 +295,9 @@ public final class Overrides {
         attempts,
         epoch
             .inOffice(survey.get())
-            .thenCompose(copies ->
-                isNeeded.test(copies) && relocations.isLatest(placement)
-                    ? goOnFromBest(copies, accepted)
+            .thenCompose(found ->
+                isNeeded.test(found.copies()) && relocations.isLatest(placement)
+                    ? goOnFromBest(found.copies(), found.termsFor(accepted))
                     : completedFuture(placement)));
   }
 

@@ -82,22 +82,22 @@ public final class Databases {
             wanted
                 .source()
                 .map(source -> branch(request, source, deadline))
-                .orElseGet(() -> createEmpty(request, deadline)))
+                .orElseGet(() -> order(request, deadline)))
         .thenApply(database -> {
           locator.remember(new DatabaseName(account.account(), wanted.name()), database.getRoute());
           return database;
         });
   }
 
-  private CompletableFuture<Database> createEmpty(
-      CreateDatabase.Builder request, Deadline deadline) {
+  /** Every create ends here, since only its shard can say that the database is not lost. */
+  private CompletableFuture<Database> order(CreateDatabase.Builder request, Deadline deadline) {
     return sequencer
         .call(ControlCalls.CREATE_DATABASE, request.setAwaitsShard(true).build(), deadline)
         .thenCompose(database -> {
-          Route route = database.getRoute();
+          Route route = database.hasMovedTo() ? database.getMovedTo() : database.getRoute();
           return commits
               .await(route.getShard(), route.getSequence(), deadline)
-              .thenApply(_ -> database);
+              .thenApply(_ -> database.toBuilder().clearMovedTo().build());
         });
   }
 
@@ -161,8 +161,7 @@ public final class Databases {
     return found
         .handle((seed, thrown) ->
             thrown == null
-                ? sequencer.call(
-                    ControlCalls.CREATE_DATABASE, request.setSeed(seed).build(), deadline)
+                ? order(request.setSeed(seed), deadline)
                 : repeatOr(Failure.of(thrown), request, deadline))
         .thenCompose(outcome -> outcome);
   }
@@ -175,10 +174,7 @@ public final class Databases {
     }
     // A code that sends one node on to another would be misread when it comes back.
     Failure plain = refusal.code().forClients().because(refusal.getMessage());
-    return sequencer.call(
-        ControlCalls.CREATE_DATABASE,
-        request.setRefusal(StoredRefusals.of(plain)).build(),
-        deadline);
+    return order(request.setRefusal(StoredRefusals.of(plain)), deadline);
   }
 
   /** Applies the fields that {@code change} sets. The object has them by the time of the answer. */

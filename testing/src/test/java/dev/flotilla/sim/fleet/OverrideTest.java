@@ -14,12 +14,16 @@ import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.routing.Entries;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.status.ReplicaStatus;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +105,62 @@ class OverrideTest {
         .hasMessageContaining("its shard has lost it");
     world.await(NewDatabases.delete(edge(HOME), account, "app", ""));
     write(create("site-7-a", account, "app"), 1);
+  }
+
+  @Test
+  void norIsABranchOrADatabaseThatWasLostAfterAMove() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    int shard = create("site-7-a", account, "source").getRoute().getShard();
+    create("site-7-a", account, "gone");
+    var moved = NewDatabases.empty("moved", "key");
+    world.await(NewDatabases.create(edge(HOME), account, moved));
+    stopOneMember();
+    move(account, "moved", shard);
+    var branch = NewDatabases.branch("branch", "key", "source");
+    var orphan = NewDatabases.branch("orphan", "key", "gone");
+    world.await(NewDatabases.create(edge(HOME), account, branch));
+    world.await(NewDatabases.create(edge(HOME), account, orphan));
+    world.await(NewDatabases.delete(edge(HOME), account, "gone", ""));
+
+    loseDisksAndOverride(AHEAD);
+
+    assertThat(List.of(branch, orphan, moved))
+        .allSatisfy(repeat ->
+            assertThat(world.awaitFailure(NewDatabases.create(edge(HOME), account, repeat)))
+                .hasMessageContaining("its shard has lost it"));
+  }
+
+  @Test
+  void anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    List<Integer> shards =
+        fleet.reports().get(BEHIND).getReplicasList().stream()
+            .map(ReplicaStatus::getShard)
+            .toList();
+    Predicate<String> isMember = node -> node.equals(BEHIND) || AHEAD.contains(node);
+    world
+        .network()
+        .dropIf(it ->
+            isMember.test(it.to())
+                && (it.body() instanceof Envelope
+                    || it.body() instanceof Follow
+                    || it.body() instanceof HeartbeatReply
+                    || it.body() instanceof Entries));
+    var keyed = NewDatabases.empty("app", "key");
+    assertThat(world.awaitFailure(NewDatabases.create(edge("site-7-a"), account, keyed)).code())
+        .isEqualTo(Code.OUTCOME_UNKNOWN);
+
+    world.network().dropIf(it -> isMember.test(it.to()) && it.body() instanceof Envelope);
+    world.runFor(ofSeconds(2));
+    shards.forEach(shard -> home().fleet().override(shard, now()));
+    world.runFor(ofSeconds(2));
+    world.network().dropIf(_ -> false);
+    world.runFor(ofSeconds(10));
+
+    assertThat(fleet.reports().get(BEHIND).getReplicasList())
+        .as("in a new era")
+        .allMatch(it -> it.getTerm() >>> Integer.SIZE > 0);
+    write(world.await(NewDatabases.create(edge(HOME), account, keyed)), 1);
   }
 
   @Test
