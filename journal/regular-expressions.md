@@ -30,4 +30,4 @@ A node of 0.4.0 may lead a shard until the finalize, so the old results must las
 A snapshot has the first edition while the fleet is at level 4, or while its header has the old mark and an index may rest on a regular expression. Its commit writes the mark of the edition that it used.
 The upgrade that already served a new SQLite rebuilds those indexes, before the next request that has no transaction and no settings of its own.
 
-One case is left. An index of a *temporary* table is not rebuilt, so it can be stale in a stream that is open across the finalize.
+A tester then found [three things that this missed](bugs/finalize-and-regular-expressions.md).

@@ -4,6 +4,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.schema.ComputedIndexes;
 import dev.flotilla.sql.schema.FullTextIndexes;
+import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
@@ -37,6 +38,10 @@ final class Integrity {
   private final boolean isDump;
   private final boolean isAFleets;
   private final boolean isUpToDate;
+
+  /** Whether a fleet wrote it with this very SQLite, if with another edition of the functions. */
+  private final boolean hasThisSqlite;
+
   private boolean needsReindex;
 
   Integrity(
@@ -47,6 +52,7 @@ final class Integrity {
     this.isDump = isDump;
     this.isAFleets = writer.mayBeAFleets();
     this.isUpToDate = writer.equals(scratch.writerMark());
+    this.hasThisSqlite = writer.equals(WriterMark.of(scratch.library(), writer.edition()));
   }
 
   /** It leaves the virtual tables out, one of which could stop the whole check. */
@@ -58,8 +64,12 @@ final class Integrity {
       if (finding.startsWith(IN_B_TREES)) {
         throw corrupt(finding);
       }
+      if (!isAFleets && !isDump) {
+        Requirements.checkStoredValues(database);
+      }
       if (!isUpToDate) {
         ComputedIndexes indexes = indexesOf(database);
+        indexes.setNeed(hasThisSqlite ? UpgradeNeed.REGULAR_EXPRESSIONS : UpgradeNeed.OLDER_SQLITE);
         // A dump has an older stored value only where it spells one out, so that it comes back.
         mend(database, isDump ? indexes::rebuildStaleKeepingValues : indexes::rebuildStale);
       }
@@ -179,7 +189,7 @@ final class Integrity {
       boolean isKept;
       try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
         prepare(database);
-        var fullText = new FullTextIndexes(database.upkeep());
+        FullTextIndexes fullText = fullTextInDoubt(database);
         if (!fullText.someAreTheApps()) {
           return;
         }
@@ -198,10 +208,16 @@ final class Integrity {
       if (!isKept) {
         copy(before, file);
         try (LocalDatabase database = scratch.reopenWatched(file, file.size())) {
-          new FullTextIndexes(database.upkeep()).listTheApps();
+          fullTextInDoubt(database).listTheApps();
         }
       }
     }
+  }
+
+  private FullTextIndexes fullTextInDoubt(LocalDatabase database) {
+    FullTextIndexes fullText = new FullTextIndexes(database.upkeep());
+    fullText.setOnlyPatterns(hasThisSqlite);
+    return fullText;
   }
 
   private static void copy(DiskFile from, DiskFile to) throws IOException {
@@ -214,7 +230,7 @@ final class Integrity {
   void checkVirtualTables(LocalDatabase database) {
     var fullText = new FullTextIndexes(database.upkeep());
     if (!isUpToDate) {
-      mend(database, fullText::rebuildStale);
+      mend(database, fullTextInDoubt(database)::rebuildStale);
     }
     // It is up to the app to keep such an index and its text alike, or the text at all.
     List<String> unchecked =

@@ -152,6 +152,7 @@ final class LocalDatabase implements Supervisor, Closeable {
         connection::executeUnchecked,
         connection::updateUnchecked,
         connection::withShortReals,
+        connection::withFirstEdition,
         LocalDatabase::isAboutData,
         failure ->
             failure instanceof SqliteException error

@@ -3,7 +3,9 @@ package dev.flotilla.transfer;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.schema.FullTextIndexes;
+import dev.flotilla.sql.schema.GeneratedColumns;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
@@ -39,6 +41,19 @@ final class Requirements {
     database.connection().execute("PRAGMA foreign_keys = OFF");
     new Requirements(database).checkAll();
     database.connection().execute("PRAGMA foreign_keys = ON");
+  }
+
+  /** An app's own function is lacking too if ours of that name computes other values. */
+  static void checkStoredValues(LocalDatabase database) {
+    for (GeneratedColumns generated : GeneratedColumns.withStored(database.upkeep())) {
+      Set<String> functions = generated.addedFunctionsBehindStale();
+      if (!functions.isEmpty()) {
+        throw Code.BAD_REQUEST.because(
+            ("a stored column of %s holds other values than Flotilla's %s() gives. To keep them,"
+                 + " make it an ordinary column first; to have them computed again, import a dump")
+                .formatted(generated.table(), String.join("() or ", functions)));
+      }
+    }
   }
 
   private void checkAll() {

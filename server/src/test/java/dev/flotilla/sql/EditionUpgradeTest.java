@@ -7,6 +7,8 @@ import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sqlite.Sqlite;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A fleet is finalized while its databases have indexes on what release 0.4.0 matched wrongly. */
 class EditionUpgradeTest extends SessionFixture {
@@ -68,6 +70,49 @@ class EditionUpgradeTest extends SessionFixture {
     waiting.release();
     assertThat(connect().query(COUNT)).isEqualTo("3");
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void noReadWaitsForAWriterBecauseOfIt() {
+    client.run(INDEX, "BEGIN", "INSERT INTO t VALUES ('yes')");
+    level = 5;
+    Client reader = connect();
+    assertThat(reader.query("SELECT count(*) FROM t")).isEqualTo("3");
+    client.run("COMMIT");
+    assertThat(reader.query(COUNT)).isEqualTo("3");
+  }
+
+  @Test
+  void aStreamWithSuchATemporaryIndexEnds() {
+    Client other = connect("CREATE TEMP TABLE t AS SELECT 'yes' AS answer");
+    client.run("CREATE TEMP TABLE t AS SELECT 'yes' AS answer", INDEX);
+    level = 5;
+    assertThat(client.error(COUNT)).startsWith("STREAM_EXPIRED");
+    other.run(INDEX);
+    assertThat(other.query(COUNT)).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fts5, docs, 2",
+    "fts5, docs, 1",
+    "fts5, viewed, 2",
+    "fts4, docs, 2",
+    "fts4, viewed, 1"
+  })
+  void aFullTextIndexGetsTheNewWordsOfTheRowsThatItHas(String module, String content, int rows) {
+    String words = "regexp_replace(s, '\\PL', ' ')";
+    client.run(
+        "CREATE TABLE docs (s, words AS (%s))".formatted(content.equals("docs") ? words : "s"),
+        "CREATE VIEW viewed AS SELECT rowid AS rowid, %s AS words FROM docs".formatted(words),
+        "CREATE VIRTUAL TABLE search USING %s (words, content=%s)".formatted(module, content),
+        "INSERT INTO docs VALUES ('ab𫠠cd'), ('ab𫠠cd')",
+        "INSERT INTO search (rowid, words) SELECT rowid, words FROM %s LIMIT %s"
+            .formatted(content, rows));
+    level = 5;
+    String count = "SELECT count(*) FROM search WHERE words MATCH ?";
+    assertThat(client.query(count, "ab𫠠cd")).isEqualTo(String.valueOf(rows));
+    assertThat(client.query(count, "ab")).isEqualTo("0");
   }
 
   @Test

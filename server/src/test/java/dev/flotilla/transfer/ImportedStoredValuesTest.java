@@ -1,12 +1,17 @@
 package dev.flotilla.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.sql.SessionFixture;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +39,36 @@ class ImportedStoredValuesTest extends SessionFixture {
 
     assertThat(client.error("UPDATE indexed SET n = 2")).contains("x = json(x)");
     client.run("UPDATE beside SET n = 2");
+  }
+
+  @Test
+  void whatTheAppsOwnFunctionStoredIsNeverReplaced() throws IOException {
+    String script =
+        """
+        CREATE TABLE users (email, digest AS (upper (email)) STORED);
+        CREATE INDEX by_digest ON users (digest);
+        INSERT INTO users VALUES ('ann');
+        """;
+    String made = new String(convert.load(script.getBytes(ISO_8859_1)), ISO_8859_1);
+    ByteBuffer file = ByteBuffer.wrap(made.replace("upper (", "SHA256(").getBytes(ISO_8859_1));
+
+    assertThatThrownBy(() -> convert.load(file.putInt(96, 3_045_001).array()))
+        .hasMessageContainingAll("users", "sha256()");
+
+    // What release 0.4.0 has held must come back.
+    file.putInt(96, Sqlite.load().versionNumber() + 600);
+    assertThat(
+            importAs("a file", file.array()).query("SELECT email FROM users WHERE digest = 'ANN'"))
+        .isEqualTo("ann");
+  }
+
+  @Test
+  void aFileOfRelease040KeepsTheValuesThatNoRegularExpressionComputed() throws IOException {
+    open("sqlite-3.40-unindexed.db").run("CREATE INDEX by_label ON free (label)");
+    ByteBuffer file = ByteBuffer.wrap(Bytes.concat(database.pages().toArray(byte[][]::new)));
+    file.putInt(96, Sqlite.load().versionNumber() + 600);
+
+    assertThat(importAs("a file", file.array()).query("SELECT label FROM free")).isEqualTo("3.3");
   }
 
   private Client importAs(String upload, byte[] file) throws IOException {

@@ -127,6 +127,7 @@ public final class Connection implements AutoCloseable {
   private long inheritedChanges;
   private Lookaside lookaside = Lookaside.NONE;
   private boolean brief;
+  private boolean usesFirstEdition;
   private boolean admitsDumps;
   private volatile boolean refusesPatterns;
 
@@ -475,6 +476,20 @@ public final class Connection implements AutoCloseable {
     } finally {
       check(api.dbConfig.callVariadic(handle, DBCONFIG_FP_DIGITS, REAL_DIGITS, NULL));
     }
+  }
+
+  /** Does work during which the functions compute as they did in release 0.4.0. */
+  public void withFirstEdition(Runnable work) {
+    usesFirstEdition = true;
+    try {
+      work.run();
+    } finally {
+      usesFirstEdition = false;
+    }
+  }
+
+  Edition edition() {
+    return usesFirstEdition ? Edition.FIRST : supervisor.edition();
   }
 
   private void setUnchecked(boolean unchecked) {

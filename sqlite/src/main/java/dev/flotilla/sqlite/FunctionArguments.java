@@ -34,7 +34,7 @@ public final class FunctionArguments {
   }
 
   public Edition edition() {
-    return connection.supervisor().edition();
+    return connection.edition();
   }
 
   public Statement.Type type(int position) {

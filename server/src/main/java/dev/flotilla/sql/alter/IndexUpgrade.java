@@ -31,7 +31,6 @@ public final class IndexUpgrade {
   private final OwnStatements sql;
   private final ComputedIndexes computed;
   private final FullTextIndexes fullText;
-  private boolean onlyPatterns;
 
   public IndexUpgrade(Runner runner, PipelineTerms terms) {
     this.runner = runner;
@@ -55,7 +54,8 @@ public final class IndexUpgrade {
     }
     runner.setUpgrading(true);
     try {
-      return runIfDue();
+      // With the lock busy, the first edition serves on, so that no read waits for a writer.
+      return runIfDue() || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS;
     } catch (SqlFailure failure) {
       runner.rollBack();
       throw failure.during("rebuilding the indexes on expressions for a newer SQLite; try again");
@@ -72,10 +72,10 @@ public final class IndexUpgrade {
       runner.reloadSchema();
     }
     UpgradeNeed need = runner.schema().upgradeNeed();
-    onlyPatterns = need.isOnlyForPatterns();
     computed.setNeed(need);
+    fullText.setOnlyPatterns(need.isOnlyForPatterns());
     List<String> indexes =
-        Stream.concat(computed.names().stream(), fullTextInDoubt().stream()).toList();
+        Stream.concat(computed.names().stream(), fullText.names().stream()).toList();
     if (indexes.isEmpty()) {
       runner.schema().onNoIndexToUpgrade();
     }
@@ -94,10 +94,6 @@ public final class IndexUpgrade {
     return isDone;
   }
 
-  private List<String> fullTextInDoubt() {
-    return onlyPatterns ? List.of() : fullText.names();
-  }
-
   /** If what the app can do itself fails, the rest is done again without it. */
   private boolean upgrade() {
     long startNanos = terms.nowNanos();
@@ -105,7 +101,7 @@ public final class IndexUpgrade {
     try {
       return commit(() -> {
         rebuild();
-        if (!onlyPatterns && fullText.someAreTheApps()) {
+        if (fullText.someAreTheApps()) {
           isRespelling.set(true);
           respell();
         }
@@ -175,7 +171,7 @@ public final class IndexUpgrade {
   /** An index that an earlier upgrade has listed is still in doubt too. */
   private void noteDown() {
     List<String> all =
-        Stream.of(computed.names(), fullTextInDoubt(), IndexLists.read(sql.upkeep()).all())
+        Stream.of(computed.names(), fullText.names(), IndexLists.read(sql.upkeep()).all())
             .flatMap(List::stream)
             .distinct()
             .toList();
@@ -201,8 +197,6 @@ public final class IndexUpgrade {
               + " up to date",
           terms.account());
     }
-    if (!onlyPatterns) {
-      fullText.rebuildStale();
-    }
+    fullText.rebuildStale();
   }
 }

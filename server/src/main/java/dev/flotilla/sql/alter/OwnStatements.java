@@ -71,6 +71,7 @@ public final class OwnStatements implements SchemaEditor {
         runner::runUnchecked,
         runner::updateUnchecked,
         runner::withShortReals,
+        runner::withFirstEdition,
         error -> error instanceof SqlFailure failure && failure.isAboutData(),
         error -> error instanceof SqlFailure failure && failure.isCorruption());
   }

@@ -22,6 +22,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The database as SQLite sees it: a snapshot from the {@link Backing}, under the pages that this
@@ -57,6 +58,9 @@ final class DatabaseFile implements VfsFile {
   private boolean sealed;
   private boolean keepsWriterMark;
   private boolean isUpgrading;
+
+  /** Null unless a temporary definition has a regular expression. */
+  private @Nullable Edition temporaryEdition;
 
   /** Fixed as a snapshot is taken, so that a transaction computes in one way, and says which. */
   private Edition snapshotEdition = Edition.FIRST;
@@ -154,7 +158,25 @@ final class DatabaseFile implements VfsFile {
   }
 
   Edition edition() {
+    checkTemporaryEdition();
+    return currentEdition();
+  }
+
+  private Edition currentEdition() {
     return reading ? snapshotEdition : editionOf(seenSchema);
+  }
+
+  void onTemporaryPattern() {
+    temporaryEdition = edition();
+  }
+
+  /** No upgrade reaches temporary tables, so their stream ends, as at a change of leader. */
+  void checkTemporaryEdition() {
+    if (temporaryEdition != null && temporaryEdition != currentEdition()) {
+      throw SqlFailure.Code.STREAM_EXPIRED.because(
+          "an upgrade has changed what the regular expressions in this stream's temporary tables"
+              + " match; open a new stream");
+    }
   }
 
   Edition editionOfFleet() {

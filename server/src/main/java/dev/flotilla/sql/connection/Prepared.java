@@ -151,6 +151,12 @@ public final class Prepared {
     return !readOnly && !explain;
   }
 
+  boolean definesTemporaryPattern() {
+    return kind() == Kind.DEFINE
+        && traits.writesOnlyTemporaryTables()
+        && Ascii.toUpperCase(statement.sql()).contains("REGEXP");
+  }
+
   boolean readsDataVersion() {
     return readsDataVersion;
   }

@@ -475,6 +475,10 @@ public final class Runner {
     connection.withShortReals(work);
   }
 
+  public void withFirstEdition(Runnable work) {
+    connection.withFirstEdition(work);
+  }
+
   /** Returns whether a transaction is open. */
   private boolean beginCompiling() {
     boolean inTransaction = !connection.isAutocommit();
@@ -538,6 +542,10 @@ public final class Runner {
           throw lost;
         }
         sandbox.terms().checkBeforeStatement();
+        file.checkTemporaryEdition();
+      }
+      if (isTied() && prepared.definesTemporaryPattern()) {
+        file.onTemporaryPattern();
       }
       if (prepared.needsWorker() || (prepared.isSlow() && !sandbox.terms().isAwaited())) {
         sandbox.terms().beforeLongWork();

@@ -57,6 +57,7 @@ final class SchemaReader {
   private boolean mayJoinByName;
   private boolean mayStorePatterns;
   private boolean mayStoreRegularExpressions;
+  private boolean viewsHaveRegularExpressions;
   private boolean mayEmbedJson;
   private boolean mayIgnoreCase;
   private boolean hasBacklog;
@@ -116,7 +117,7 @@ final class SchemaReader {
         mayHavePartialIndex,
         mayJoinByName,
         mayStorePatterns,
-        mayStoreRegularExpressions,
+        mayStoreRegularExpressions || (viewsHaveRegularExpressions && !virtualTables.isEmpty()),
         mayEmbedJson,
         mayIgnoreCase,
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
@@ -164,6 +165,7 @@ final class SchemaReader {
       mayEmbedJson |= text.contains("JSON") && JsonInputs.mayEmbed(SqlTokens.words(text));
     }
     functions.addAll(AddedFunctions.ALL.mentionedIn(text));
+    viewsHaveRegularExpressions |= kind.equals("view") && text.contains("REGEXP");
     mayIgnoreCase |= text.contains("NOCASE");
     hasBacklog |= kind.equals("view") && IndexLists.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {

@@ -39,6 +39,7 @@ public final class SqlFailure extends RuntimeException {
     SQLITE_READONLY,
     SQLITE_SCHEMA,
     SQLITE_TOOBIG,
+    STREAM_EXPIRED,
     TRANSACTION_LOST;
 
     public SqlFailure because(String message) {

@@ -176,13 +176,15 @@ public final class ComputedIndexes {
   }
 
   /**
-   * Old values stay where they may be written JSON or may have copies, and where an UPDATE would
-   * fail or convert values of the wrong type. The {@code StoredColumnCheck} then guards them.
+   * Old values stay where they may be written JSON or an app's own function's, or may have copies,
+   * and where an UPDATE would fail or convert values of the wrong type. The {@code
+   * StoredColumnCheck} then guards them.
    */
   private boolean shouldStoreAnew(GeneratedColumns generated, Supplier<StoredValueCopies> copies) {
     String table = generated.table();
     return generated.hasStale(generated.stored())
         && !generated.mayHoldWrittenJson()
+        && PatternIndexes.REGULAR_FUNCTIONS.containsAll(generated.addedFunctionsBehindStale())
         && !copies.get().mayExist(generated.columns())
         && passes("quick_check", table)
         && sql.failingColumns(table).isEmpty()

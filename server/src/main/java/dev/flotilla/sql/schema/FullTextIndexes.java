@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * A full-text index holds a real number as SQLite spelled it, which once was with 15 digits. One
  * that keeps its own text is rebuilt. An app may give any other some rows only, or other words than
  * its table has, so there only what is exactly the table's text in the old spelling is replaced.
+ * The same goes for text that the first edition's regular expressions computed.
  */
 public final class FullTextIndexes {
   /** FTS5 takes any start of an option's name. */
@@ -40,8 +42,29 @@ public final class FullTextIndexes {
 
   private final UpkeepSql sql;
 
+  /** Does work during which SQL gives the old text. */
+  private final Consumer<Runnable> asBefore;
+
+  private boolean onlyPatterns;
+
   public FullTextIndexes(UpkeepSql sql) {
+    this(sql, sql.withShortReals());
+  }
+
+  private FullTextIndexes(UpkeepSql sql, Consumer<Runnable> asBefore) {
     this.sql = sql;
+    this.asBefore = asBefore;
+  }
+
+  /** Whether to see only the tables whose text a regular expression computes. */
+  public void setOnlyPatterns(boolean only) {
+    onlyPatterns = only;
+  }
+
+  private boolean restsOnPattern(Table table) {
+    return !table.keepsContent()
+        && PatternIndexes.readsRegularExpression(
+            table.module(), Definition.allOf("main", sql.query()));
   }
 
   public List<Table> tables() {
@@ -50,6 +73,7 @@ public final class FullTextIndexes {
     var definitions = sql.apply("SELECT sql" + virtual).iterator();
     return sql.apply("SELECT name" + virtual).stream()
         .flatMap(name -> read(name, definitions.next()).stream())
+        .filter(table -> !onlyPatterns || restsOnPattern(table))
         .toList();
   }
 
@@ -118,9 +142,29 @@ public final class FullTextIndexes {
 
   public void bringUpToDate(Table table) {
     if (!table.keepsContent()) {
-      var _ = sql.takingCorruptionForData().succeedsOrIsUndone(() -> respell(table));
+      if (restsOnPattern(table)) {
+        attempt(() -> new FullTextIndexes(sql, sql.withFirstEdition()).reindexChangedText(table));
+      }
+      if (!onlyPatterns) {
+        attempt(() -> respell(table));
+      }
     } else if (hasLongReals(table, /* inText= */ false) && !isSound(table)) {
       write(command(table, "", "'rebuild'"));
+    }
+  }
+
+  private void attempt(Runnable work) {
+    var _ = sql.takingCorruptionForData().succeedsOrIsUndone(work);
+  }
+
+  private void reindexChangedText(Table table) {
+    if (isSound(table)) {
+      return;
+    }
+    if (wasSound(table)) {
+      write(command(table, "", "'rebuild'"));
+    } else {
+      respellRows(table, "FROM main." + Quote.name(table.name()));
     }
   }
 
@@ -145,7 +189,7 @@ public final class FullTextIndexes {
     String query =
         "SELECT json_array(%s) FROM main.%s".formatted(lengths, Quote.name(table.name()));
     List<String> before = new ArrayList<>();
-    return sql.succeeds(() -> sql.withShortReals().accept(() -> before.addAll(sql.apply(query))))
+    return sql.succeeds(() -> asBefore.accept(() -> before.addAll(sql.apply(query))))
         && !sql.apply(query).equals(before);
   }
 
@@ -163,7 +207,7 @@ public final class FullTextIndexes {
 
   private boolean wasSound(Table table) {
     AtomicBoolean isSound = new AtomicBoolean();
-    sql.withShortReals().accept(() -> isSound.set(isSound(table)));
+    asBefore.accept(() -> isSound.set(isSound(table)));
     return isSound.get();
   }
 
@@ -234,7 +278,7 @@ public final class FullTextIndexes {
             .formatted(ROWS, hits.formatted(TWIN_WORDS, twin), hits.formatted(TWIN_WORDS, name));
     boolean isCompared =
         sql.succeeds(() -> {
-          sql.withShortReals().accept(() -> sql.run(fillTwin));
+          asBefore.accept(() -> sql.run(fillTwin));
           // At a savepoint, a full-text table stores what it holds in memory.
           sql.run("SAVEPOINT stored");
           sql.run("RELEASE stored");
@@ -251,7 +295,7 @@ public final class FullTextIndexes {
   }
 
   private void writeOld(String statement) {
-    sql.withShortReals().accept(() -> write(statement));
+    asBefore.accept(() -> write(statement));
   }
 
   private void write(String statement) {

@@ -8,8 +8,10 @@ import com.google.common.collect.Streams;
 import dev.flotilla.sql.text.JsonInputs;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TableText;
+import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.StoredTable;
+import dev.flotilla.sqlite.function.TursoFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  * @param known the table's definition, which spares a search of the whole schema
  */
 public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String known) {
+  private static final FunctionLibrary ADDED = new FunctionLibrary(TursoFunctions.ALL);
+
   public GeneratedColumns(UpkeepSql sql, String table) {
     this(sql, table, null);
   }
 
   /** Of every table that has a stored column. */
-  static List<GeneratedColumns> withStored(UpkeepSql sql) {
+  public static List<GeneratedColumns> withStored(UpkeepSql sql) {
     String query =
         """
         SELECT %s FROM main.sqlite_schema s
@@ -142,6 +147,38 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
       }
     }
     return false;
+  }
+
+  /**
+   * The functions behind its stale stored columns that SQLite itself lacks. An app may have had its
+   * own under those names, whose values nothing here can compute again.
+   */
+  public Set<String> addedFunctionsBehindStale() {
+    TableColumns columns = columns();
+    Set<String> found = new TreeSet<>();
+    for (int position : stored()) {
+      List<String> added =
+          columns
+              .expressionsBehind(Set.of(Ascii.toLowerCase(columns.name(position))))
+              .flatMap(expression -> callsIn(expression).stream())
+              .filter(name -> !ADDED.mentionedIn(name).isEmpty())
+              .toList();
+      if (!added.isEmpty() && isStale(position)) {
+        found.addAll(added);
+      }
+    }
+    return found;
+  }
+
+  private static List<String> callsIn(String expression) {
+    List<String> calls = new ArrayList<>();
+    for (SqlTokens tokens = new SqlTokens(expression); !tokens.isAt(""); ) {
+      String word = tokens.nextName();
+      if (tokens.isAt("(") || word.equals("regexp")) {
+        calls.add(word);
+      }
+    }
+    return calls;
   }
 
   private boolean isStale(int position) {

@@ -2,12 +2,15 @@ package dev.flotilla.sql.schema;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.text.SqlTokens;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PatternIndexes {
   private static final Set<String> WILDCARD_FUNCTIONS = Set.of("like", "glob");
-  private static final Set<String> REGULAR_FUNCTIONS =
+  static final Set<String> REGULAR_FUNCTIONS =
       Set.of("regexp", "regexp_like", "regexp_substr", "regexp_capture", "regexp_replace");
 
   private PatternIndexes() {}
@@ -38,6 +41,34 @@ public final class PatternIndexes {
         .filter(it -> restsOn(hasPattern, it, tables.get(Ascii.toLowerCase(it.table()))))
         .map(Definition::name)
         .toList();
+  }
+
+  /**
+   * Whether this SQL names a view or a table that computes with one, if only through other views.
+   */
+  static boolean readsRegularExpression(String sql, List<Definition> definitions) {
+    Map<String, Definition> unseen = new HashMap<>();
+    definitions.stream()
+        .filter(it -> it.isOrdinaryTable() || it.type().equals("view"))
+        .forEach(it -> unseen.put(Ascii.toLowerCase(it.name()), it));
+    for (Queue<String> words = new ArrayDeque<>(SqlTokens.words(sql)); !words.isEmpty(); ) {
+      String word = words.remove();
+      if (REGULAR_FUNCTIONS.contains(word)) {
+        return true;
+      }
+      Definition source = unseen.remove(word);
+      if (source != null) {
+        computationsOf(source).map(SqlTokens::words).forEach(words::addAll);
+      }
+    }
+    return false;
+  }
+
+  private static Stream<String> computationsOf(Definition source) {
+    return source.isOrdinaryTable()
+        ? new TableColumns(source.name(), source.sql())
+            .expressionsBehind(SqlTokens.words(source.sql()))
+        : Stream.of(source.sql());
   }
 
   /** {@code table} is null if the table's own definition has no pattern. */

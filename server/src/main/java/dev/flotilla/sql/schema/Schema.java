@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
  * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
  * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
- * @param mayStoreRegularExpressions whether any such text says {@code REGEXP}
- * @param mayEmbedJson whether any such text names a function that tells JSON from other text
+ * @param mayStoreRegularExpressions whether any such text says {@code REGEXP}, or that of a view
+ *     which a virtual table may read
+ * @param mayEmbedJson whether a table or an index names a function that tells JSON from other text
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param withStored the tables whose text says {@code STORED}, in any case
  * @param hasBacklog whether it has a view of the {@link IndexLists}

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
  * @param unchecked runs one as {@link Connection#executeUnchecked} does
  * @param uncheckedUpdate runs one as {@link Connection#updateUnchecked} does
  * @param withShortReals does work as {@link Connection#withShortReals} does
+ * @param withFirstEdition does it as {@link Connection#withFirstEdition} does
  * @param isAboutData whether a failure is due to the database's definitions or rows, and not to a
  *     limit or the disk
  * @param isCorruption whether SQLite calls something malformed
@@ -27,6 +28,7 @@ public record UpkeepSql(
     Consumer<String> unchecked,
     Consumer<String> uncheckedUpdate,
     Consumer<Runnable> withShortReals,
+    Consumer<Runnable> withFirstEdition,
     Predicate<RuntimeException> isAboutData,
     Predicate<RuntimeException> isCorruption) {
   /** For a full-text index that the app keeps, which plain SQL can leave malformed. */
@@ -36,6 +38,7 @@ public record UpkeepSql(
         unchecked,
         uncheckedUpdate,
         withShortReals,
+        withFirstEdition,
         isAboutData.or(isCorruption),
         isCorruption);
   }
