@@ -133,3 +133,21 @@ it("lets no database leave a new leader whose backup may have a later history", 
   await moved;
   assert.deepEqual(await app.column("SELECT count(*) FROM t"), [4]);
 });
+
+it("lets no database come to a shard that may have no snapshot", async () => {
+  const resident = await cluster.newDatabase("CREATE TABLE t (a)");
+  const app = await resident.account.create("mover", "CREATE TABLE t (a)");
+  await Promise.all([move(resident, doomed(0)), move(app, safe)]);
+  await rename(folder, `${folder}.away`);
+  const leader = await cluster.leaderOf(resident);
+  await leader.kill();
+  await leader.start();
+  await cluster.settled();
+
+  const moved = move(app, doomed(0));
+  for (let i = 0; i < 4; i++) {
+    assert.ok(await isWaiting(moved));
+  }
+  await rename(`${folder}.away`, folder);
+  await moved;
+});

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
-import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
 import { Account, Database } from "./support/account.js";
-import { backedUp, upDespite } from "./support/backup.js";
+import { backedUp, copyStore, upDespite } from "./support/backup.js";
 import { Cluster, flotilla } from "./support/cluster.js";
 import { run } from "./support/command.js";
 import { eventually } from "./support/wait.js";
@@ -25,13 +25,6 @@ async function lose(cluster: Cluster): Promise<void> {
 }
 
 const start = (cluster: Cluster) => Promise.all(cluster.nodes.map((node) => node.start()));
-
-async function copyStore(from: string, to: string): Promise<void> {
-  const filesIn = async (folder: string) =>
-    (await readdir(folder).catch(() => [])).filter((name) => name.startsWith("catalog.db"));
-  for (const name of await filesIn(to)) await rm(join(to, name));
-  for (const name of await filesIn(from)) await cp(join(from, name), join(to, name));
-}
 
 it("no shard is restored under a catalog that is older than its backup", async () => {
   const nightly = join(first.dir, "nightly");

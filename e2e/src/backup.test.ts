@@ -122,7 +122,7 @@ describe("shards whose three disks are lost", () => {
 
     await pointBackupAt(join(cluster.dir, "nowhere"));
     await kept.column("INSERT INTO t VALUES (2)");
-    ok(await owner.tryDelete("deleted"));
+    assertError(await owner.tryDelete("deleted"), 504, /in force, but the backup lacks it/);
     const rotation = await owner.call("/databases/rotated/auth/rotate", { method: "POST" });
     assertError(rotation, 504, /in force, but the backup lacks it/);
     assertError(await rotated.probe(), 401);
@@ -197,11 +197,13 @@ describe("a fleet that is lost", () => {
     const usage = await owner.assertUsage({ databases: 1, rows_written: 2 });
     const other = await cluster.newAccount();
     const rotated = await other.create("rotated", TABLE);
+    const last = await other.create("last", TABLE);
     await backedUp(cluster);
     // One of two changes in a row would wait 4 s for its upload.
     ok(await other.call("/groups/default/auth/rotate", { method: "POST" }));
     await sleep(500);
     ok(await other.call("/databases/rotated/auth/rotate", { method: "POST" }));
+    ok(await other.tryDelete("last"));
     await Promise.all(cluster.nodes.map((node) => node.kill()));
 
     const safe = join(cluster.dir, "safe");
@@ -219,6 +221,7 @@ describe("a fleet that is lost", () => {
       await new Database(otherHeir, rotated.name, rotated.id, rotated.token).probe(),
       401,
     );
+    await assertGone(new Database(otherHeir, last.name, last.id, last.token));
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });

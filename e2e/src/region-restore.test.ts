@@ -98,6 +98,18 @@ it("a restore that cannot work says why, and changes nothing", async () => {
   assert.deepEqual(await members(), before);
 });
 
+it("so does one whose backup has a damaged object", async () => {
+  const members = async () => (await backupStatus(cluster)).shards.map((it) => it.members);
+  const before = await members();
+  const name = (await readdir(regional, { recursive: true })).find((it) => /parts\/\w/.test(it));
+  assert.ok(name);
+  const sound = await readFile(join(regional, name));
+  await writeFile(join(regional, name), "damaged");
+  assert.match((await restore()).stderr, /fails its checksum; nothing was changed/);
+  await writeFile(join(regional, name), sound);
+  assert.deepEqual(await members(), before);
+});
+
 it("a lost region comes back on other hosts, with its URLs, tokens and groups", async () => {
   const { status, stderr } = await restore();
   assert.equal(status, 0, stderr);

@@ -25,4 +25,4 @@ and goes back over several moves by the catalog's backup. Moves do not change. T
 
 One wrong guess: the first draft had a command to count the database into its account's sizes again when the source had lost the freeze. The ledger's `SizeAudit` already mends that.
 
-A target that is lost before its very first snapshot cannot be restored at all. Its databases come back one at a time, with `backup restore`.
+A target that is lost before its very first snapshot cannot be restored at all. So [no database moves there](move-to-shard-without-snapshot.md) until it has one.

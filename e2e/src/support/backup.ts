@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { cp, readdir, rm } from "node:fs/promises";
+import { join } from "node:path";
 import { LAUNCHER, type Cluster, type Status } from "./cluster.js";
 import { ok } from "./http.js";
 import { eventually } from "./wait.js";
@@ -38,4 +40,12 @@ export async function upDespite(
   });
   await remedy();
   assert.deepEqual(await ended, [0, null]);
+}
+
+/** Replaces the embedded central store in one folder with that in another. */
+export async function copyStore(from: string, to: string): Promise<void> {
+  const filesIn = async (folder: string) =>
+    (await readdir(folder).catch(() => [])).filter((name) => name.startsWith("catalog.db"));
+  for (const name of await filesIn(to)) await rm(join(to, name));
+  for (const name of await filesIn(from)) await cp(join(from, name), join(to, name));
 }

@@ -444,7 +444,7 @@ paths:
                 accept_data_loss: { type: boolean, description: It must be true. }
                 discard_backup:
                   type: boolean
-                  description: If no member has a copy, found the shard empty, and not from its backup.
+                  description: Give up the writes that only the backup has. If no member has a copy, found the shard empty.
             example: { accept_data_loss: true }
       responses:
         "200":

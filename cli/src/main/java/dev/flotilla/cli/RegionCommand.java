@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.cli.ShardCommand.RESTORE_RISK;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.client.Reply;
+import dev.flotilla.edge.manage.RegionRestores;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -35,11 +37,7 @@ final class RegionCommand {
       throws IOException, InterruptedException {
     checkArgument(
         accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
-    JsonNode begun =
-        target
-            .admin()
-            .at("regions", region, "restore")
-            .post(ManagementClient.object().put("to", to).put("accept_data_loss", true));
+    JsonNode begun = begin(target.admin().at("regions", region, "restore"), to);
     List<Integer> shards = begun.path("shards").valueStream().map(JsonNode::asInt).toList();
     Collection<JsonNode> answers =
         new ShardRestores(target.admin(), /* acceptOlder= */ false).restore(shards);
@@ -47,5 +45,18 @@ final class RegionCommand {
         ManagementClient.object().putPOJO("shards", answers),
         "Restored %s shards in %s. `flotilla status` names what they have lost."
             .formatted(answers.size(), to));
+  }
+
+  private static JsonNode begin(ManagementClient restore, String to) {
+    while (true) {
+      try {
+        return restore.post(ManagementClient.object().put("to", to).put("accept_data_loss", true));
+      } catch (Reply.FailedException e) {
+        if (!e.reply().message().contains(RegionRestores.STILL_READING)) {
+          throw e;
+        }
+        System.err.println("Still checking the backup. Nothing has been changed yet.");
+      }
+    }
   }
 }

@@ -36,7 +36,7 @@ final class ShardCommand {
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
       @Option(
               names = "--discard-backup",
-              description = "If no member has a copy, found it empty, and not from its backup.")
+              description = "Give up what only the backup has. With no copy, found it empty.")
           boolean discardBackup,
       @Mixin Target target)
       throws IOException {

@@ -53,7 +53,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,30 +116,28 @@ public final class Control {
 
   public void start() {
     serve(ControlCalls.CREATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::create);
-    serve(ControlCalls.UPDATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::update);
-    serve(ControlCalls.DELETE_ACCOUNT, _ -> OPERATOR, active -> active.deletions::begin, _ -> true);
+    serveOnceBackedUp(
+        ControlCalls.UPDATE_ACCOUNT, _ -> OPERATOR, active -> active.accounts::update);
+    serveOnceBackedUp(
+        ControlCalls.DELETE_ACCOUNT, _ -> OPERATOR, active -> active.deletions::begin);
     serve(
         ControlCalls.CREATE_GROUP, CreateGroup::getAccount, active -> active.accounts::createGroup);
-    serve(
+    serveOnceBackedUp(
         ControlCalls.DELETE_GROUP, DeleteGroup::getAccount, active -> active.accounts::deleteGroup);
     serve(
         ControlCalls.CREATE_DATABASE,
         CreateDatabase::getAccount,
         active -> active.databases::create);
-    serve(
+    serveOnceBackedUp(
         ControlCalls.DELETE_DATABASE,
         DeleteDatabase::getAccount,
         active -> active.databases::delete);
-    serve(
+    serveOnceBackedUp(
         ControlCalls.CHANGE_DATABASE,
         ChangeDatabase::getAccount,
-        active -> active.databases::change,
-        ChangeDatabase::getRotateTokens);
-    serve(
-        ControlCalls.ROTATE_GROUP,
-        RotateGroup::getAccount,
-        active -> active.accounts::rotateGroup,
-        _ -> true);
+        active -> active.databases::change);
+    serveOnceBackedUp(
+        ControlCalls.ROTATE_GROUP, RotateGroup::getAccount, active -> active.accounts::rotateGroup);
     serve(MoveCalls.START, _ -> OPERATOR, active -> active.moves::start);
     serve(MoveCalls.WATCH, _ -> OPERATOR, active -> active.moves::watch);
     context.network().serve(MoveCalls.END, (_, report) -> active().moves.onReport(report));
@@ -160,11 +157,10 @@ public final class Control {
         ControlCalls.CREATE_API_TOKEN,
         ApiTokenName::getAccount,
         active -> active.accounts::createToken);
-    serve(
+    serveOnceBackedUp(
         ControlCalls.REVOKE_API_TOKEN,
         ApiTokenName::getAccount,
-        active -> active.accounts::revokeToken,
-        _ -> true);
+        active -> active.accounts::revokeToken);
     context.network().serve(FleetCalls.NODES, (_, _) -> nodes());
     context.network().serve(FleetCalls.WITNESSED_NODES, (_, _) -> names.witnessed());
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
@@ -326,14 +322,22 @@ public final class Control {
       OrderMethod<Q, A> method,
       ToLongFunction<Q> account,
       Function<ActiveSequencer, BiConsumer<AdmittedCall<A>, Q>> decision) {
-    serve(method, account, decision, _ -> false);
+    serve(method, account, decision, /* awaitsBackup= */ false);
+  }
+
+  /** See {@link Revocations}. */
+  private <Q extends MessageLite, A extends MessageLite> void serveOnceBackedUp(
+      OrderMethod<Q, A> method,
+      ToLongFunction<Q> account,
+      Function<ActiveSequencer, BiConsumer<AdmittedCall<A>, Q>> decision) {
+    serve(method, account, decision, /* awaitsBackup= */ true);
   }
 
   private <Q extends MessageLite, A extends MessageLite> void serve(
       OrderMethod<Q, A> method,
       ToLongFunction<Q> account,
       Function<ActiveSequencer, BiConsumer<AdmittedCall<A>, Q>> decision,
-      Predicate<Q> revokes) {
+      boolean awaitsBackup) {
     orders.serve(
         method,
         (call, validity) ->
@@ -343,7 +347,7 @@ public final class Control {
               CompletableFuture<A> answer =
                   current.admission.admit(
                       account.applyAsLong(call), validity, request -> decide.accept(request, call));
-              return revokes.test(call)
+              return awaitsBackup
                   ? current.admission.keepOpenFor(revocations.onceBackedUp(answer))
                   : answer;
             }));

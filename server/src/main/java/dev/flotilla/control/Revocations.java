@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Holds back the answer to a revocation or a rotation until the backup has it. Otherwise a fleet's
- * restore would bring back tokens whose owner was told that they are dead.
+ * Holds back the answer to a revocation, a rotation, a delete or a changed setting until the backup
+ * has it. Otherwise a fleet's restore would bring back tokens, data or rights whose owner was told
+ * that they are gone.
  *
  * @param backUp says, within the time that it is given, whether the backup has all that was
  *     published at the call. It never fails.

@@ -4,6 +4,7 @@ import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.backup.EndsQuery;
 import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.LastStamps;
 import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.backup.LogEnds;
@@ -28,6 +29,10 @@ public final class BackupCalls {
   /** A host or a control node reads from the store how far some logs are backed up. */
   public static final Method<EndsQuery, LogEnds> ENDS =
       new Method<>(752, "backup.ends", Lane.REQUEST, EndsQuery.parser(), LogEnds.parser());
+
+  /** From level 5. A host reads the last entry that the backup has of each of some shards. */
+  public static final Method<EndsQuery, LastStamps> LAST =
+      new Method<>(759, "backup.last", Lane.REQUEST, EndsQuery.parser(), LastStamps.parser());
 
   private BackupCalls() {}
 }

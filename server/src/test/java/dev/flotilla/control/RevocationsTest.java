@@ -8,7 +8,9 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.RotateGroup;
+import dev.flotilla.wire.control.UpdateAccount;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +40,7 @@ class RevocationsTest {
   }
 
   @Test
-  void soIsARotationButNoOtherChange() {
+  void soIsARotationAndASettingButNoCreate() {
     rig.create("app");
     RotateGroup group = RotateGroup.newBuilder().setAccount(account).setName("default").build();
     ChangeDatabase setting =
@@ -47,10 +49,21 @@ class RevocationsTest {
 
     assertInDoubt(rig.call(node, ControlCalls.ROTATE_GROUP, group), "is in force");
     assertInDoubt(rig.call(node, ControlCalls.CHANGE_DATABASE, rotation), "is in force");
-    rig.world.await(rig.call(node, ControlCalls.CHANGE_DATABASE, setting));
+    assertInDoubt(rig.call(node, ControlCalls.CHANGE_DATABASE, setting), "is in force");
+    UpdateAccount limits = UpdateAccount.newBuilder().setAccount(account).build();
+    assertInDoubt(rig.call(node, ControlCalls.UPDATE_ACCOUNT, limits), "is in force");
 
     isStoreUp = true;
     rig.world.await(rig.call(node, ControlCalls.CHANGE_DATABASE, rotation));
+  }
+
+  @Test
+  void soIsADeleteAndItsRepeat() {
+    rig.create("app");
+    DeleteDatabase app = DeleteDatabase.newBuilder().setAccount(account).setName("app").build();
+
+    assertInDoubt(rig.call(node, ControlCalls.DELETE_DATABASE, app), "is in force");
+    assertInDoubt(rig.call(node, ControlCalls.DELETE_DATABASE, app), "may still have it");
   }
 
   private void assertInDoubt(CompletableFuture<?> call, String words) {

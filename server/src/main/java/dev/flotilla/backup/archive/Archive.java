@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -39,7 +40,7 @@ import java.util.zip.CRC32C;
  * parts/POINT-NUMBER   Part
  * snapshots/POINT      Manifest
  * marks/POINT          nothing: the log was idle until the point's time
- * forks/POINT          nothing: a fleet has been at this point, and lacked what the archive has
+ * forks/POINT          a term's id: a fleet was at this point, and lacked what the archive has
  *
  * an object: | level: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
  * </pre>
@@ -81,8 +82,19 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
     store.delete(root + MARKS, List.of(idle.name()));
   }
 
-  public void noteFork(Point stranger) {
-    write(FORKS, stranger.name(), Entries.getDefaultInstance());
+  /** {@code termId} names the stranger's history. With 0, the note stops every history. */
+  public void noteFork(Point stranger, long termId) {
+    write(FORKS, stranger.name(), Entries.newBuilder().setTermId(termId).build());
+  }
+
+  /** Whether a note may have been left by this very history. */
+  public boolean mayBeForkOf(TermHistory history, Point stranger) {
+    long termId = read(FORKS, stranger.name(), Entries.parser()).getTermId();
+    return termId == 0 || history.termIdAt(stranger.position()).equals(OptionalLong.of(termId));
+  }
+
+  public void forgetFork(Point stranger) {
+    store.delete(root + FORKS, List.of(stranger.name()));
   }
 
   public List<Point> forks() {

@@ -2,8 +2,10 @@ package dev.flotilla.backup.archive;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.raft.Stamp;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -30,6 +32,17 @@ public final class ArchiveEnd {
             .sorted(Comparator.comparing((Stamped it) -> it.point().position(), Point.ORDER))
             .toList()
             .reversed();
+  }
+
+  /** Empty if the archive is. */
+  public Optional<Stamp> stamp() {
+    return objects.stream()
+        .findFirst()
+        .map(it ->
+            Stamp.newBuilder()
+                .setPosition(it.point().position())
+                .setTermId(it.termId().getAsLong())
+                .build());
   }
 
   /** Whether the archive ends with the object that has this point. It reads nothing. */

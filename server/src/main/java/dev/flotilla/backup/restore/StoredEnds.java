@@ -2,6 +2,7 @@ package dev.flotilla.backup.restore;
 
 import com.google.common.collect.Maps;
 import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.ArchiveEnd;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.fleet.NodeContext;
@@ -11,10 +12,12 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.EndsQuery;
+import dev.flotilla.wire.backup.LastStamps;
 import dev.flotilla.wire.backup.LogEnd;
 import dev.flotilla.wire.backup.LogEnds;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,24 +30,90 @@ import java.util.concurrent.ThreadFactory;
 public final class StoredEnds {
   private static final int READERS = 8;
 
+  /** Each holds several objects in memory. */
+  private static final int WHOLE_READERS = 2;
+
   /** A status must not wait long for the store, so it then gets what was read before. */
   private static final Duration PATIENCE = Duration.ofMillis(700);
 
+  /** A reading of all objects that nobody has asked about for this long counts no more. */
+  private static final Duration ABANDONED = Duration.ofSeconds(30);
+
+  /** How long one call waits for such a reading. */
+  private static final Duration WHOLE_PATIENCE = Duration.ofSeconds(10);
+
+  private record WholeReading(CompletableFuture<LogEnds> ends, long askedNanos) {}
+
   private final Backup backup;
   private final Executor readers;
+  private final Executor wholeReaders;
+  private final Map<EndsQuery, WholeReading> wholeReadings = new HashMap<>();
   private final Map<Integer, LogEnd> known = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> readings = new HashMap<>();
 
   public StoredEnds(Backup backup, ThreadFactory threads) {
     this.backup = backup;
     this.readers = Executors.newFixedThreadPool(READERS, threads);
+    this.wholeReaders = Executors.newFixedThreadPool(WHOLE_READERS, threads);
   }
 
   public void start(NodeContext context) {
     context.network().serve(BackupCalls.ENDS, (_, query) -> answer(query, context.loop()));
+    context.network().serve(BackupCalls.LAST, (_, query) -> lastStamps(query, context.loop()));
+  }
+
+  private CompletableFuture<LastStamps> lastStamps(EndsQuery query, Loop loop) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              LastStamps.Builder stamps = LastStamps.newBuilder();
+              for (int shard : query.getLogsList()) {
+                new ArchiveEnd(backup.shard(shard).listFromNewest())
+                    .stamp()
+                    .ifPresent(stamp -> stamps.putShards(shard, stamp));
+              }
+              return stamps.build();
+            },
+            readers)
+        .whenCompleteAsync((_, _) -> {}, loop);
+  }
+
+  /** A reading outlasts the calls that ask for it, and its result is given once. */
+  private CompletableFuture<LogEnds> answerWhole(EndsQuery query, Loop loop) {
+    wholeReadings
+        .values()
+        .removeIf(
+            it -> it.ends().isDone() && loop.nanoTime() - it.askedNanos() > ABANDONED.toNanos());
+    WholeReading earlier = wholeReadings.get(query);
+    CompletableFuture<LogEnds> ends = earlier == null ? readWhole(query) : earlier.ends();
+    wholeReadings.put(query, new WholeReading(ends, loop.nanoTime()));
+    return CompletableFuture.anyOf(ends, Futures.delay(loop, WHOLE_PATIENCE))
+        .handleAsync(
+            (_, _) -> {
+              if (!ends.isDone()) {
+                return LogEnds.newBuilder().setReading(true).build();
+              }
+              wholeReadings.remove(query);
+              return ends.join();
+            },
+            loop);
+  }
+
+  private CompletableFuture<LogEnds> readWhole(EndsQuery query) {
+    Map<Integer, CompletableFuture<LogEnd>> ends =
+        Maps.toMap(
+            query.getLogsList(),
+            log -> CompletableFuture.supplyAsync(() -> read(log, /* whole= */ true), wholeReaders));
+    return Futures.all(List.copyOf(ends.values()))
+        .thenApply(_ ->
+            LogEnds.newBuilder()
+                .putAllLogs(Maps.transformValues(ends, CompletableFuture::join))
+                .build());
   }
 
   private CompletableFuture<LogEnds> answer(EndsQuery query, Loop loop) {
+    if (query.getWhole()) {
+      return answerWhole(query, loop);
+    }
     CompletableFuture<?> read =
         Futures.all(query.getLogsList().stream().map(this::reading).toList());
     return (query.getFresh() ? read : CompletableFuture.anyOf(read, Futures.delay(loop, PATIENCE)))
@@ -61,11 +130,12 @@ public final class StoredEnds {
         log,
         (_, last) ->
             last == null || last.isDone()
-                ? CompletableFuture.runAsync(() -> known.put(log, read(log)), readers)
+                ? CompletableFuture.runAsync(
+                    () -> known.put(log, read(log, /* whole= */ false)), readers)
                 : last);
   }
 
-  private LogEnd read(int log) {
+  private LogEnd read(int log, boolean whole) {
     try {
       Archive archive = backup.log(log);
       Chain chain = archive.latest();
@@ -75,6 +145,10 @@ public final class StoredEnds {
       if (!backup.catalog().forks().isEmpty()
           || archive.forks().stream().anyMatch(fork -> fork.era() >= chain.end().era())) {
         throw Code.CONFLICT.because("the backup has a later history than the fleet");
+      }
+      if (whole) {
+        archive.parts(chain.snapshot()).forEach(_ -> {});
+        archive.entries(chain).forEach(_ -> {});
       }
       return LogEnd.newBuilder()
           .setCompleteMillis(chain.completeMillis())

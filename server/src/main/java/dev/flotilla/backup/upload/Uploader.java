@@ -57,6 +57,9 @@ final class Uploader {
   /** A new snapshot is due once the log since the last is as large as that was, and this large. */
   private static final long MIN_LOG_BYTES = 64 << 20;
 
+  /** Or has this many segments, if callers hurry it: each of them may add a tiny one. */
+  private static final int MAX_HURRIED_SEGMENTS = 50_000;
+
   /** And this many times in a retention period, so that data outstays it by that share at most. */
   private static final int SNAPSHOTS_PER_RETENTION = 4;
 
@@ -101,7 +104,9 @@ final class Uploader {
   private long uploadedNanos;
 
   private volatile @Nullable Base base;
+  private boolean hasHadBase;
   private long logBytes;
+  private int logSegments;
   private @Nullable CompletableFuture<Void> snapshot;
   private long reviewedNanos;
   private Duration reviewPeriod = REVIEW;
@@ -239,6 +244,7 @@ final class Uploader {
       Point newest = chain.snapshot();
       base = isWhole ? new Base(newest, archive.manifest(newest).getBytes()) : null;
       logBytes = chain.logBytes();
+      logSegments = chain.segments().size();
       goOnFrom(behind(chain));
     } else if (snapshot != null && !snapshot.isDone()) {
       // The log would start after that snapshot, and leave a gap.
@@ -276,21 +282,29 @@ final class Uploader {
 
   /**
    * A fleet whose disks were emptied or set back must not replace the history that it has lost. The
-   * note that it leaves stops the shards too if the log is the catalog's, and tells restores.
+   * note that it leaves stops the shards too if the log is the catalog's, and tells restores. If
+   * the right disks return, their history has come through the archive's end and not through the
+   * note's point, and takes the note away.
    */
   private void checkIsOwn(ArchiveEnd end) {
-    Point self = new Point(fromSource(source::last), source.nowMillis());
     long era = fromSource(source::wholeSinceEra);
-    if (!catalog.forks().isEmpty()
-        || archive.forks().stream().anyMatch(fork -> fork.era() >= era)) {
+    List<Point> forks = archive.forks().stream().filter(fork -> fork.era() >= era).toList();
+    if ((!archive.equals(catalog) && !catalog.forks().isEmpty())
+        || forks.stream().anyMatch(fork -> archive.mayBeForkOf(this::termIdAt, fork))) {
       throw foreign();
     }
     boolean isKnown = tail != null && end.isAt(tail.end());
-    if (!isKnown && !end.isIn(this::termIdAt, era)) {
-      confirmLeadership();
-      archive.noteFork(self);
-      throw foreign();
+    if (isKnown || end.isIn(this::termIdAt, era)) {
+      for (Point fork : forks) {
+        confirmLeadership();
+        archive.forgetFork(fork);
+      }
+      return;
     }
+    confirmLeadership();
+    Point self = new Point(fromSource(source::last), source.nowMillis());
+    archive.noteFork(self, termIdAt(self.position()).orElse(0));
+    throw foreign();
   }
 
   /**
@@ -311,7 +325,7 @@ final class Uploader {
       throw foreign();
     }
     if (feedCheck.contradicts(source.feedEntriesIn(gathered))) {
-      catalog.noteFork(end);
+      catalog.noteFork(end, 0);
       throw foreign();
     }
   }
@@ -349,7 +363,11 @@ final class Uploader {
     gatheredThrough = position;
     gathered.clear();
     gatheredBytes = 0;
-    onLoop.run(() -> source.release(position));
+    // Databases move once the log is released, and a shard with no snapshot cannot be restored.
+    hasHadBase |= base != null;
+    if (hasHadBase) {
+      onLoop.run(() -> source.release(position));
+    }
   }
 
   /** Returns whether it has come to the source's end. */
@@ -440,6 +458,7 @@ final class Uploader {
     }
     if (snapshot == null && isSnapshotDue()) {
       logBytes = 0;
+      logSegments = 0;
       snapshot = CompletableFuture.runAsync(this::takeSnapshot, snapshotThreads);
     }
   }
@@ -450,6 +469,7 @@ final class Uploader {
     }
     long ageMillis = source.nowMillis() - base.point().timeMillis();
     return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
+        || (awaitedIndex > 0 && logSegments >= MAX_HURRIED_SEGMENTS)
         || (logBytes > 0
             && ageMillis
                 >= retention.dividedBy(SNAPSHOTS_PER_RETENTION).minus(EXPIRY_SLACK).toMillis());

@@ -132,13 +132,18 @@ public final class Fleet {
             awaitLeader(shard, decided.getEra()).thenApply(_ -> decided.getMembersList()));
   }
 
-  /** An override for which the backup counts as the last of the shard's copies. */
+  /** An override that gives up nothing that the backup has. */
   public CompletableFuture<List<String>> overrideOrRestore(int shard, Deadline deadline) {
     return survey(shard, deadline)
         .thenCompose(inReach -> {
           List<String> members = List.copyOf(inReach.byNode().keySet());
           if (!inReach.areAllEmpty()) {
-            return override(shard, members, deadline);
+            return new BackupChecks(context)
+                .checkHasNoMoreThan(inReach)
+                .exceptionally(thrown -> {
+                  throw orDiscard(Failure.of(thrown));
+                })
+                .thenCompose(_ -> override(shard, members, deadline));
           }
           deadline.check();
           long endNanos = context.loop().nanoTime() + RESTORE_WAIT.toNanos();
@@ -154,8 +159,7 @@ public final class Fleet {
     LoadBackup load = LoadBackup.newBuilder().setShard(shard).setIfAny(true).build();
     return restore(load, new Deadline(context.loop()))
         .exceptionally(thrown -> {
-          Failure failure = Failure.of(thrown);
-          throw failure.code() == Code.CONFLICT ? orDiscard(failure.getMessage()) : failure;
+          throw orDiscard(Failure.of(thrown));
         })
         .thenCompose(loading -> {
           if (loading.getDone() || loading.getAbsent()) {
@@ -171,11 +175,15 @@ public final class Fleet {
         });
   }
 
+  private static Failure orDiscard(Failure failure) {
+    return failure.code() == Code.CONFLICT ? orDiscard(failure.getMessage()) : failure;
+  }
+
   private static Failure orDiscard(String refusal) {
     return Code.CONFLICT.because(
         refusal
-            + ". If the cause can pass or be mended, repeat the override then. Only to give up all"
-            + " of the shard's data, override it with `--discard-backup`");
+            + ". If the cause can pass or be mended, repeat the override then. Only to give up what"
+            + " the backup has, override it with `--discard-backup`");
   }
 
   private CompletableFuture<Copies> survey(int shard, Deadline deadline) {

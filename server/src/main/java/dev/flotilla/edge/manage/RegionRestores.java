@@ -1,48 +1,47 @@
 package dev.flotilla.edge.manage;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.google.protobuf.Empty;
+import dev.flotilla.control.placement.Copies;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.FleetCalls;
-import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.NodePoll;
+import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.wire.backup.EndsQuery;
-import dev.flotilla.wire.backup.LogEnd;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.RehomeRegion;
 import dev.flotilla.wire.control.Rehomed;
+import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.PlacementsQuery;
-import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Begins the restore of a lost region, once it has seen that the backup can finish it. */
 public final class RegionRestores {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** The refusal while the backup is being read, which may take as long as loading it. */
+  public static final String STILL_READING = "the backup is still being checked; repeat the call";
 
   private final NodeContext context;
   private final Reads reads;
   private final SequencerClient sequencer;
   private final NodePoll nodePoll;
+  private final BackupChecks backup;
 
   RegionRestores(NodeContext context, Reads reads, SequencerClient sequencer) {
     this.context = context;
     this.reads = reads;
     this.sequencer = sequencer;
     this.nodePoll = new NodePoll(context.network());
+    this.backup = new BackupChecks(context);
   }
 
   /** Gives the shards that now wait for {@link Fleet#restore}. It can be repeated. */
@@ -56,11 +55,16 @@ public final class RegionRestores {
     RehomeRegion order = RehomeRegion.newBuilder().setRegion(region).setTo(to).build();
     return reads
         .fromRouting(RoutingCalls.PLACEMENTS, PlacementsQuery.getDefaultInstance())
-        .thenApply(all ->
-            all.getShardsList().stream()
-                .filter(shard -> lostHosts.containsAll(Shards.holders(shard)))
-                .toList())
-        .thenCompose(lost -> lost.isEmpty() ? completedFuture(null) : checkBackup(lost, heirs))
+        .thenCompose(all -> {
+          List<CompletableFuture<Copies>> outside =
+              all.getShardsList().stream()
+                  .filter(shard -> Shards.needsRegion(shard, region, context.topology()))
+                  .map(shard -> copiesOutside(lostHosts, shard))
+                  .toList();
+          return Futures.all(outside)
+              .thenApply(_ -> outside.stream().map(CompletableFuture::join).toList());
+        })
+        .thenCompose(outside -> checkBackup(outside, heirs))
         .thenCompose(_ -> sequencer.call(FleetCalls.REHOME, order, new Deadline(context.loop())))
         .thenApply(Rehomed::getEmptyShardsList);
   }
@@ -77,42 +81,31 @@ public final class RegionRestores {
     return hosts;
   }
 
-  /** One of the hosts that are to load the backup is asked, since it is their reach that counts. */
-  private CompletableFuture<Void> checkBackup(List<Placement> lost, List<String> heirs) {
-    EndsQuery query =
-        EndsQuery.newBuilder()
-            .setFresh(true)
-            .addAllLogs(lost.stream().map(Placement::getShard).toList())
-            .build();
+  private CompletableFuture<Copies> copiesOutside(List<String> lostHosts, Placement shard) {
+    List<String> others =
+        Shards.holders(shard).stream().filter(it -> !lostHosts.contains(it)).toList();
+    CopyQuery query = CopyQuery.newBuilder().setShard(shard.getShard()).build();
     return nodePoll
-        .ask(heirs, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
-        .thenCompose(answers ->
-            Futures.unavailableIfLost(
-                context.network().call(reader(answers), BackupCalls.ENDS, query, STORE_TIMEOUT)))
-        .thenAccept(ends -> lost.forEach(it -> checkEnd(it, ends.getLogsOrThrow(it.getShard()))));
+        .ask(others, ReplicaCalls.DESCRIBE_COPY, query, TIMEOUT)
+        .thenApply(answers -> new Copies(shard, answers));
   }
 
-  private static String reader(Map<String, NodeStatus> heirs) {
-    return heirs.entrySet().stream()
-        .filter(it -> !it.getValue().getBackupPlace().isEmpty())
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElseThrow(() -> refusal("no host of the new region answers and has a backup"));
-  }
-
-  private static void checkEnd(Placement shard, LogEnd end) {
-    if (!end.getProblem().isEmpty()) {
-      throw refusal(
-          "shard %s cannot be restored: %s".formatted(shard.getShard(), end.getProblem()));
-    }
-    if (end.getEra() < Shards.wholeSinceEra(shard)) {
-      throw refusal(
-          "the backup of shard %s ends before its last override or restore"
-              .formatted(shard.getShard()));
-    }
-  }
-
-  private static Failure refusal(String reason) {
-    return Code.CONFLICT.because(reason + "; nothing was changed");
+  /** A shard goes on from a copy outside the region if there is one, and else from the backup. */
+  private CompletableFuture<Void> checkBackup(List<Copies> outside, List<String> heirs) {
+    List<Placement> loaded =
+        outside.stream().filter(Copies::areAllEmpty).map(Copies::placement).toList();
+    return Futures.all(
+            Stream.concat(
+                    Stream.of(backup.checkCanLoad(loaded, heirs)),
+                    outside.stream()
+                        .filter(it -> !it.areAllEmpty())
+                        .map(backup::checkHasNoMoreThan))
+                .toList())
+        .exceptionally(thrown -> {
+          Failure failure = Failure.of(thrown);
+          throw failure.code() == Code.CONFLICT
+              ? Code.CONFLICT.because(failure.getMessage() + "; nothing was changed")
+              : failure;
+        });
   }
 }

@@ -216,6 +216,10 @@ public final class IncomingMoves {
         pullLater("the shard that it would move to is short of disk");
         return;
       }
+      if (!progress.hasAfter() && leader.awaitsBackup()) {
+        pullLater("the shard that it would move to has no backup within reach yet");
+        return;
+      }
       Pull pull =
           Pull.newBuilder()
               .setSource(source)

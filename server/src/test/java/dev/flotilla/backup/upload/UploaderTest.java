@@ -267,11 +267,54 @@ class UploaderTest {
   }
 
   @Test
+  void theBackupGoesOnOnceTheRightDisksAreBack() {
+    write(10);
+    run(6);
+    source.rewritten = Range.atLeast(6L);
+    uploader = newLeader();
+    run(2);
+    assertThat(archive.forks()).hasSize(1);
+
+    source.rewritten = Range.lessThan(0L);
+    uploader = newLeader();
+    write(2);
+    run(6);
+
+    assertThat(archive.forks()).isEmpty();
+    assertRestoresAll();
+  }
+
+  @Test
+  void aLeaderThatWasSetBackWithItsMemoryStaysStoppedOnceItHasPassedTheBackup() {
+    write(10);
+    run(6);
+    Point end = archive.latest().end();
+    source.entries.subList(5, 10).clear();
+    uploader = newLeader();
+    write(20);
+
+    assertThat(uploader.problem()).contains("a later history");
+    assertThat(archive.latest().end()).isEqualTo(end);
+  }
+
+  @Test
+  void theLogIsNotReleasedBeforeTheFirstSnapshot() {
+    List<Runnable> snapshots = new ArrayList<>();
+    uploader = new Uploader(source, backup, clock, snapshots::add, Runnable::run);
+    write(10);
+    assertThat(source.released).isZero();
+
+    snapshots.forEach(Runnable::run);
+    run(6);
+    assertThat(source.released).isEqualTo(10);
+  }
+
+  @Test
   void aNoteAboutTheCatalogStopsAShardBeforeItsNextSegment() {
     write(2);
     run(6);
     Point end = archive.latest().end();
-    backup.catalog().noteFork(end);
+    backup.catalog().noteFork(end, 0);
     write(6);
 
     assertThat(archive.latest().end()).isEqualTo(end);
