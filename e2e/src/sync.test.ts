@@ -288,6 +288,14 @@ describe("a libSQL replica's writes", () => {
     assert.deepEqual(await database.column(BODIES), ["a", "b", "c", "d", "e", "f"]);
   });
 
+  it("do not throw for a rate limit once they have committed", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const client = await open(database.url(), database.token);
+    await configure(database, { requests_per_second: 1 });
+    await client.executeMultiple(add("b"));
+    assert.equal((await client.execute(BODIES)).rows.length, 2);
+  });
+
   it("go on in the database that has taken its name", async () => {
     const first = await cluster.newDatabase(SETUP);
     const client = await open(first.url(), await first.account.groupToken());
@@ -375,6 +383,14 @@ describe("sync", () => {
     );
     await configure(database, { quota: { egress_bytes: 6_000_000 } });
     await assertSyncs(replica, "a");
+  });
+
+  it("gives a generation whatever the rate limit, since libSQL asks only once", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    await configure(database, { requests_per_second: 1 });
+    for (let round = 0; round < 5; round++) {
+      ok(await call(`${database.url()}info`, { token: database.token }));
+    }
   });
 
   it("is refused to a token for tables, under block_reads, and for pushed pages", async () => {

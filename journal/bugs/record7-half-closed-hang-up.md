@@ -28,5 +28,7 @@ So the 100 ms cannot be kept while the client's first status line is its answer'
 - TCP keepalive, on a pair of plain sockets: the closed end acknowledges the probes, and no error had shown after 5 s.
 - Urgent bytes, which a reader does not see, likewise: they enter the stream when anything before them is unread. The client read `H!!!!TTP/1.1 200`.
 
-**What is left.** The client is looked for once, so these are still applied after a hang-up: a write that is running, and one that then waits for another holder of the lock.
-So is one that waits for something else than the lock, such as a leader, or has under 2 s left. A reset that takes over 0.5 s to arrive is missed.
+**Second fix.** The client can be looked for only once. So a write that has waited over 100 ms more when it next gets the lock is refused with 503, as is one with under 2 s left.
+The cost is that such a client, if it is still there, must send its write again.
+
+**What is left.** These are still applied after a hang-up: a write that is running, and one that waits for something else than the lock, such as a leader. A reset that takes over 0.5 s to arrive is missed.

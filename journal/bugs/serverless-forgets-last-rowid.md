@@ -1,8 +1,8 @@
 # The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`
 
 - **Promise:** D5, D15
-- **State:** fixed, but for a limit
-- **Test:** `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail
+- **State:** fixed
+- **Test:** `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`, `MisledClientsTest`
 - **Cost:** once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured.
 
 It was a lead of an independent test of clients. A connection inserted row 7. Its `INSERT INTO tags VALUES (last_insert_rowid())` got 503 while two hosts were down, and the repeat stored 0.
@@ -11,5 +11,6 @@ It was a lead of an independent test of clients. A connection inserted row 7. It
 
 **Fix.** A stream with a last rowid is marked too, and the baton that follows a refusal carries the old one's state under a new name. The tests and the script failed before, and the script then stored 7.
 
-**Left.** After a 400, a 401 or the like, the rowid is still lost. Those could be wrapped in the same way, but nearly every connection of that driver has inserted a row, and programs written for 0.2.0 see a dead token by its status.
+**Second fix.** After a 400, a 401 or the like, the rowid was still lost. Those could be wrapped in the same way, but nearly every connection of that driver has inserted a row, and programs written for 0.2.0 see a dead token by its status.
 After a broken connection or the driver's own time-out, no server can know that the new stream is the old connection's.
+So `LastRowid` now refuses the function to a client that asks for the autocommit state, while its stream's last rowid is 0. That covers both, and no status changes. It also refuses a true last rowid of 0.

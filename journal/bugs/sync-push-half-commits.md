@@ -23,3 +23,6 @@ Foreign keys are deferred, or a child that was written before its parent would b
 | An `INSERT`, and a pull before the push | The log's row twice, since the pull replays local changes with triggers on |
 
 So a mirror would both lose and double rows. Skipping the delete of a `REPLACE` would be right with foreign keys off, but with them on it would give a deleted parent's children to a new one with the same rowid.
+
+**Later finds** of an independent test of clients. A table that a replica rebuilt was dropped on the server, by the same half commit. And one replica's push deleted or overwrote another's row, since the client sends its own rowids.
+`Push` now refuses a change that finds its row by rowid alone, and an insert whose integer key is taken. See [what no server can recognize](clients-own-faults.md) for the rest.

@@ -21,6 +21,11 @@ import java.util.function.Consumer;
  * object stops, it knows which requests can have changed nothing, and says so.
  */
 public final class DatabaseObject {
+  /** Three steps, the end of a generation, and the call that is told that there is no more. */
+  private static final int CALLS_IN_SYNC = 5;
+
+  private static final int MAX_OWED_SYNC_CALLS = 8 * CALLS_IN_SYNC;
+
   /** What all of a node's objects share. */
   record Node(
       Resources resources,
@@ -39,6 +44,7 @@ public final class DatabaseObject {
   private final ActiveRequests requests;
   private final IdleStreams streams;
   private final Replies replies;
+  private int owedSyncCalls;
 
   DatabaseObject(
       Node node,
@@ -97,6 +103,16 @@ public final class DatabaseObject {
     return database.pages.tablesChangedBy(version);
   }
 
+  /**
+   * libSQL syncs after each statement, and throws the sync's error though the write has committed.
+   * So each request that is let in lets one sync pass the rate limits and quotas.
+   */
+  public boolean takeOwedSyncCall() {
+    boolean isOwed = owedSyncCalls > 0;
+    owedSyncCalls -= isOwed ? 1 : 0;
+    return isOwed;
+  }
+
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
   public void query(QueryCall call) {
     database.used = true;
@@ -120,6 +136,7 @@ public final class DatabaseObject {
       replies.refuseBaton(call);
       return;
     }
+    owedSyncCalls = Math.min(MAX_OWED_SYNC_CALLS, owedSyncCalls + CALLS_IN_SYNC);
     Request request = requests.newRequest(call, stream);
     if (stream == null || !stream.holdsLock) {
       request.refusalOfWrites =

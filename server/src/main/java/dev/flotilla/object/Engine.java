@@ -501,7 +501,7 @@ final class Engine {
     for (int turns = 0; grantee != null && turns < MAX_GRANTS_IN_A_ROW; turns++) {
       Request next = grantee;
       grantee = null;
-      if (next.dropped == null && next.needsClientCheck(node.loop.nanoTime())) {
+      if (next.dropped == null && next.doubtsClient(node.loop.nanoTime())) {
         checkClient(next);
       } else if (next.dropped == null) {
         run(next);
@@ -516,13 +516,22 @@ final class Engine {
 
   /** Others have the lock meanwhile. If its client is there, it then goes first. */
   private void checkClient(Request request) {
-    request.startClientCheck();
+    if (!request.startClientCheck(node.loop.nanoTime())) {
+      drop(
+          request,
+          Code.UNAVAILABLE.because(
+              "the write waited for the lock, and its client may have hung up meanwhile, so it was"
+                  + " not run. Keep the sending side open, and do not pipeline requests behind a"
+                  + " write"));
+      return;
+    }
     unlock(request.connection);
     Futures.on(
         node.loop,
         askEdge.apply(request),
         refusal -> {
           if (request.dropped == null) {
+            request.onClientSeen(node.loop.nanoTime());
             refusal.ifPresentOrElse(cause -> drop(request, cause), () -> park(request));
           }
         });

@@ -51,16 +51,6 @@ final class Request {
     PIECEMEAL
   }
 
-  /** What is known of the client that waits for it. */
-  private enum Client {
-    /** Its edge would notice a hang-up. */
-    WATCHED,
-    /** Its edge has said that it could hang up unnoticed. */
-    UNSURE,
-    /** Its edge has been asked to look, which is done only once. */
-    CHECKED
-  }
-
   /** The caller's, and so not to be looked at once the request has ended. */
   final QueryCall call;
 
@@ -83,7 +73,14 @@ final class Request {
 
   private RequestState state = new Ready();
   private Mode mode;
-  private Client client = Client.WATCHED;
+
+  /** Its edge has said that its client could hang up unnoticed. */
+  private boolean mayBeAbandoned;
+
+  /** Its edge has been asked to look for its client, which it can do only once. */
+  private boolean wasClientChecked;
+
+  private long clientSeenNanos;
 
   /** How many small requests it counts as, while {@link ActiveRequests} keeps it. */
   int weight;
@@ -148,6 +145,7 @@ final class Request {
       long deadlineNanos) {
     this.permit = permit;
     this.mode = mode;
+    this.clientSeenNanos = admittedNanos;
     this.admittedNanos = admittedNanos;
     this.call = call;
     this.connection = connection;
@@ -288,22 +286,26 @@ final class Request {
 
   /** Its edge has said that its client still waits, and whether it could be wrong about that. */
   void onAwaited(boolean isUnsure) {
-    if (client != Client.CHECKED) {
-      client = isUnsure ? Client.UNSURE : Client.WATCHED;
+    mayBeAbandoned = isUnsure;
+  }
+
+  /** Whether its client may have hung up, so that it must not use the lock as things stand. */
+  boolean doubtsClient(long nowNanos) {
+    return mayBeAbandoned && !hasWritten() && nowNanos - clientSeenNanos > UNCHECKED_NANOS;
+  }
+
+  /** False if its edge has looked before, or has no time to. */
+  boolean startClientCheck(long nowNanos) {
+    if (wasClientChecked || deadlineNanos - nowNanos <= ASK_TIMEOUT.toNanos()) {
+      return false;
     }
-  }
-
-  void startClientCheck() {
     moveTo(new CheckingClient());
-    client = Client.CHECKED;
+    wasClientChecked = true;
+    return true;
   }
 
-  /** Whether its edge should look for its client before it uses the lock. */
-  boolean needsClientCheck(long nowNanos) {
-    return client == Client.UNSURE
-        && !hasWritten()
-        && nowNanos - admittedNanos > UNCHECKED_NANOS
-        && deadlineNanos - nowNanos > ASK_TIMEOUT.toNanos();
+  void onClientSeen(long nowNanos) {
+    clientSeenNanos = nowNanos;
   }
 
   /**

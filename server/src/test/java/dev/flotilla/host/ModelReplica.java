@@ -73,6 +73,14 @@ public final class ModelReplica {
     return fetched;
   }
 
+  /** Takes one step, and stays after any uncommitted frame. Says whether there was one. */
+  boolean step(Database database) {
+    SyncPlan plan = plan(database, PlanSync.newBuilder().setPlace(place));
+    apply(plan);
+    place.setFrames(place.getFrames() + SyncCalls.frameCount(plan));
+    return plan.getTrailingFrames() > 0;
+  }
+
   /** Asks for frames, and never gets the answer. */
   void loseAnswer(Database database) {
     plan(database, PlanSync.newBuilder().setPlace(place));

@@ -63,6 +63,21 @@ class SyncPlansTest extends OneDatabase implements ModelReplica.Leaders {
   }
 
   @Test
+  void aMoveInTheMiddleOfASyncCostsNoWholeDownload() {
+    rig.run(database, fill(20));
+    ModelReplica chasing = new ModelReplica(this, database, 100);
+    ModelReplica unanswered = new ModelReplica(this, database, 200);
+    do {
+      rig.run(database, TOUCH);
+    } while (!chasing.step(database));
+    unanswered.loseAnswer(database);
+    database = new MoveRig(rig).move(database, HostRig.OTHER_SHARD);
+    rig.run(database, TOUCH);
+
+    assertThat(List.of(chasing.sync(database), unanswered.sync(database))).containsExactly(2, 4);
+  }
+
+  @Test
   void theStepsGoWithTheirDatabase() {
     new ModelReplica(this, database, 1).sync(database);
     assertThat(rig.keys("a", HostRig.SHARD, 'y')).isOne();

@@ -34,6 +34,24 @@ class UnsureClientsTest extends OneDatabase {
   }
 
   @Test
+  void aWriteThatHasToWaitAgainAfterItsOneCheckIsRefused() {
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var checked = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofSeconds(1));
+    var second = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
+    world.runFor(Duration.ofMillis(10));
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    world.runFor(Duration.ofSeconds(5));
+
+    rig.run(rig.query(database, "ROLLBACK").setBaton(world.await(second).getBaton()));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(rig.number(database, COUNT)).isZero();
+    assertThat(world.awaitFailure(checked).code()).isEqualTo(Code.UNAVAILABLE);
+    rig.run(database, INSERT);
+  }
+
+  @Test
   void nobodyWaitsWhileItsEdgeLooksAndItThenGoesFirst() {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     var checked = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
@@ -44,7 +62,7 @@ class UnsureClientsTest extends OneDatabase {
     world.runFor(Duration.ofMillis(10));
 
     rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
-    world.runFor(Duration.ofMillis(200));
+    world.runFor(Duration.ofMillis(50));
     assertThat(second).isCompleted();
     rig.run(rig.query(database, "ROLLBACK").setBaton(second.join().getBaton()));
     world.runFor(Duration.ofMillis(200));

@@ -72,7 +72,7 @@ final class PushTest extends SessionFixture {
     Stmt.Builder rename = stmt("UPDATE \"parent\" SET \"name\" = ? WHERE \"id\" = ?", "z", 1);
     assertRefused(
         "parent.edits", stmt("UPDATE \"parent\" SET \"edits\" = ? WHERE \"id\" = ?", 1, 1), rename);
-    assertApplied(stmt("UPDATE \"child\" SET \"name\" = ? WHERE rowid = ?", "z", 1), rename);
+    assertApplied(stmt("UPDATE \"child\" SET \"name\" = ? WHERE \"parent\" = ?", "z", 1), rename);
     assertThat(reader.query("SELECT edits, child.name FROM parent, child")).isEqualTo("1|z");
   }
 
@@ -97,6 +97,17 @@ final class PushTest extends SessionFixture {
     String setKey = "UPDATE \"parent\" SET \"id\" = ? WHERE \"id\" = ?";
     assertRefused("new primary key", stmt(setKey, 2, 2));
     assertApplied(stmt(setKey, 1, 1));
+  }
+
+  @Test
+  void aRowidOfTheReplicasNeverHitsAnothersRow() {
+    connect(SCHEMA + "CREATE TABLE days (id INT PRIMARY KEY); INSERT INTO days VALUES (1)");
+    String upsert =
+        "(\"id\") VALUES (?) ON CONFLICT(\"id\") DO UPDATE SET \"id\" = excluded.\"id\"";
+    assertRefused("no primary key", stmt("DELETE FROM \"child\" WHERE rowid = ?", 1));
+    assertRefused("would overwrite", stmt("INSERT INTO \"parent\"" + upsert, 1));
+    assertApplied(
+        stmt("INSERT INTO \"parent\"" + upsert, 2), stmt("INSERT INTO \"days\"" + upsert, 1));
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.flotilla.wire.sync.SyncStepList;
 import dev.flotilla.wire.sync.WalPlace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * What a database's libSQL replicas have been sent. A replica whose last step has been forgotten
@@ -50,13 +51,22 @@ public final class SyncSteps {
         .toList();
   }
 
-  /** The steps at whose ends replicas rest, as many as a move takes along. For any thread. */
+  /** The steps at whose ends replicas may rest, as many as a move takes along. For any thread. */
   public List<SyncStep> toMove(long sequence) {
+    // A replica may not have received its last step.
+    List<SyncStep> lastTwo =
+        notLeftBy(sequence, steps -> steps.stream().filter(it -> isLeft(it, steps)).toList());
+    return lastTwo.size() < MAX_MOVED_STEPS ? lastTwo : notLeftBy(sequence, steps -> steps);
+  }
+
+  /** {@code received} picks the steps of a slot by which a replica counts as having gone on. */
+  private List<SyncStep> notLeftBy(long sequence, UnaryOperator<List<SyncStep>> received) {
     List<SyncStep> last = new ArrayList<>();
     try (View.Scan scan = store.scanPrefix(STATE, prefix(sequence).bytes())) {
       while (last.size() < MAX_MOVED_STEPS && scan.next()) {
         List<SyncStep> steps = Records.parse(SyncStepList.parser(), scan.value()).getStepsList();
-        steps.stream().filter(step -> !isLeft(step, steps)).forEach(last::add);
+        List<SyncStep> taken = received.apply(steps);
+        steps.stream().filter(step -> !isLeft(step, taken)).forEach(last::add);
       }
     }
     return last;

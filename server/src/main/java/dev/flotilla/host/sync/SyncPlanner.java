@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.change.ContentId;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.sync.PlanSync;
@@ -28,7 +31,7 @@ public final class SyncPlanner {
         .readLatest(() -> {
           ObjectRecord record = leader.state().records.require(request.getRoute());
           Grants.checkRead(request.getGrant(), record.getDatabase());
-          leader.admit(record);
+          admit(request, record);
           return new SyncSource(leader, snapshots, record);
         })
         .thenCompose(source ->
@@ -39,6 +42,23 @@ public final class SyncPlanner {
               case REPLICA_NOT_SET -> completedFuture(source.nothingToSend());
             })
         .thenApply(SyncPlan.Builder::build);
+  }
+
+  private void admit(PlanSync request, ObjectRecord record) {
+    try {
+      leader.admit(record);
+    } catch (Failure refusal) {
+      boolean mayFollowWrite =
+          request.hasPlace()
+              && (refusal.code() == Code.RATE_LIMITED || refusal.code() == Code.QUOTA_EXCEEDED)
+              && leader
+                  .awake(request.getRoute().getSequence())
+                  .filter(DatabaseObject::takeOwedSyncCall)
+                  .isPresent();
+      if (!mayFollowWrite) {
+        throw refusal;
+      }
+    }
   }
 
   private static CompletableFuture<SyncPlan.Builder> pull(SyncSource source, ContentId content) {

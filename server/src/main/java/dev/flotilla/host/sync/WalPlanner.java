@@ -97,7 +97,7 @@ final class WalPlanner {
   }
 
   private CompletableFuture<SyncPlan.Builder> nextStep(SyncSource source, WalPlace place) {
-    ContentId base = contentAt(source, place);
+    ContentId base = baseAt(source, place);
     Optional<SyncStep> sentBefore =
         steps(source, place.getGeneration()).reversed().stream()
             .filter(it -> it.getFromFrames() == place.getFrames() && !it.getEnd().equals(place))
@@ -105,7 +105,7 @@ final class WalPlanner {
     if (sentBefore.isPresent()) {
       return repeat(source, place, base, sentBefore.get());
     }
-    if (place.getFrames() < GENERATION_FRAMES || base.equals(UNKNOWN)) {
+    if (place.getFrames() < GENERATION_FRAMES || contentAt(source, place).equals(UNKNOWN)) {
       return newStep(source, place, base);
     }
     return begin(source, place.getGeneration() + 1, base)
@@ -139,7 +139,7 @@ final class WalPlanner {
 
   private CompletableFuture<SyncPlan.Builder> logStep(
       SyncSource source, WalPlace place, Difference difference) {
-    int skipped = contentAt(source, place).equals(UNKNOWN) ? SKIPPED_FRAMES : 0;
+    int skipped = baseAt(source, place).equals(UNKNOWN) ? SKIPPED_FRAMES : 0;
     WalPlace.Builder end =
         place.toBuilder().setFrames(place.getFrames() + skipped + difference.pageCount());
     while (!contentAt(source, end.build()).equals(UNKNOWN)) {
@@ -176,6 +176,17 @@ final class WalPlanner {
         // A delete or a move's freeze may have come first in the log.
         .thenRun(() -> leader.state().records.require(source.route))
         .thenApply(_ -> contentAt(source, step.getEnd()));
+  }
+
+  /**
+   * A replica that is one frame past a step has that step's pages, but for page 1, which every step
+   * sends. That frame may be an uncommitted one of an earlier leader's.
+   */
+  private ContentId baseAt(SyncSource source, WalPlace place) {
+    ContentId content = contentAt(source, place);
+    return content.equals(UNKNOWN) && place.getFrames() > 0
+        ? contentAt(source, place.toBuilder().setFrames(place.getFrames() - 1).build())
+        : content;
   }
 
   private ContentId contentAt(SyncSource source, WalPlace place) {

@@ -2,6 +2,7 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -12,6 +13,7 @@ import dev.flotilla.sql.alter.IndexBacklog;
 import dev.flotilla.sql.alter.StaleIndexes;
 import dev.flotilla.sql.connection.AnswerWriter;
 import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.StatementRequest;
 import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
@@ -52,6 +54,7 @@ final class Pipeline {
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
   private final BatchSteps batch = new BatchSteps();
+  private final IgnoredPragma ignoredPragma;
   private @Nullable Buffer allRequests;
   private int requestBytes;
   private boolean closedStream;
@@ -76,6 +79,7 @@ final class Pipeline {
     this.storedSql = storedSql;
     this.terms = terms;
     this.answer = terms.answer();
+    this.ignoredPragma = new IgnoredPragma(terms);
     this.statement = new StatementRequest(storedSql);
   }
 
@@ -198,15 +202,24 @@ final class Pipeline {
     if (!keepsWaiting()) {
       try {
         session.runner().start(statement);
-        if (push != null) {
-          push.onStarted();
-        }
+        onStarted();
         compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
       } catch (SqlFailure failure) {
         compound = AlterColumn.inPlaceOf(failure, statement);
       }
     }
     return run(resultField);
+  }
+
+  private void onStarted() {
+    Runner runner = session.runner();
+    ignoredPragma.onStarted(runner);
+    if (push != null) {
+      push.onStarted();
+    }
+    if (runner.started().traits().callsLastRowid()) {
+      LastRowid.checkStarted(runner, requireNonNull(allRequests));
+    }
   }
 
   private void startAgain() {
@@ -237,6 +250,9 @@ final class Pipeline {
     CompoundStatement running = compound;
     compound = null;
     if (running != null ? running.run(session.runner(), terms) : session.runner().advance()) {
+      if (running == null) {
+        ignoredPragma.onFinished(session.runner());
+      }
       WireWriter.end(out, at);
     } else {
       out.truncate(before);
@@ -313,6 +329,7 @@ final class Pipeline {
       if (!session.runner().startNext(text)) {
         return false;
       }
+      onStarted();
       compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
     } catch (SqlFailure failure) {
       compound = AlterColumn.inPlaceOf(failure, text);

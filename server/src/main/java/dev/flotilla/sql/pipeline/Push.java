@@ -13,7 +13,10 @@ import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -43,6 +46,8 @@ public final class Push {
   /** The tables that were dropped, or had a row replaced, with an effect on other rows. */
   private final Set<String> emptied = new LinkedHashSet<>();
 
+  private final Map<String, Boolean> hasRowidAsKey = new HashMap<>();
+
   private PushedChange change = PushedChange.NONE;
   private Set<String> reach = Set.of();
   private boolean hadSideEffect;
@@ -71,6 +76,11 @@ public final class Push {
     if (change.kind() == Kind.COMMIT) {
       doubled.check();
       emptied.forEach(this::checkHasNoChildren);
+    }
+    if (change.changesRow()) {
+      checkRowIsItsOwn();
+    } else {
+      hasRowidAsKey.clear();
     }
     hadSideEffect = false;
     changesBefore = runner.numbers().getTotalChanges();
@@ -116,19 +126,48 @@ public final class Push {
     return cause.during("applying a push, of which nothing was kept");
   }
 
-  private void checkHasNoChildren(String table) {
-    String children =
-        """
-        SELECT s.name FROM main.sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
-        WHERE s.type = 'table' AND f."table" = %s COLLATE NOCASE
-          AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT') LIMIT 1
-        """
-            .formatted(Quote.text(table));
-    for (String child : sql.column(children)) {
+  /** A replica numbers its rows by itself, so here the same number may be another's row. */
+  private void checkRowIsItsOwn() {
+    if (change.key().equals(List.of("rowid"))) {
       throw SQLITE_CONSTRAINT.because(
-          ("replacing a row of %s, or dropping it, would run the ON DELETE action of %s, which the"
-                  + " replica may not have run; write ON CONFLICT DO UPDATE in place of REPLACE")
-              .formatted(table, child));
+          "%s has no primary key, so the replica cannot say which row it has changed"
+              .formatted(change.table()));
     }
+    change
+        .newRowid()
+        .filter(_ -> hasRowidAsKey.computeIfAbsent(change.table(), this::isKeyedByRowid))
+        .filter(this::exists)
+        .ifPresent(rowid -> {
+          throw SQLITE_CONSTRAINT.because(
+              ("the replica's new row %s of %s would overwrite one that another client has"
+                      + " inserted; give rows keys that no other client can choose, such as UUIDs")
+                  .formatted(rowid, change.table()));
+        });
+  }
+
+  /** Any other primary key has an index. */
+  private boolean isKeyedByRowid(String table) {
+    return sql.column(
+            "SELECT name FROM temp.pragma_index_list(%s, 'main') WHERE origin = 'pk'"
+                .formatted(Quote.text(table)))
+        .isEmpty();
+  }
+
+  private boolean exists(long rowid) {
+    return !sql.column(
+            "SELECT '' FROM main.%s WHERE %s = %s"
+                .formatted(Quote.name(change.table()), Quote.name(change.key().getFirst()), rowid))
+        .isEmpty();
+  }
+
+  private void checkHasNoChildren(String table) {
+    DeleteActions.childOf(table, sql)
+        .ifPresent(child -> {
+          throw SQLITE_CONSTRAINT.because(
+              ("replacing a row of %s, or dropping it, would run the ON DELETE action of %s, which"
+                      + " the replica may not have run; write ON CONFLICT DO UPDATE in place of"
+                      + " REPLACE")
+                  .formatted(table, child));
+        });
   }
 }

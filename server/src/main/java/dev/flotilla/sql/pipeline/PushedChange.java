@@ -12,8 +12,11 @@ import dev.flotilla.wire.hrana.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * One step of a {@link Push}, as far as it has a form that the client writes. Names are in lower
@@ -56,7 +59,11 @@ record PushedChange(
       case "DROP" -> tokens.skip("TABLE") ? of(Kind.DROP_TABLE, tokens.nextName()) : NONE;
       case "INSERT" ->
           new PushedChange(
-              Kind.INSERT, nameAfter("INTO", tokens), listedColumns(tokens), List.of(), arguments);
+              Kind.INSERT,
+              nameAfter("INTO", tokens),
+              listedColumns(tokens),
+              overwrittenKey(tokens),
+              arguments);
       case "DELETE" ->
           new PushedChange(
               Kind.DELETE, nameAfter("FROM", tokens), List.of(), keyIn(tokens), arguments);
@@ -81,7 +88,7 @@ record PushedChange(
 
   /** The client looks for the row of such an update under its new key. */
   boolean setsKey() {
-    return !Collections.disjoint(columns, key);
+    return kind == Kind.UPDATE && !Collections.disjoint(columns, key);
   }
 
   /** Whether it inserts a row under the key of one that was deleted, as a {@code REPLACE} does. */
@@ -89,8 +96,16 @@ record PushedChange(
     return kind == Kind.INSERT
         && last.kind == Kind.DELETE
         && table.equals(last.table)
-        && (last.key.equals(List.of("rowid"))
-            || valuesOf(columns).entrySet().containsAll(last.valuesOf(last.key).entrySet()));
+        && valuesOf(columns).entrySet().containsAll(last.valuesOf(last.key).entrySet());
+  }
+
+  /** The key of a new row, if that is one integer. */
+  Optional<Long> newRowid() {
+    return kind == Kind.INSERT && key.size() == 1
+        ? Optional.ofNullable(valuesOf(columns).get(key.getFirst()))
+            .filter(Value::hasInteger)
+            .map(Value::getInteger)
+        : Optional.empty();
   }
 
   private Map<String, Value> valuesOf(List<String> names) {
@@ -106,10 +121,14 @@ record PushedChange(
   }
 
   private static String nameAfter(String word, SqlTokens tokens) {
+    skipPast(word, tokens);
+    return tokens.nextName();
+  }
+
+  private static void skipPast(String word, SqlTokens tokens) {
     while (!tokens.isAt("") && !tokens.skip(word)) {
       tokens.next();
     }
-    return tokens.nextName();
   }
 
   private static List<String> listedColumns(SqlTokens tokens) {
@@ -118,6 +137,17 @@ record PushedChange(
       names.add(tokens.nextName());
     }
     return names;
+  }
+
+  /** The client's own upsert sets every column, the key too. One that an app wrote need not. */
+  private static List<String> overwrittenKey(SqlTokens tokens) {
+    skipPast("CONFLICT", tokens);
+    List<String> key = listedColumns(tokens);
+    Set<String> later = new HashSet<>();
+    while (!tokens.isAt("")) {
+      later.add(tokens.nextName());
+    }
+    return later.containsAll(key) ? key : List.of();
   }
 
   private static List<String> keyIn(SqlTokens tokens) {

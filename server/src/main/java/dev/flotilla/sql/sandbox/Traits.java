@@ -60,6 +60,7 @@ public final class Traits {
   private boolean readsTable;
   private boolean callsCount;
   private boolean callsChanges;
+  private boolean callsLastRowid;
   private boolean usesJson;
   private boolean callsLike;
   private boolean callsGlob;
@@ -113,6 +114,10 @@ public final class Traits {
 
   public boolean usesJson() {
     return usesJson;
+  }
+
+  public boolean callsLastRowid() {
+    return callsLastRowid;
   }
 
   public boolean callsCount() {
@@ -223,6 +228,7 @@ public final class Traits {
       }
       case FUNCTION -> {
         callsCount |= detail.equals("count");
+        callsLastRowid |= detail.equals("last_insert_rowid");
         callsChanges |= detail.equals("changes");
         usesJson |= detail.startsWith("json") || detail.equals("->");
         callsLike |= detail.equals("like");

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.api.hrana;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.api.route.Urls;
 import dev.flotilla.edge.http.RequestHead;
@@ -12,7 +11,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
-import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
@@ -35,7 +34,6 @@ final class LibsqlClient {
 
   private static final Pattern VERSION = Pattern.compile("libsql-remote-(?!go-).*");
   private static final String KEYS = "foreign_keys";
-  private static final ImmutableSet<String> OFF = ImmutableSet.of("off", "0", "false", "no");
   private static final int MAX_PRAGMA_BYTES = 64;
   private static final int NAME_BYTES = 18;
 
@@ -61,7 +59,7 @@ final class LibsqlClient {
     return new LibsqlClient(
         context,
         urls.originOf(request).map(origin -> origin + "/" + String.join("/", base)),
-        request.parameter(KEYS).filter(OFF::contains).isPresent());
+        request.parameter(KEYS).filter("off"::equals).isPresent());
   }
 
   /** The baton with which its next stream begins. */
@@ -87,13 +85,13 @@ final class LibsqlClient {
         || !steps.enter(steps).next(RunBatch.BATCH_FIELD_NUMBER)) {
       return "";
     }
-    String setting = "";
+    Boolean isOn = null;
     int count = 0;
     for (steps.enter(steps); steps.next(); count++) {
-      setting = settingIn(new WireReader().enter(steps)).orElse(setting);
+      isOn = turnsKeysOn(new WireReader().enter(steps)).orElse(isOn);
     }
-    if (!OFF.contains(setting)) {
-      return hasKeysOff && !setting.isEmpty() ? url.orElse("") : "";
+    if (isOn == null || isOn) {
+      return hasKeysOff && isOn != null ? url.orElse("") : "";
     }
     // A script has its setting for itself, as with any client.
     return count == 1 ? urlWithKeysOff() : "";
@@ -130,19 +128,12 @@ final class LibsqlClient {
                     : "through a proxy that is not the edge's public_url"));
   }
 
-  private static Optional<String> settingIn(WireReader step) {
+  private static Optional<Boolean> turnsKeysOn(WireReader step) {
     if (!step.next(Step.STMT_FIELD_NUMBER)
         || !step.enter(step).next(Stmt.SQL_FIELD_NUMBER)
         || step.until() - step.from() > MAX_PRAGMA_BYTES) {
       return Optional.empty();
     }
-    SqlTokens tokens = new SqlTokens(step.string());
-    if (!tokens.skip("PRAGMA")) {
-      return Optional.empty();
-    }
-    var _ = tokens.skip("main", ".");
-    return tokens.nextName().equals(KEYS) && (tokens.skip("=") || tokens.skip("("))
-        ? Optional.of(tokens.nextName())
-        : Optional.empty();
+    return ForeignKeysPragma.turnsOn(step.string());
   }
 }

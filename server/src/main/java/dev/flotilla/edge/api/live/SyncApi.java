@@ -20,9 +20,11 @@ import dev.flotilla.edge.sync.PulledPages;
 import dev.flotilla.edge.sync.Syncs;
 import dev.flotilla.edge.sync.WalFrames;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.PullUpdates;
+import dev.flotilla.wire.sync.SyncPlan;
 import dev.flotilla.wire.sync.WalPlace;
 import java.time.Duration;
 import java.util.Map;
@@ -82,10 +84,20 @@ final class SyncApi {
         body -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body)));
   }
 
-  /** Each replica gets a generation of its own, by which it is known from then on. */
+  /**
+   * Each replica gets a generation of its own, by which it is known from then on. A client that is
+   * refused one turns to gRPC for good, so a refusal that may pass is left to its next call.
+   */
   private CompletableFuture<Response> info(Asked asked) {
     return syncs
         .plan(asked.access(), PlanSync.newBuilder())
+        .exceptionally(thrown -> {
+          Failure failure = Failure.of(thrown);
+          if (failure.code().httpStatus() < Code.OVERLOADED.httpStatus()) {
+            throw failure;
+          }
+          return SyncPlan.getDefaultInstance();
+        })
         .thenApply(_ ->
             Response.json(
                 Map.of("current_generation", context.random().nextInt(1, MAX_FIRST_GENERATION))));

@@ -1,0 +1,14 @@
+# A migration that turned foreign keys off inside its transaction deleted child rows
+
+- **Promise:** P1
+- **State:** fixed
+- **Test:** `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored`
+- **Cost:** such a migration fails, also if it would have dropped the children's table later
+
+**Found by** an independent test of clients. drizzle-kit's rebuild of a table succeeded through `migrate()` of `@tursodatabase/serverless/compat`, and none of its three children was left.
+
+**Cause.** That client sends a migration as one batch, so its `PRAGMA foreign_keys=OFF` comes inside a transaction, where SQLite ignores it. Flotilla's foreign keys start on.
+
+**Fix.** `IgnoredPragma` rolls such a transaction back once a `DROP TABLE` has changed another table's rows.
+
+**What no server can see.** A migration of that client that leaves the `PRAGMA` out is an ordinary batch, and cascades as one.

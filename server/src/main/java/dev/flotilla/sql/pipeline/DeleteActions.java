@@ -1,0 +1,22 @@
+package dev.flotilla.sql.pipeline;
+
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sqlite.Quote;
+import java.util.Optional;
+
+/** The foreign keys that change their rows when a parent is deleted. */
+final class DeleteActions {
+  private DeleteActions() {}
+
+  /** A table with such a key to {@code parent}, which may have been dropped. */
+  static Optional<String> childOf(String parent, OwnStatements sql) {
+    String children =
+        """
+        SELECT s.name FROM main.sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
+        WHERE s.type = 'table' AND f."table" = %s COLLATE NOCASE
+          AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT') LIMIT 1
+        """
+            .formatted(Quote.text(parent));
+    return sql.column(children).stream().findFirst();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.flotilla.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.wire.hrana.StreamRequest;
+import org.junit.jupiter.api.Test;
+
+/** Statements that SQLite would run, with a result that their client cannot have meant. */
+final class MisledClientsTest extends SessionFixture {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE parent (id INTEGER PRIMARY KEY);
+      CREATE TABLE child (parent REFERENCES parent ON DELETE CASCADE);
+      INSERT INTO parent VALUES (1), (2), (3);
+      """;
+
+  @Test
+  void aDropTakesNoChildWithItAfterAPragmaThatWasIgnored() {
+    Client client = connect(SCHEMA + "INSERT INTO child VALUES (1)");
+    client.run("BEGIN", "PRAGMA foreign_keys=OFF", "UPDATE parent SET id = id");
+
+    assertThat(client.error("DROP TABLE IF EXISTS `parent`")).contains("before the BEGIN");
+    assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
+    client.run("ROLLBACK");
+    assertThat(client.query("SELECT * FROM child")).isEqualTo("1");
+
+    client.run("BEGIN", "DROP TABLE parent", "COMMIT");
+    assertThat(client.query("SELECT * FROM child")).isEmpty();
+  }
+
+  @Test
+  void aParentWithNoChildrenIsDroppedAllTheSame() {
+    Client client =
+        connect(
+            SCHEMA
+                + "DELETE FROM child; BEGIN; PRAGMA foreign_keys=OFF; DROP TABLE parent; COMMIT");
+
+    assertThat(client.query("SELECT name FROM sqlite_schema")).isEqualTo("child");
+  }
+
+  @Test
+  void aClientThatChangesStreamsInSilenceGetsNoLastRowidBeforeItsFirstInsert() {
+    connect(SCHEMA + "CREATE TABLE tags (parent)");
+    Client client = connect();
+    String tag = "INSERT INTO tags VALUES (last_insert_rowid())";
+
+    assertThat(errorIfTracked(client, tag)).contains("is not known");
+    assertThat(client.query("SELECT last_insert_rowid()")).isEqualTo("0");
+    assertThat(
+            errorIfTracked(client, "INSERT INTO parent VALUES (7) RETURNING last_insert_rowid()"))
+        .isEmpty();
+    assertThat(errorIfTracked(client, tag)).isEmpty();
+    assertThat(client.query("SELECT * FROM tags")).isEqualTo("7");
+  }
+
+  private static String errorIfTracked(Client client, String sql) {
+    Run run =
+        client.start(
+            Requests.execute(sql),
+            StreamRequest.newBuilder().setGetAutocommit(Requests.NOTHING).build());
+    assertThat(run.advance()).isTrue();
+    run.release();
+    return run.results().getFirst().getError().getMessage();
+  }
+}
