@@ -113,6 +113,22 @@ class CommitNoticesTest extends OneDatabase {
   }
 
   @Test
+  void aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesIsUnknown() {
+    database = rig.create();
+    rig.run(database, "CREATE TABLE t(v)");
+    cutLeaderFromFollowers();
+    CompletableFuture<Answer> change = rig.send(rig.query(database, "CREATE TABLE u(v)"));
+    world.runFor(Duration.ofMillis(30));
+    CompletableFuture<NewCommits> first = ask(AwaitCommits.newBuilder());
+    world.runFor(Duration.ofMillis(30));
+    world.network().heal();
+    last = world.await(first);
+    world.await(change);
+
+    assertThat(heard()).isEqualTo("unknown");
+  }
+
+  @Test
   void aNewLeaderGoesOnFromTheSameContent() {
     CompletableFuture<NewCommits> waiting = next();
     world.await(rig.handOver("a"));
