@@ -116,6 +116,42 @@ class EditionUpgradeTest extends SessionFixture {
   }
 
   @Test
+  void aDatabaseWithAShortLimitOfItsOwnOpensThoughTheWorkDoesNotFit() {
+    client.run(INDEX, "INSERT INTO t SELECT 'yes' FROM generate_series(1, 100000)");
+    database.requestMillis = 200;
+    level = 5;
+    nanosPerClockReading = 400_000;
+
+    Run run =
+        new Run(client.session, client.grant, nowNanos + 200_000_000, Requests.execute("SELECT 1"));
+    assertThat(run.advance()).isTrue();
+    run.release();
+
+    assertThat(run.results().getFirst().getError().getMessage()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '"',
+      textBlock =
+          """
+          answer REGEXP '^[Yy]es$' => 0
+          regexp('y', regexp_replace(trim(answer, 'a'), '(s)', '|')) => 0
+          answer REGEXP '(?si)y' => 1
+          answer REGEXP 'y' || answer => 1
+          regexp_like(answer, answer) => 1
+          regexp_like(regexp_substr(answer, '\\PL'), 'y') => 1
+          """)
+  void onlyAPatternThatMayMatchOtherwiseIsInDoubt(String condition, int commits) {
+    client.run("CREATE INDEX i ON t (answer) WHERE " + condition);
+    database.commits.clear();
+    level = 5;
+    client.run("SELECT 1");
+    assertThat(database.commits).hasSize(commits);
+  }
+
+  @Test
   void aCheckAloneNeedsNoCommit() {
     client.run("CREATE TABLE u (answer CHECK (%s))".formatted(AGREES));
     database.commits.clear();

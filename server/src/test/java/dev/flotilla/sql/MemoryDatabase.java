@@ -26,6 +26,7 @@ public final class MemoryDatabase {
 
   public boolean overLimit;
   public boolean writesBlocked;
+  long requestMillis = Long.MAX_VALUE;
   long sizeLimitBytes = Long.MAX_VALUE;
   long spareDiskBytes = Long.MAX_VALUE;
   long diskReserveBytes;
@@ -246,6 +247,11 @@ public final class MemoryDatabase {
     @Override
     public boolean areWritesBlocked() {
       return database.writesBlocked;
+    }
+
+    @Override
+    public long requestMillis(long ofFleet) {
+      return Math.min(ofFleet, database.requestMillis);
     }
 
     @Override

@@ -133,9 +133,7 @@ public interface Backing extends DiskUser {
   /** Throws if a quota forbids the statement that is about to ask for the write lock. */
   default void checkWriteQuota() {}
 
-  /**
-   * The limit on a request's running time, which may be lower than the fleet's. It is for messages.
-   */
+  /** The limit on a request's running time, which may be lower than the fleet's. */
   default long requestMillis(long ofFleet) {
     return ofFleet;
   }

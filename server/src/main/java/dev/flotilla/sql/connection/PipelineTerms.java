@@ -159,7 +159,7 @@ public final class PipelineTerms {
   }
 
   public long requestNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(requestMillis);
+    return TimeUnit.MILLISECONDS.toNanos(backing.requestMillis(requestMillis));
   }
 
   /** For work after which the request goes on, even if it runs out of time. */

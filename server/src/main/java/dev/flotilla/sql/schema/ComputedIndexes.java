@@ -8,6 +8,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import dev.flotilla.sql.text.RegularCalls;
 import dev.flotilla.sqlite.Quote;
 import java.util.Collections;
 import java.util.List;
@@ -184,7 +185,7 @@ public final class ComputedIndexes {
     String table = generated.table();
     return generated.hasStale(generated.stored())
         && !generated.mayHoldWrittenJson()
-        && PatternIndexes.REGULAR_FUNCTIONS.containsAll(generated.addedFunctionsBehindStale())
+        && RegularCalls.FUNCTIONS.containsAll(generated.addedFunctionsBehindStale())
         && !copies.get().mayExist(generated.columns())
         && passes("quick_check", table)
         && sql.failingColumns(table).isEmpty()

@@ -1,6 +1,7 @@
 package dev.flotilla.sql.schema;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.sql.text.RegularCalls;
 import dev.flotilla.sql.text.SqlTokens;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -14,25 +15,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the indexes whose entries may depend on a regular expression. For {@link
+ * Finds the indexes whose entries may depend on the edition of a regular expression. For {@link
  * UpgradeNeed#PATTERNS} a {@code LIKE} or a {@code GLOB} counts too.
  */
 public final class PatternIndexes {
   private static final Set<String> WILDCARD_FUNCTIONS = Set.of("like", "glob");
-  static final Set<String> REGULAR_FUNCTIONS =
-      Set.of("regexp", "regexp_like", "regexp_substr", "regexp_capture", "regexp_replace");
 
   private PatternIndexes() {}
 
   public static List<String> namesIn(List<Definition> definitions, UpgradeNeed need) {
-    Predicate<Set<String>> hasPattern =
-        words ->
-            !Collections.disjoint(words, REGULAR_FUNCTIONS)
+    Predicate<String> hasPattern =
+        sql ->
+            RegularCalls.mayChangeIn(sql)
                 || (need == UpgradeNeed.PATTERNS
-                    && !Collections.disjoint(words, WILDCARD_FUNCTIONS));
+                    && !Collections.disjoint(SqlTokens.words(sql), WILDCARD_FUNCTIONS));
     Map<String, TableColumns> tables = new HashMap<>();
     for (Definition table : definitions) {
-      if (table.isOrdinaryTable() && hasPattern.test(SqlTokens.words(table.sql()))) {
+      if (table.isOrdinaryTable() && hasPattern.test(table.sql())) {
         tables.put(Ascii.toLowerCase(table.name()), new TableColumns(table.name(), table.sql()));
       }
     }
@@ -51,14 +50,16 @@ public final class PatternIndexes {
     definitions.stream()
         .filter(it -> it.isOrdinaryTable() || it.type().equals("view"))
         .forEach(it -> unseen.put(Ascii.toLowerCase(it.name()), it));
-    for (Queue<String> words = new ArrayDeque<>(SqlTokens.words(sql)); !words.isEmpty(); ) {
-      String word = words.remove();
-      if (REGULAR_FUNCTIONS.contains(word)) {
+    for (Queue<String> texts = new ArrayDeque<>(List.of(sql)); !texts.isEmpty(); ) {
+      String text = texts.remove();
+      if (RegularCalls.mayChangeIn(text)) {
         return true;
       }
-      Definition source = unseen.remove(word);
-      if (source != null) {
-        computationsOf(source).map(SqlTokens::words).forEach(words::addAll);
+      for (String word : SqlTokens.words(text)) {
+        Definition source = unseen.remove(word);
+        if (source != null) {
+          computationsOf(source).forEach(texts::add);
+        }
       }
     }
     return false;
@@ -73,13 +74,12 @@ public final class PatternIndexes {
 
   /** {@code table} is null if the table's own definition has no pattern. */
   private static boolean restsOn(
-      Predicate<Set<String>> hasPattern, Definition index, @Nullable TableColumns table) {
+      Predicate<String> hasPattern, Definition index, @Nullable TableColumns table) {
     Set<String> words = SqlTokens.words(index.sql());
-    return hasPattern.test(words)
+    return hasPattern.test(index.sql())
         || (table != null
             && table
                 .expressionsBehind(index.sql().isEmpty() ? table.constrained() : words)
-                .map(SqlTokens::words)
                 .anyMatch(hasPattern));
   }
 }
