@@ -1677,6 +1677,10 @@ paths:
           required: true
           schema: { type: string }
           example: imported
+        - name: quoted_line_ends
+          in: query
+          description: How to read a line end in a value, if all of a dump's lines end in CRLF or CR.
+          schema: { type: string, enum: [refuse, lf, keep], default: refuse }
       requestBody:
         required: true
         content:
