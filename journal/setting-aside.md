@@ -18,6 +18,7 @@ The first idea was to guard only the place where a committed entry is contradict
 A replica cannot always tell whether it is forked or only behind, because a snapshot's header does not say where the eras parted. Adding that would have needed a level.
 So it saves the copy in both cases, and looks the last entry up in the new state's table of terms afterward. That look-up is wrong across a restore: the leap makes the old term seem to cover every index below it. So the file is then always kept.
 
-A tail that is cut is judged by the entry that replaces it. If the eras differ, that is the era's first entry, and says whether a healing began it. Without that, each healing would have left a warning about entries that nobody had confirmed.
+A tail that is cut was first judged by the entry that replaces it, on the guess that this is the era's first entry. An independent tester showed the guess to be wrong: the heir's log may end in an entry of the old era that was never committed.
+The tail is now judged by the leader's era. It counts as a healing only if the replica has seen that, in its appointment or in the era's first entry. Without that exception, each healing would leave a warning about entries that nobody had confirmed.
 
 The time that saving takes on a large shard was not measured.

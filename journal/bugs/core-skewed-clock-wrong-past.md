@@ -12,4 +12,7 @@ An independent tester of the core found it. A leader's clock was steadily 0.9 s 
 **Fix.** Each comparison now leaves a correction, which brings the host's clock to the two that are nearest each other. It is dropped if the round trips could explain it, so right clocks are left alone.
 Taking the peers' time outright was set aside, since a comparison is first judged on one answer, and between comparisons that time drifts with the monotonic clock.
 
-**Left.** If a clock begins to err while the third member is silent, the two cannot tell which is right, and a difference of under a second is not recorded as a doubt.
+That first fix made a new bug, which another tester found: once the clock was put right, its correction lasted until the next comparison. A host now notices such a step against its monotonic clock, and counts by that one until it has compared again.
+
+**Left.** The monotonic clock may err by a fifth, so a step of under 0.5 s can go unnoticed until the next comparison, 2 s later (`andOneThatHasJustBeenSetByALittle`, expected to fail).
+If a clock begins to err while the third member is silent, the two cannot tell which is right, and a difference of under a second is not recorded as a doubt.

@@ -56,6 +56,19 @@ public final class AgreedClock {
    */
   private record Verdict(
       Reading earliest, Reading latest, Reading own, long disputedMillis, long correctionMillis) {
+    /** Whether this node's wall clock has been set since, by too little to count as a jump. */
+    boolean hasStepped(long ownMillis, long nowNanos) {
+      return agree(ownMillis, own.expectedAt(nowNanos))
+          && (ownMillis < own.leastAt(nowNanos) - ROUNDING_MILLIS
+              || ownMillis > own.mostAt(nowNanos) + ROUNDING_MILLIS);
+    }
+
+    /** A step may have made the error or ended it, so only the next check can judge it. */
+    long corrected(long ownMillis, long nowNanos) {
+      return (hasStepped(ownMillis, nowNanos) ? own.expectedAt(nowNanos) : ownMillis)
+          + correctionMillis;
+    }
+
     boolean allows(long millis, long nowNanos) {
       return !isBehind(millis, earliest.leastAt(nowNanos))
           && !isBehind(latest.mostAt(nowNanos), millis);
@@ -107,6 +120,7 @@ public final class AgreedClock {
     long now = context.loop().nanoTime();
     return last == null
         || now - last.own.nanos >= PERIOD.toNanos()
+        || last.hasStepped(context.loop().wallMillis(), now)
         || !agree(context.loop().wallMillis(), last.own.expectedAt(now));
   }
 
@@ -121,7 +135,7 @@ public final class AgreedClock {
     long earliest = last.earliest.expectedAt(now);
     long latest = last.latest.expectedAt(now);
     if (agree(own, earliest) && agree(own, latest)) {
-      long corrected = own + last.correctionMillis;
+      long corrected = last.corrected(own, now);
       return new CommitTime(corrected, corrected, last.disputedMillis);
     }
     // A jump ahead is right if the machine has slept, which only the next check can tell.
@@ -338,13 +352,13 @@ public final class AgreedClock {
               new Reading(time.latestMillis(), own.nanos),
               own,
               disputedMillis,
-              correctionTo(time, own.millis));
+              correctionTo(time, own.millis, own.nanos));
     }
 
     /** Two clocks cannot tell which of them is off, so the last correction stands between them. */
-    private long correctionTo(CommitTime time, long own) {
+    private long correctionTo(CommitTime time, long own, long nowNanos) {
       Verdict last = verdict;
-      long believed = own + (last == null ? 0 : last.correctionMillis);
+      long believed = last == null ? own : last.corrected(own, nowNanos);
       long right = Math.clamp(believed, time.earliestMillis(), time.latestMillis());
       return agree(right, own) && Math.abs(right - own) > errorMillis ? right - own : 0;
     }

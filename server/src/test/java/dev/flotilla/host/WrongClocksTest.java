@@ -82,15 +82,39 @@ class WrongClocksTest extends OneDatabase {
     for (String host : HOSTS) {
       world.machine(host).jumpWallClock(Duration.ofMillis(errorMillis));
       world.runFor(Duration.ofSeconds(5));
-      for (int i = 0; i < 30; i++) {
-        world.runFor(Duration.ofMillis(100));
-        write();
-        Write last = writes.getLast();
-        assertThat(last.datedMillis).isBetween(last.sentMillis - 3, last.answeredMillis + 3);
-      }
+      checkWritesAreDatedTruly();
       world.machine(host).jumpWallClock(Duration.ofMillis(-errorMillis));
       world.runFor(Duration.ofSeconds(5));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-900, 900})
+  void soIsOneThatHasJustBeenSetWrongOrRight(int errorMillis) {
+    begin(1);
+    for (String host : HOSTS) {
+      for (int step : List.of(errorMillis, -errorMillis)) {
+        world.machine(host).jumpWallClock(Duration.ofMillis(step));
+        checkWritesAreDatedTruly();
+      }
+    }
+  }
+
+  private void checkWritesAreDatedTruly() {
+    for (int i = 0; i < 30; i++) {
+      world.runFor(Duration.ofMillis(100));
+      write();
+      Write last = writes.getLast();
+      assertThat(last.datedMillis)
+          .as("the commit's time")
+          .isBetween(last.sentMillis - 3, last.answeredMillis + 3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the commit's time")
+  void andOneThatHasJustBeenSetByALittle() {
+    soIsOneThatHasJustBeenSetWrongOrRight(50);
   }
 
   /** As when hosts recover from a bad time server one by one. */

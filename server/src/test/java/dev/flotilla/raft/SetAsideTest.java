@@ -70,6 +70,32 @@ final class SetAsideTest {
   }
 
   @Test
+  void alsoIfTheyGiveWayToAnEntryThatTheHeirNeverCommitted() throws IOException {
+    rig.loseMessagesOf("a");
+    var _ = rig.tally("a").write(rig.command());
+    String leader = rig.awaitLeaderOtherThan("a");
+    String witness = leader.equals("b") ? "c" : "b";
+    ByteString confirmed = rig.command();
+    rig.world.await(rig.tally(leader).write(confirmed));
+    rig.loseMessagesOf(witness);
+    rig.machine(witness).crash();
+    rig.machine(witness).restart();
+    rig.restartEmpty(leader);
+    rig.runSeconds(3);
+    rig.history(SHARD).forgetAfter(rig.tally("a").count());
+    assertThat(rig.override(SHARD, List.of("a", leader))).isTrue();
+    rig.write(1);
+
+    rig.loseNoMessages();
+    rig.awaitAgreement("a", "b", "c");
+
+    assertThat(partsIn(rig.machine(witness).disk().shelf))
+        .flatMap(CopyPart::getEntriesList)
+        .map(Restoration::commandOf)
+        .contains(confirmed);
+  }
+
+  @Test
   void withNoRoomTheCopyStaysAndTheStatusSaysWhy() throws IOException {
     forkAfter(5);
     rig.machine("a").disk().setRoom(0, 1L << 30);

@@ -283,9 +283,10 @@ public final class Follower implements RaftRole {
         return false;
       }
       if (index <= log.lastIndex()) {
-        // The first entry that differs is the one that begins an era, if the eras differ.
-        if (!raft.givingUp.mayYieldTo(
-            entry.isMembership() ? entry.membership() : log.membershipAt(index - 1))) {
+        if (entry.isMembership()) {
+          raft.givingUp.learn(entry.membership());
+        }
+        if (!raft.givingUp.mayYieldToLeader()) {
           return false;
         }
         log.deleteFrom(index);

@@ -1,5 +1,7 @@
 package dev.flotilla.raft.core;
 
+import dev.flotilla.raft.log.HardState;
+import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Membership;
@@ -19,6 +21,7 @@ public final class GivingUp {
   private boolean isGuarded;
   private Position saved = Positions.NONE;
   private long awaitedUntil;
+  private Membership learned = Membership.getDefaultInstance();
 
   GivingUp(Raft raft) {
     this.raft = raft;
@@ -27,6 +30,13 @@ public final class GivingUp {
   /** Without this, the shard's state counts as one that can be made again. */
   public void guard() {
     isGuarded = true;
+  }
+
+  /** Notes a membership that the log lacks, since it tells how its era began. */
+  public void learn(Membership membership) {
+    if (Memberships.isNewer(membership, learned)) {
+      learned = membership;
+    }
   }
 
   /** Whether the copy may make way now for the history that has this membership. */
@@ -38,6 +48,15 @@ public final class GivingUp {
             || raft.hardState.halt() != null
             || raft.log.membership().getVotersList().equals(List.of(raft.node.name()));
     return !mayHaveForked || mayYield();
+  }
+
+  /** The same, for the present leader's history. An era of unknown origin is no healing. */
+  boolean mayYieldToLeader() {
+    long era = HardState.era(raft.term());
+    return mayYieldTo(
+        Positions.eraOf(learned.getPosition()) == era
+            ? learned
+            : Membership.newBuilder().setPosition(Positions.startOfEra(era)).build());
   }
 
   /** The same, for a history that is known to be another one. */

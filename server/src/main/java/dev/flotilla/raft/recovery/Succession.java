@@ -65,6 +65,7 @@ public final class Succession {
       throw Code.CONFLICT.because(
           "shard %s has changed on %s since it was fenced".formatted(raft.shard, raft.node.name()));
     }
+    raft.givingUp.learn(members);
     if (isHeir || !raft.takesPart() || raft.life() < knownLife(raft, members)) {
       beginLife(raft, members);
     }
