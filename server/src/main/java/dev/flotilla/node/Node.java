@@ -138,6 +138,7 @@ public final class Node {
     Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
     Identity identity = new Identity(name, fleet.secrets().node(), tls);
     FleetLevel level = new FleetLevel(Release.THIS, store.levelAtStart(), store::markLevel);
+    level.onFirstShared(store::confirmLevel);
     this.sqlite = new SqliteChoice(fleet.sqliteLibrary(), level);
     this.network = new NettyNetwork(loop, identity, level, maxMessageBytes, metrics);
     this.context =

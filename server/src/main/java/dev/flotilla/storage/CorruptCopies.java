@@ -29,15 +29,7 @@ final class CorruptCopies {
 
   /** The operator may delete them at any time. */
   boolean exist() {
-    return folders.stream().anyMatch(CorruptCopies::mayExist);
-  }
-
-  private static boolean mayExist(Path folder) {
-    try {
-      return FileChecks.exists(folder);
-    } catch (IOException reportedByDelete) {
-      return true;
-    }
+    return folders.stream().anyMatch(FileChecks::mayExist);
   }
 
   void delete() throws IOException {

@@ -21,6 +21,15 @@ public final class FileChecks {
     return attributes(path).isPresent();
   }
 
+  /** False only if the file is known to be gone. */
+  static boolean mayExist(Path path) {
+    try {
+      return exists(path);
+    } catch (IOException unknown) {
+      return true;
+    }
+  }
+
   public static boolean isFolder(Path path) throws IOException {
     return attributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
   }

@@ -40,7 +40,7 @@ final class FolderShelf implements Shelf {
 
   @Override
   public List<String> names() {
-    published.removeIf(name -> Files.notExists(folder.resolve(name)));
+    published.removeIf(name -> !FileChecks.mayExist(folder.resolve(name)));
     return List.copyOf(published);
   }
 

@@ -13,18 +13,16 @@ import java.nio.file.Path;
 final class LevelMark {
   static final String PREFIX = "store-v";
 
+  /** Beside this file, the level is only the guess of the release that made the folder. */
+  private static final String GUESS = "level-unknown";
+
   private LevelMark() {}
 
   /** The level at which {@code release} starts in the folder. It throws if there is none. */
   static int read(Path dataDir, Release release) throws IOException {
-    int marked = 0;
-    try (DirectoryStream<Path> marks = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
-      for (Path mark : marks) {
-        String number = mark.getFileName().toString().substring(PREFIX.length());
-        if (number.matches("[0-9]{1,9}")) {
-          marked = Math.max(marked, Integer.parseInt(number));
-        }
-      }
+    int marked = highest(dataDir);
+    if (marked < release.oldestLevel() && FileChecks.exists(dataDir.resolve(GUESS))) {
+      marked = 0;
     }
     int level = marked == 0 ? release.oldestLevel() : Math.max(marked, Release.FIRST_LEVEL);
     if (level > release.newestLevel()) {
@@ -40,8 +38,34 @@ final class LevelMark {
     return level;
   }
 
+  /** Call it before a folder is first marked. Its node has not met its fleet yet. */
+  static void noteGuess(Path dataDir) throws IOException {
+    if (highest(dataDir) == 0) {
+      Files.write(dataDir.resolve(GUESS), new byte[0]);
+    }
+  }
+
+  static void confirm(Path dataDir) throws IOException {
+    if (Files.deleteIfExists(dataDir.resolve(GUESS))) {
+      PrivateFiles.syncFolder(dataDir);
+    }
+  }
+
   static void write(Path dataDir, int level) throws IOException {
     Files.write(dataDir.resolve(PREFIX + level), new byte[0]);
     PrivateFiles.syncFolder(dataDir);
+  }
+
+  private static int highest(Path dataDir) throws IOException {
+    int marked = 0;
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
+      for (Path mark : marks) {
+        String number = mark.getFileName().toString().substring(PREFIX.length());
+        if (number.matches("[0-9]{1,9}")) {
+          marked = Math.max(marked, Integer.parseInt(number));
+        }
+      }
+    }
+    return marked;
   }
 }

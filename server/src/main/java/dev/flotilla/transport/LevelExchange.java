@@ -72,6 +72,7 @@ final class LevelExchange {
       throw new IOException(refusals.get(remote.name()));
     }
     level.raise(remote.levels().getCurrent());
+    level.noteShared();
   }
 
   private void announce(FrameSocket connection, Remote remote) {

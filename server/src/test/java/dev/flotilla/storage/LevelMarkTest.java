@@ -39,4 +39,15 @@ class LevelMarkTest {
 
     assertThatThrownBy(() -> LevelMark.read(folder, NEWER)).hasMessageContaining("finalize that");
   }
+
+  @Test
+  void aFolderThatHasNeverMetItsFleetMaySkipALevel() throws IOException {
+    LevelMark.noteGuess(folder);
+    LevelMark.write(folder, 4);
+    assertThat(LevelMark.read(folder, NEWER)).isEqualTo(5);
+
+    LevelMark.confirm(folder);
+    LevelMark.noteGuess(folder);
+    assertThatThrownBy(() -> LevelMark.read(folder, NEWER)).hasMessageContaining("finalize that");
+  }
 }

@@ -141,7 +141,7 @@ public final class DatabaseRestore {
       }
       Optional<Revision> revision = history.flatMap(it -> it.at(atMillis));
       if (revision.isPresent()) {
-        DatabaseFile.write(
+        RevisionFile.write(
             shard.state.volumes.reader(layer, record.orElseThrow().getVolume()),
             revision.get(),
             file);

@@ -102,7 +102,7 @@ public final class Salvage {
     String id = database.getRoute().getId();
     Path file = folder.resolve(database.getName() + "." + id + ".db");
     Revision head = record.getVolume().getHead();
-    DatabaseFile.write(
+    RevisionFile.write(
         replay().state.volumes.reader(ObjectRecords.sequenceOf(record), record.getVolume()),
         head,
         file);

@@ -11,10 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Writes one revision of a database as a SQLite file. */
-final class DatabaseFile {
+final class RevisionFile {
   private static final int PAGES_AT_ONCE = 256;
 
-  private DatabaseFile() {}
+  private RevisionFile() {}
 
   static void write(PageReader reader, Revision revision, Path file) throws IOException {
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
