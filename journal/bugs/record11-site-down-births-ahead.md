@@ -1,12 +1,12 @@
 # With the first site down, a jump of the sequencer's clock dates births ahead
 
 - **Promise:** C17, U25, F2
-- **State:** open
-- **Test:** `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`, expected to fail; `andWhileTheLastIs` is its control
+- **State:** fixed
+- **Test:** `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`; `andWhileTheLastIs` is its control
 - **Cost:** none
 
 An independent test of [the fix for a short jump](record10-fast-clock-ends-restores.md) killed the first of four sites of two hosts, and put the sequencer's clock 11 h ahead for 3 s. Six databases made then refused restores to a time for 11 h.
 
 **Cause.** `BirthClock` always asks the fleet's first three hosts, and two of them shared that site.
 
-**Not tried,** as it was found after the last fix. It should ask hosts of different sites, or those that report.
+**Fix.** It prefers the hosts that answered the last host poll, and among those, hosts of different sites. A new sequencer has had no poll yet, so it needs both rules.

@@ -21,4 +21,4 @@ The script failed on 923f892 and holds now.
 - The catalog's clock as the time base: it stands still without a sequencer, and shards do not have it.
 - Holding back every 504: `CentralFaultsTest` showed that this delays the sequencer's own 504, whose entry is already in order. A receipt now tells the two apart.
 
-**What is left.** An edge whose monotonic clock itself stands still, as in some suspended virtual machines, cannot tell a call's age.
+A monotonic clock that itself stands still needed [a later fix](stopped-clock-outlasts-deadline.md).

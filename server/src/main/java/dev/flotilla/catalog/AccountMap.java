@@ -5,6 +5,7 @@ import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,16 @@ public final class AccountMap {
 
   public @Nullable Entry account(String slug) {
     return subjects.latest(CatalogKeys.slug(slug));
+  }
+
+  /** The deleted accounts that have had an account's slug, the latest first. */
+  public LongStream predecessors(long id) {
+    return LongStream.iterate(predecessor(id), earlier -> earlier != 0, this::predecessor);
+  }
+
+  private long predecessor(long id) {
+    Entry entry = account(id);
+    return entry == null ? 0 : entry.getAccount().getPredecessor();
   }
 
   /** The last entry about a group. */

@@ -77,7 +77,12 @@ public final class CatalogMap {
   }
 
   public boolean hasDatabases(long account) {
-    return !subjects.range(CatalogKeys.database(account, ""), Changes::isLiveDatabase, 1).isEmpty();
+    return hasName(account, Changes::isLiveDatabase);
+  }
+
+  /** Whether the last entry about any of an account's names is {@code wanted}. */
+  public boolean hasName(long account, Predicate<Entry> wanted) {
+    return !subjects.range(CatalogKeys.database(account, ""), wanted, 1).isEmpty();
   }
 
   /** The published entries of the accounts that are being deleted. */

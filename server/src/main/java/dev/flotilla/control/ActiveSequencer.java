@@ -63,6 +63,7 @@ final class ActiveSequencer {
     this.accounts = new AccountCommands(epoch, sequencer, chooser, pins, suspensions);
     this.moves = new MoveCommands(epoch, sequencer, pins);
     this.births = births;
+    births.prefer(hostReports::isPresent);
     this.databases = new DatabaseCommands(epoch, sequencer, chooser, moves, births, suspensions);
     this.deletions = new AccountDeletions(epoch, sequencer, admission, accounts, databases);
     this.repairs = new Repairs(epoch, sequencer);

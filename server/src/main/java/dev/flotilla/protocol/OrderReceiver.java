@@ -69,7 +69,7 @@ public final class OrderReceiver {
   }
 
   private void check(Moment expiry) {
-    if (!clock.owns(expiry) || context.loop().nanoTime() - expiry.getNanos() >= 0) {
+    if (!clock.owns(expiry) || clock.nanos() - expiry.getNanos() >= 0) {
       throw expired;
     }
   }

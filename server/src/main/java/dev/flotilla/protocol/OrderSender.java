@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SleepWatch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.transport.Caller;
 import dev.flotilla.wire.order.Order;
@@ -57,6 +58,7 @@ public final class OrderSender {
     if (left.isZero()) {
       return failedFuture(expired());
     }
+    SleepWatch sent = SleepWatch.start(loop);
     Order.Builder order = Order.newBuilder().setRequest(request.toByteString());
     ClockReading reading = readings.get(node);
     if (reading != null) {
@@ -73,8 +75,9 @@ public final class OrderSender {
           if (receipt.hasUnknown()) {
             return failedFuture(Code.OUTCOME_UNKNOWN.because(receipt.getUnknown()));
           }
-          return until(deadlineNanos).compareTo(LAST_RESEND) > 0
-              ? call(node, method, request, deadlineNanos)
+          long dueNanos = deadlineNanos - sent.sleptNanos();
+          return until(dueNanos).compareTo(LAST_RESEND) > 0
+              ? call(node, method, request, dueNanos)
               : failedFuture(expired());
         });
   }

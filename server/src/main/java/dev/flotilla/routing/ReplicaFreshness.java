@@ -50,7 +50,7 @@ final class ReplicaFreshness {
     this.voter = voter;
     this.rounds = rounds;
     this.settling = new SharedRun<>(loop, POLL, this::settle);
-    this.currentAtNanos = loop.nanoTime() - UNKNOWN.toNanos();
+    this.currentAtNanos = clock.nanos() - UNKNOWN.toNanos();
   }
 
   void tick() {
@@ -72,7 +72,7 @@ final class ReplicaFreshness {
   /** The replica shows every change that was acknowledged this long ago. */
   Duration age() {
     redeem();
-    return Duration.ofNanos(loop.nanoTime() - currentAtNanos);
+    return Duration.ofNanos(clock.nanos() - currentAtNanos);
   }
 
   /** Gives a replica that is fed again, after a start or a pause, a moment to become current. */
@@ -103,7 +103,7 @@ final class ReplicaFreshness {
   }
 
   private void renewByRound() {
-    long askedNanos = loop.nanoTime();
+    long askedNanos = clock.nanos();
     rounds
         .joinToLearnPublished()
         .thenAccept(complete -> {

@@ -4,12 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.protocol.ControlCalls;
+import dev.flotilla.protocol.OrderReceiver;
+import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.control.DeleteAccount;
+import dev.flotilla.wire.control.DeletedDatabase;
 import dev.flotilla.wire.order.Order;
+import dev.flotilla.wire.routing.AccountQuery;
+import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -104,6 +115,96 @@ class LateOrdersTest {
     assertThat(codeOf(rig.send(blocked))).isEqualTo(Code.BLOCKED);
     assertThat(codeOf(rig.send(orphan))).isEqualTo(Code.NOT_FOUND);
     assertThat(rig.list(rig.replicas.getFirst())).isEmpty();
+  }
+
+  @Test
+  void anOperatorsRepeatedDeleteSparesALaterOrganizationOfTheName() {
+    rig.reachNewestLevel();
+    rig.create("app");
+    world.await(rig.send(rig.deleting("app").setIdempotencyKey("k")));
+    rig.manage(
+        ControlCalls.DELETE_ACCOUNT,
+        DeleteAccount.newBuilder().setAccount(rig.account.getId()).build());
+    rig.runSeconds(3);
+    rig.account = rig.createAccount(rig.account.getSlug());
+    Database later = rig.create("app");
+
+    assertThat(codeOf(rig.send(rig.deleting("app").setIdempotencyKey("k"))))
+        .isEqualTo(Code.CONFLICT);
+    assertThat(rig.list(rig.replicas.getFirst())).containsExactly(later);
+  }
+
+  @Test
+  void anOrganizationLastsUntilItsShardsHaveItsDeletes() {
+    rig.create("app");
+    world
+        .network()
+        .dropIf(it ->
+            it.body() instanceof Follow follow
+                && follow.getEntriesList().stream().anyMatch(Entry::hasDatabaseDeleted));
+    world.await(rig.send(rig.deleting("app").setAwaitsShard(true)));
+    var _ =
+        rig.call(
+            rig.sequencer(),
+            ControlCalls.DELETE_ACCOUNT,
+            DeleteAccount.newBuilder().setAccount(rig.account.getId()).build());
+    rig.runSeconds(10);
+    AccountQuery query = AccountQuery.newBuilder().setId(rig.account.getId()).build();
+    Supplier<AccountState> state =
+        () ->
+            world
+                .await(rig.call(rig.replicas.getLast(), RoutingCalls.ACCOUNT, query))
+                .getAccount()
+                .getState();
+    assertThat(state.get()).isEqualTo(AccountState.DELETING);
+
+    world.network().dropIf(_ -> false);
+    rig.await(() -> state.get() == AccountState.DELETED);
+  }
+
+  @Test
+  void anOrderExpiresWhileItsReceiversMonotonicClockStandsStill() {
+    List<String> carriedOut = serveDeletes();
+    Machine receiver = world.machine(rig.replicas.getFirst());
+    world.await(
+        rig.call(receiver.name(), ControlCalls.DELETE_DATABASE, rig.deleting("timely").build()));
+
+    receiver.suspend();
+    world.awaitFailure(
+        rig.call(receiver.name(), ControlCalls.DELETE_DATABASE, rig.deleting("late").build()));
+    receiver.resume();
+    rig.runSeconds(3);
+
+    assertThat(carriedOut).containsExactly("timely");
+  }
+
+  /** The first order of all is turned away, since it has no expiry yet. */
+  @Test
+  void andWhileItsSendersDoes() {
+    List<String> carriedOut = serveDeletes();
+    var late =
+        rig.call(
+            rig.replicas.getFirst(), ControlCalls.DELETE_DATABASE, rig.deleting("late").build());
+    world.machine(CatalogRig.CLIENT).suspend();
+    rig.runSeconds(4);
+    world.machine(CatalogRig.CLIENT).resume();
+    rig.runSeconds(4);
+
+    assertThat(carriedOut).isEmpty();
+    assertThat(late).isCompletedExceptionally();
+  }
+
+  private List<String> serveDeletes() {
+    List<String> carriedOut = new ArrayList<>();
+    new OrderReceiver(world.context(rig.replicas.getFirst()))
+        .serve(
+            ControlCalls.DELETE_DATABASE,
+            (delete, validity) -> {
+              validity.check();
+              carriedOut.add(delete.getName());
+              return CompletableFuture.completedFuture(DeletedDatabase.getDefaultInstance());
+            });
+    return carriedOut;
   }
 
   private void holdUp(Supplier<CompletableFuture<?>> order) {

@@ -137,6 +137,25 @@ class MovesTest {
     assertThat(world.awaitFailure(order(99_999)).code()).isEqualTo(Code.BAD_REQUEST);
   }
 
+  @Test
+  void aChangeThatIsRefusedLeavesAMoveAlone() {
+    Database moving = start(rig.create("app"));
+    ChangeDatabase.Builder change =
+        ChangeDatabase.newBuilder().setAccount(moving.getAccount()).setName("app");
+    change.getReadRegionsBuilder().addNames("nowhere");
+
+    assertThat(
+            world
+                .awaitFailure(
+                    rig.call(rig.sequencer(), ControlCalls.CHANGE_DATABASE, change.build()))
+                .code())
+        .isEqualTo(Code.BAD_REQUEST);
+
+    MoveDatabase watch =
+        MoveDatabase.newBuilder().setAccount(moving.getAccount()).setName("app").build();
+    assertThat(rig.manage(MoveCalls.WATCH, watch)).isEqualTo(moving);
+  }
+
   private List<Database> leaving(Route from) {
     rig.runSeconds(1);
     FeedQuery query = FeedQuery.newBuilder().setShard(from.getShard()).build();

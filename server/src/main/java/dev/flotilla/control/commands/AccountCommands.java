@@ -37,6 +37,7 @@ public final class AccountCommands {
   private static final int MAX_API_TOKENS = 100;
 
   private static final int PINNED_ACCOUNT_LEVEL = 5;
+  private static final int PREDECESSOR_LEVEL = 5;
 
   private final Epoch epoch;
   private final CatalogMap map;
@@ -84,6 +85,9 @@ public final class AccountCommands {
     if (!create.getRegion().isEmpty() && epoch.context.level().get() >= PINNED_ACCOUNT_LEVEL) {
       pins.check(create.getRegion());
       account.setRegion(create.getRegion());
+    }
+    if (existing != null && epoch.context.level().get() >= PREDECESSOR_LEVEL) {
+      account.setPredecessor(existing.getAccount().getId());
     }
     save(request, account.build(), null);
     pins.add(account.build());

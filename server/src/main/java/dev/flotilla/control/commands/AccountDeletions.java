@@ -160,7 +160,9 @@ public final class AccountDeletions {
   }
 
   private CompletableFuture<Boolean> freeSlugIfEmpty(long account) {
-    if (map.hasDatabases(account) || map.accounts().groups(account).size() > 1) {
+    // The last entry ends the suspension, and a database answers until its shard has its delete.
+    if (map.hasName(account, it -> Changes.isLiveDatabase(it) || !sequencer.settling(it).isDone())
+        || map.accounts().groups(account).size() > 1) {
       return completedFuture(false);
     }
     Entry latest = entryOf(account);

@@ -41,6 +41,9 @@ public final class DatabaseCommands {
   private static final int REQUEST_KEY_BYTES = 16;
   private static final int CACHED_ACCOUNTS = 100_000;
 
+  /** Each takes two reads on the loop. */
+  private static final int SEARCHED_PREDECESSORS = 100;
+
   private final Epoch epoch;
   private final CatalogMap map;
   private final Sequencer sequencer;
@@ -274,6 +277,11 @@ public final class DatabaseCommands {
       request.onceSettled(first, () -> request.answer().complete(replayed));
     } else if (suspension != null) {
       refuse.accept(Suspensions.verdict());
+    } else if (repeatsInEarlierAccount(delete)) {
+      refuse.accept(
+          Code.CONFLICT.because(
+              "this Idempotency-Key was used in an earlier organization of this name, which has"
+                  + " been deleted"));
     } else if (latest == null || latest.hasDatabaseDeleted()) {
       refuse.accept(noSuchDatabase(name));
     } else if (mayBeUnborn(latest)) {
@@ -295,6 +303,21 @@ public final class DatabaseCommands {
             entry, deleted.toBuilder().setAwaitedSequence(entry.getSequence()).build());
       }
     }
+  }
+
+  /**
+   * The operator names an account only by its slug, which may have passed on since the first try.
+   */
+  private boolean repeatsInEarlierAccount(DeleteDatabase delete) {
+    if (delete.getByTenant() || delete.getIdempotencyKey().isEmpty()) {
+      return false;
+    }
+    return map.accounts()
+        .predecessors(delete.getAccount())
+        .limit(SEARCHED_PREDECESSORS)
+        .anyMatch(earlier ->
+            map.request(requestKey("delete", earlier, delete.getName(), delete.getIdempotencyKey()))
+                != null);
   }
 
   private Entry.Builder deleting(Entry latest, ByteString key) {
@@ -325,12 +348,20 @@ public final class DatabaseCommands {
       request.refuse(latest, noSuchDatabase(change.getName()));
     } else if (mayBeUnborn(latest)) {
       request.decideAfter(sequencer.settling(latest), () -> change(request, change));
-    } else if (MoveCommands.isOpen(latest)) {
+    } else if (change.getLifetimeSeconds() != 0 && !births.settling().isDone()) {
+      request.decideAfter(births.settling(), () -> change(request, change));
+    } else {
+      checkReadRegions(Changes.database(latest), change.getReadRegions());
+      carryOut(request, change, latest);
+    }
+  }
+
+  private void carryOut(AdmittedCall<Database> request, ChangeDatabase change, Entry latest) {
+    if (MoveCommands.isOpen(latest)) {
       request.decideAfter(
           moves.end(latest, "its configuration or tokens were changed"),
           () -> change(request, change));
     } else {
-      checkReadRegions(Changes.database(latest), change.getReadRegions());
       Database changed = changed(Changes.database(latest), change);
       request.carryOut(
           succeeding(latest).setDatabaseChanged(changed).setShard(latest.getShard()), changed);
@@ -348,7 +379,7 @@ public final class DatabaseCommands {
     return seconds == 0
         ? Expiry.getDefaultInstance()
         : Expiry.newBuilder()
-            .setAtMillis(epoch.context.loop().wallMillis() + millis)
+            .setAtMillis(births.millis() + millis)
             .setClockMillis(sequencer.clockMillis() + millis)
             .build();
   }
@@ -357,7 +388,7 @@ public final class DatabaseCommands {
   boolean hasExpired(Database database) {
     Expiry expiry = database.getExpiry();
     return expiry.getAtMillis() != 0
-        && expiry.getAtMillis() <= epoch.context.loop().wallMillis()
+        && expiry.getAtMillis() <= births.millis()
         && expiry.getClockMillis() <= sequencer.clockMillis()
         && !database.getConfiguration().getDeleteProtection();
   }

@@ -73,7 +73,7 @@ public final class HostReports {
         .collect(toSet());
   }
 
-  boolean isPresent(String host) {
+  public boolean isPresent(String host) {
     return summaries.containsKey(host);
   }
 

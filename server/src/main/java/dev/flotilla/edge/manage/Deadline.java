@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SleepWatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,12 +32,14 @@ public final class Deadline {
   }
 
   private final Loop loop;
+  private final SleepWatch watch;
   private final AtomicReference<State> state = new AtomicReference<>(State.UNSENT);
   private long arrivedNanos;
 
   /** The time runs from now, unless {@link #begin} says otherwise. */
   public Deadline(Loop loop) {
     this.loop = loop;
+    this.watch = SleepWatch.start(loop);
     this.arrivedNanos = loop.nanoTime();
   }
 
@@ -65,7 +68,7 @@ public final class Deadline {
 
   /** What is left of the call's first {@code part}, or zero. */
   Duration until(Duration part) {
-    return Duration.ofNanos(Math.max(0, arrivedNanos + part.toNanos() - loop.nanoTime()));
+    return Duration.ofNanos(Math.max(0, part.toNanos() - ageNanos()));
   }
 
   /** How long the steps before the change may still take. */
@@ -86,7 +89,11 @@ public final class Deadline {
   /** The time on {@code clock} after which the change is not made, nor its reply awaited. */
   long expiryNanos(Loop clock) {
     long now = clock.nanoTime();
-    return now + arrivedNanos + LAST_REPLY.toNanos() - loop.nanoTime();
+    return now + LAST_REPLY.toNanos() - ageNanos();
+  }
+
+  private long ageNanos() {
+    return loop.nanoTime() - arrivedNanos + watch.sleptNanos();
   }
 
   /** Throws if the call is too old for its change to begin. */

@@ -1,6 +1,7 @@
 package dev.flotilla.host.read;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.protocol.OwnClock;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -35,7 +36,7 @@ final class OutpostCopy extends Copy {
   final long outpost;
 
   /** A lease that was given to an earlier copy, or process, is none of this one's. */
-  private final long clock;
+  private final OwnClock clock;
 
   private final Watermark announced = new Watermark(0);
   private Notice notice = Notice.getDefaultInstance();
@@ -44,7 +45,7 @@ final class OutpostCopy extends Copy {
   OutpostCopy(Node node, Route route, long outpost) {
     super(node, route, EAGER_PAGES);
     this.outpost = outpost;
-    this.clock = node.context().random().nextLong() | 1;
+    this.clock = new OwnClock(node.context());
   }
 
   /** Gives the moment from which a later lease may run. */
@@ -57,7 +58,7 @@ final class OutpostCopy extends Copy {
           new HiddenPages(next.getHidesAll(), Set.copyOf(next.getHiddenPagesList())));
       announced.raise(next.getAnnounced());
     }
-    return Moment.newBuilder().setClock(clock).setNanos(loop.nanoTime()).build();
+    return clock.now();
   }
 
   void withdraw() {
@@ -112,7 +113,7 @@ final class OutpostCopy extends Copy {
   private boolean hasLease() {
     Moment start = notice.getLeaseStart();
     return !isWithdrawn
-        && start.getClock() == clock
-        && loop.nanoTime() - start.getNanos() < ReadCalls.LEASE.toNanos();
+        && clock.owns(start)
+        && clock.nanos() - start.getNanos() < ReadCalls.LEASE.toNanos();
   }
 }

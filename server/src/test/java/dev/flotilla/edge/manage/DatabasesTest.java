@@ -8,6 +8,7 @@ import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Group;
@@ -217,6 +218,22 @@ class DatabasesTest {
         .filteredOn(create -> create.getName().startsWith("late"))
         .extracting(create -> create.getSeed().getRevision().getVersion())
         .containsOnly(2L);
+  }
+
+  @Test
+  void aChangeIsNotSentAfterItsEdgeHasSleptThroughItsTime() {
+    CompletableFuture<Boolean> overLimit = new CompletableFuture<>();
+    rig.ledgerAnswer = () -> overLimit;
+    CompletableFuture<Database> late = create();
+    Machine edge = world.machine(rig.edge.context().name());
+    edge.suspend();
+    world.runFor(Duration.ofSeconds(10));
+    edge.resume();
+    world.runFor(Duration.ofSeconds(1));
+    overLimit.complete(false);
+
+    assertThat(world.awaitFailure(late).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(peers.creates).isEmpty();
   }
 
   private CompletableFuture<Database> create() {

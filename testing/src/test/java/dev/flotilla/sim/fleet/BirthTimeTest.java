@@ -12,7 +12,6 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -81,7 +80,6 @@ class BirthTimeTest {
   }
 
   @Test
-  @ExpectedToFail("time of expiry")
   void andItDatesAnExpiryByThemToo() {
     List.of("control-1", "control-2").forEach(it -> world.machine(it).jumpWallClock(ofMinutes(10)));
     world.runFor(ofSeconds(5));
@@ -132,7 +130,6 @@ class BirthTimeTest {
   }
 
   @Test
-  @ExpectedToFail("time of birth")
   void aJumpIsComparedWhileTheFirstSiteIsDown() {
     assertAJumpIsComparedWithout("site-1");
   }

@@ -153,6 +153,19 @@ class ReadRegionsTest extends ReadRig {
   }
 
   @Test
+  void andThoughAllOfThemDo() {
+    serveEverywhere();
+    SECOND_REGION.forEach(node -> world.machine(node).suspend());
+    world.network().partition(SECOND_REGION);
+
+    assertThat(ask(home, INSERT).ok()).isTrue();
+    SECOND_REGION.forEach(node -> world.machine(node).resume());
+    world.runFor(Duration.ofMillis(300));
+
+    assertThat(ask(far, COUNT).ok()).isFalse();
+  }
+
+  @Test
   void aHostThatAloneMissesAnAnnouncementLearnsOfItFromTheSecond() {
     serveEverywhere();
     world
