@@ -23,5 +23,9 @@ So the leader now refuses a time that the two clocks could answer differently: o
 and one wrong clock takes no history out of reach for good. It needs two readings over 1 s apart, which right clocks do not give. A clock that was outvoted before the third fell silent does not count.
 Four cases failed without it. On a real cluster, a branch that lacked a write now gets 400.
 
-**What cannot be told.** While most clocks agree on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
+**A fourth fix, for a shard whose clocks are all wrong.** A review pointed out that other nodes can contradict them. Each host poll now tells the sequencer's time. A host that disagrees asks the four farthest hosts,
+and if one bears the sequencer out, it refuses in the same way. The test is `BirthTimeTest.aRegionWhoseClocksAreAllFastGivesNoPastWhileOthersContradictThem`.
+The doubt is not stored, since two wrong clocks elsewhere would then put a right shard's history out of reach for good. So once the clocks are put right, a restore into that span can still give another moment. Usage still lands in the wrong hour.
+
+**What cannot be told.** While every host's clock agrees on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
 also those from while one clock disagreed, and a restore from the backup goes by the dates alone. Only a clock outside the fleet could show it.

@@ -244,7 +244,8 @@ public final class Host {
   }
 
   private void serve(Network network) {
-    HostPolls.serve(context, this::summary, replicas::sightings);
+    HostPolls.serve(
+        context, this::summary, replicas::sightings, services.commitClock()::onSequencersTime);
     jobs.serve(network);
     network.serve(JobCalls.BILL, (_, bill) -> leader(bill.getShard()).billing.countReduce(bill));
     network.serve(JobCalls.KEPT, (_, query) -> outcomes.read(leader(query.getShard()), query));

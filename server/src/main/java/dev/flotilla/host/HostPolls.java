@@ -11,6 +11,7 @@ import dev.flotilla.wire.raft.Sighting;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Answers the placer and the witnesses for a whole site, so that they make one call for each. */
@@ -30,9 +31,21 @@ public final class HostPolls {
 
   /** {@code summary} gives this host's disk, and the loads of the data shards that it leads. */
   public static void serve(
-      NodeContext context, Supplier<HostSummary> summary, Supplier<List<Sighting>> sightings) {
+      NodeContext context,
+      Supplier<HostSummary> summary,
+      Supplier<List<Sighting>> sightings,
+      LongConsumer onSequencersTime) {
     HostPolls calls = new HostPolls(context, summary, sightings);
-    context.network().serve(FleetCalls.POLL_HOSTS, (_, call) -> calls.answer(call));
+    context
+        .network()
+        .serve(
+            FleetCalls.POLL_HOSTS,
+            (_, call) -> {
+              if (!call.getSightingsOnly() && call.getWallMillis() != 0) {
+                onSequencersTime.accept(call.getWallMillis());
+              }
+              return calls.answer(call);
+            });
   }
 
   private CompletableFuture<SiteSummary> answer(HostPoll call) {

@@ -105,7 +105,8 @@ final class FakeShards {
                 .setSpareBytes(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE))
                 .addAllShards(loads(context.name()))
                 .build(),
-        List::of);
+        List::of,
+        _ -> {});
     network.serve(ShardCalls.FOUND, (_, found) -> completedFuture(found(context.name(), found)));
     network.serve(
         ShardCalls.FOLLOW,

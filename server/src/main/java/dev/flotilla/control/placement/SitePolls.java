@@ -63,7 +63,8 @@ public final class SitePolls {
 
   private CompletableFuture<Void> call(
       String host, List<String> others, Consumer<HostSummary> onAnswer) {
-    HostPoll call = question.toBuilder().addAllHosts(others).build();
+    HostPoll call =
+        question.toBuilder().addAllHosts(others).setWallMillis(context.loop().wallMillis()).build();
     return context
         .network()
         .call(host, FleetCalls.POLL_HOSTS, call, TIMEOUT)

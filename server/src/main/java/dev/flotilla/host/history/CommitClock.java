@@ -27,10 +27,12 @@ public final class CommitClock {
 
   private final NodeContext context;
   private final AgreedClock agreed;
+  private final OutsideClocks outside;
 
   public CommitClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
     this.context = context;
+    this.outside = new OutsideClocks(context);
     this.agreed = new AgreedClock(context, saved == null ? 0 : Longs.fromByteArray(saved));
   }
 
@@ -44,7 +46,16 @@ public final class CommitClock {
 
   /** For any thread. */
   public CommitTime now() {
-    return agreed.now();
+    CommitTime now = agreed.now();
+    long disputedMillis = outside.disputedMillis(now.latestMillis());
+    return disputedMillis <= now.disputedMillis()
+        ? now
+        : new CommitTime(
+            now.earliestMillis(), now.latestMillis(), disputedMillis, now.isProvisional());
+  }
+
+  public void onSequencersTime(long wallMillis) {
+    outside.compare(wallMillis, agreed.now().latestMillis());
   }
 
   /** See {@link AgreedClock#settled}. */

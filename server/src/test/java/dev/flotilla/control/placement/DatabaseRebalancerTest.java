@@ -55,7 +55,8 @@ class DatabaseRebalancerTest {
       HostPolls.serve(
           world.context(host.name()),
           () -> HostSummary.newBuilder().addShards(load(first)).addShards(load(first + 1)).build(),
-          List::of);
+          List::of,
+          _ -> {});
     }
     Epoch epoch = new Epoch(world.context("central-a"), null, null, null, null, 1);
     HostReports hostReports = new HostReports(epoch, POLICY);

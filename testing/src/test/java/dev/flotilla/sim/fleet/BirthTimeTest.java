@@ -139,6 +139,29 @@ class BirthTimeTest {
     assertAJumpIsComparedWithout("site-4");
   }
 
+  @Test
+  void aRegionWhoseClocksAreAllFastGivesNoPastWhileOthersContradictThem() {
+    fleet.close();
+    fleet = new Globe(2, 3, 1).boot(1);
+    world = fleet.world();
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    Database app = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+    List<String> region = List.of("site-1-a", "site-2-a", "site-3-a");
+    // Steps this small pass for no jump, as when a time server drifts.
+    for (int step = 0; step < 30; step++) {
+      region.forEach(it -> world.machine(it).jumpWallClock(ofMillis(400)));
+      world.runFor(ofSeconds(3));
+    }
+    world.await(Demand.write(edge, app));
+    world.runFor(ofSeconds(5));
+
+    NewDatabase past =
+        NewDatabases.restore("past", "", "app", World.wallTime(world.nanos()).minusSeconds(2));
+    assertThat(world.awaitFailure(NewDatabases.create(edge, account, past)))
+        .hasMessageContaining("ms apart");
+  }
+
   private void assertAJumpIsComparedWithout(String site) {
     fleet.close();
     fleet = new Globe(1, 4, 2).boot(1);
