@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Failure;
@@ -25,6 +26,8 @@ import dev.flotilla.wire.control.DeleteAccount;
 import dev.flotilla.wire.control.DeleteGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A group that is pinned to west-1, in a fleet of two regions of three hosts and one of one. */
@@ -151,6 +154,31 @@ class PinsTest {
     assertThatThrownBy(() -> rig.manage(FleetCalls.PUT_NODE, sameSite))
         .hasMessageContaining("site west-1 is in the region west");
     assertThat(rig.manage(FleetCalls.PUT_NODE, old).getSite()).isEqualTo("west-1");
+  }
+
+  @Test
+  @ExpectedToFail("the ledger's hosts")
+  void aPinnedGroupTakesItsAccountsLedgerAlong() {
+    Predicate<Account> isEastern = account -> ledgerHosts(account).getFirst().startsWith("east");
+    rig.account =
+        IntStream.range(0, 100)
+            .mapToObj(i -> rig.createAccount("org-" + i))
+            .filter(isEastern)
+            .findFirst()
+            .orElseThrow();
+    pin("west-1");
+    fleet.awaitRest();
+
+    assertThat(ledgerHosts(rig.account))
+        .as("the ledger's hosts")
+        .allMatch(host -> host.startsWith("west"));
+  }
+
+  private List<String> ledgerHosts(Account account) {
+    return rig.placements().stream()
+        .filter(it -> it.getShard() == account.getLedgerShard())
+        .flatMap(it -> it.getMembersList().stream())
+        .toList();
   }
 
   private void pin(String site) {

@@ -217,10 +217,7 @@ final class Nemesis {
         }
       }
       case OLD_DISK_ALONE -> leaveOldDiskAlone();
-      case OVERRIDE -> {
-        operator.prepare();
-        timetable.step(ofMillis(1_000), () -> override(target));
-      }
+      case OVERRIDE -> timetable.step(ofMillis(1_000), () -> override(target));
       case CENTRE_CUT_OFF -> isolate(Nemesis::isCentral);
       case SEQUENCER_PAUSE -> pause(control);
       case SEQUENCER_CRASH -> stop(control, random.nextBoolean());

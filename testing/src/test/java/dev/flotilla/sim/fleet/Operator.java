@@ -5,23 +5,17 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
-import dev.flotilla.storage.Records;
-import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.feed.Append;
-import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,10 +44,6 @@ final class Operator {
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
 
   private final Fleet fleet;
-  private final Consumer<Boolean> holdCreates;
-
-  /** By shard, the last entry of the catalog that creates a database. */
-  private final Map<Integer, Long> lastCreates = new TreeMap<>();
 
   /** By shard, the nodes in the latest placement that a routing replica has given out. */
   private final Map<Integer, List<String>> holders = new TreeMap<>();
@@ -66,29 +56,15 @@ final class Operator {
   /** The shards whose latest placement has an override that is not finished. */
   private final Set<Integer> open = new TreeSet<>();
 
-  Operator(Fleet fleet, Consumer<Boolean> holdCreates) {
+  Operator(Fleet fleet) {
     this.fleet = fleet;
-    this.holdCreates = holdCreates;
     fleet.world().network().observe(this::onMessage);
   }
 
-  /**
-   * Stops creates for the rest of the storm. A new sequencer cannot tell whether a create that an
-   * overridden shard lacks had been acknowledged, and rightly marks that database as lost.
-   */
-  void prepare() {
-    holdCreates.accept(true);
-  }
-
-  /** Overrides about half of the shards that lack no create, whether or not they need it. */
+  /** Overrides about half of the shards, whether or not they need it. */
   void overrideSome(boolean needsAll) {
-    Collection<NodeStatus> reports = fleet.reports().values();
-    if (reports.stream().noneMatch(NodeStatus::hasSequencerEpoch)) {
-      return; // The next one may still publish a create.
-    }
-    reports.stream()
+    fleet.reports().values().stream()
         .flatMap(report -> report.getReplicasList().stream())
-        .filter(it -> it.getFeedCursor() >= lastCreates.getOrDefault(it.getShard(), 0L))
         .map(ReplicaStatus::getShard)
         .distinct()
         .filter(shard -> holders.containsKey(shard) && fleet.world().random().nextBoolean())
@@ -137,7 +113,6 @@ final class Operator {
     if (!open.isEmpty()) {
       fleet.awaitHealth();
     }
-    holdCreates.accept(false);
   }
 
   private void onMessage(Message message) {
@@ -146,10 +121,6 @@ final class Operator {
       placements.getShardsList().forEach(this::note);
     } else if (message.body() instanceof CopyQuery) {
       expectDecision(); // The sequencer may be healing a shard.
-    } else if (message.body() instanceof Append append) {
-      Records.parse(Stretch.parser(), append.getStretch()).getEntriesList().stream()
-          .filter(Entry::hasDatabaseCreated)
-          .forEach(entry -> lastCreates.merge(entry.getShard(), entry.getSequence(), Math::max));
     }
   }
 

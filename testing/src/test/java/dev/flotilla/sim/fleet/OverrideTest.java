@@ -8,6 +8,7 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -132,6 +133,18 @@ class OverrideTest {
 
   @Test
   void anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay() {
+    assertACreateOutlastsAnOverrideAfter(() -> {});
+  }
+
+  /** No node can tell this from two lost disks that had confirmed writes to that database. */
+  @Test
+  @ExpectedToFail("its shard has lost it")
+  void andSoDoesOneThatCannotProveIt() {
+    assertACreateOutlastsAnOverrideAfter(
+        () -> AHEAD.forEach(node -> OneShard.restartEmpty(world.machine(node))));
+  }
+
+  private void assertACreateOutlastsAnOverrideAfter(Runnable fault) {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
     List<Integer> shards =
         fleet.reports().get(BEHIND).getReplicasList().stream()
@@ -151,7 +164,8 @@ class OverrideTest {
         .isEqualTo(Code.OUTCOME_UNKNOWN);
 
     world.network().dropIf(it -> isMember.test(it.to()) && it.body() instanceof Envelope);
-    world.runFor(ofSeconds(2));
+    fault.run();
+    world.runFor(ofSeconds(5));
     shards.forEach(shard -> home().fleet().override(shard, now()));
     world.runFor(ofSeconds(2));
     world.network().dropIf(_ -> false);

@@ -80,7 +80,7 @@ final class SetBack implements AutoCloseable {
     faults.addAll(scenario.faults());
     // The storms lose no synced data, so only the set-back calls for an operator.
     faults.removeAll(Fault.NEED_THREE_SITES);
-    this.nemesis = new Nemesis(fleet, new Operator(fleet, _ -> {}), faults);
+    this.nemesis = new Nemesis(fleet, new Operator(fleet), faults);
   }
 
   static Summary run(long seed) {

@@ -29,7 +29,6 @@ final class Simulation implements AutoCloseable {
   private final Operator operator;
   private final Nemesis nemesis;
   private final Reshaper reshaper;
-  private final LostCreates lostCreates;
   private final Audit audit;
   private final MoveInvariants moves;
 
@@ -43,10 +42,9 @@ final class Simulation implements AutoCloseable {
     Management management = new Management(fleet, client, FeedInvariants.watch(world));
     Transactions transactions = new Transactions(fleet, client);
     this.workload = new Workload(fleet, client, management, transactions, scenario);
-    this.operator = new Operator(fleet, workload::holdCreates);
+    this.operator = new Operator(fleet);
     this.nemesis = new Nemesis(fleet, operator, scenario.faults());
     this.reshaper = new Reshaper(fleet, client, reshaping);
-    this.lostCreates = new LostCreates(fleet, management, transactions);
     this.audit = new Audit(fleet, management, transactions);
     this.moves = new MoveInvariants(fleet);
     RaftInvariants.watch(fleet);
@@ -145,7 +143,6 @@ final class Simulation implements AutoCloseable {
     if (nemesis.mayNeedOperator()) {
       world.runFor(Operator.DELAY);
       operator.overrideStuckShards();
-      lostCreates.watch(workload.tenants());
     }
     nemesis.lostDisk().ifPresent(operator::watchOverridesOn);
   }

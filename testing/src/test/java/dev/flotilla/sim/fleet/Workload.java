@@ -53,7 +53,6 @@ final class Workload {
   private int restores;
   private Name favourite;
   private boolean running;
-  private boolean holdsCreates;
 
   Workload(
       Fleet fleet,
@@ -118,11 +117,6 @@ final class Workload {
     running = false;
   }
 
-  /** While it holds them, it neither begins a create nor repeats a change. */
-  void holdCreates(boolean holds) {
-    holdsCreates = holds;
-  }
-
   boolean isIdle() {
     return client.inFlight() == 0 && !transactions.isThinking();
   }
@@ -139,7 +133,7 @@ final class Workload {
 
   /** Repeats one call whose outcome is unknown. False if there is none. */
   boolean askAgain() {
-    if (unsettled.isEmpty() || holdsCreates) {
+    if (unsettled.isEmpty()) {
       return false;
     }
     untilSettled(unsettled.remove(random.nextInt(unsettled.size())), /* wasUnknown= */ true);
@@ -189,9 +183,6 @@ final class Workload {
   }
 
   private void create(Name name, Supplier<Machine> edge) {
-    if (holdsCreates) {
-      return;
-    }
     Change change = name.beginCreate(client.stamp());
     untilSettled(() -> management.create(edge.get(), name, change), false);
   }
@@ -203,7 +194,7 @@ final class Workload {
     Tenant tenant = tenants.getFirst();
     Name source = tenant.name("db-" + random.nextInt(LASTING_NAMES));
     long born = source.lives().stream().mapToLong(it -> it.createdAt).min().orElse(Life.NEVER);
-    if (!holdsCreates && restores < MAX_RESTORES && born < world.nanos() - MILLISECOND) {
+    if (restores < MAX_RESTORES && born < world.nanos() - MILLISECOND) {
       Name name = tenant.name(source.text + Tenant.BRANCH + "-past-" + restores++);
       Change change = name.beginCreate(client.stamp());
       // Commits are dated in milliseconds, so it is the end of one.

@@ -1,0 +1,17 @@
+# An override marked creates that were under way as lost, though no disk was lost
+
+- **Promise:** A database can be queried once its create is acknowledged
+- **State:** partly fixed
+- **Test:** `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail
+- **Cost:** If the proof fails only after the fence, the override takes a second attempt.
+
+The last independent test of 0.4.0 found it, six times in runs with overrides. Those databases answered 503 until they were deleted.
+
+**Cause.** Every override was taken to have lost entries. A create that the heir lacked might then have been confirmed and written to, so it [could not be made again empty](ops3-override-serves-empty.md).
+
+**Fix.** The sequencer first tries the proof that a healing needs. If it holds, the order is [carried out as a healing](../override-as-healing.md), and the shard follows its ordinary feed.
+The simulator again creates databases during overrides, overrides shards that lack creates, and no longer deletes lost databases.
+
+One of the six creates had got 200 with no 504 before it. That run was before the edge [asked whether the database was lost](create-confirmed-though-lost.md), and a first call that outlasts the override would explain it. It was not reproduced.
+
+**Left.** Without that proof, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
