@@ -178,17 +178,30 @@ final class BackupCommand {
     JsonNode status;
     try {
       status = target.admin().at("status").get();
-    } catch (IOException | IllegalArgumentException | Reply.FailedException _) {
+    } catch (IOException | IllegalArgumentException | Reply.FailedException e) {
+      if (e instanceof Reply.FailedException refusal && refusal.reply().status() > Reply.NOT_SENT) {
+        return _ -> true;
+      }
       System.err.println("The fleet does not answer, so this goes only as far as its backup does.");
       return _ -> false;
     }
-    return log ->
-        log == BackupCalls.CATALOG_LOG
-            ? status.hasNonNull("sequencer")
-            : status
-                .path("shards")
-                .valueStream()
-                .anyMatch(it -> it.path("shard").asInt() == log && it.hasNonNull("leader"));
+    return log -> {
+      boolean isLed = isLed(log, status);
+      if (!isLed && log != BackupCalls.CATALOG_LOG) {
+        System.err.printf(
+            "Shard %s has no leader, so this goes only as far as its backup does.%n", log);
+      }
+      return isLed;
+    };
+  }
+
+  private static boolean isLed(int log, JsonNode status) {
+    return log == BackupCalls.CATALOG_LOG
+        ? status.hasNonNull("sequencer")
+        : status
+            .path("shards")
+            .valueStream()
+            .anyMatch(it -> it.path("shard").asInt() == log && it.hasNonNull("leader"));
   }
 
   /**
