@@ -231,6 +231,26 @@ describe("a push", () => {
     assert.deepEqual(await database.column("SELECT body FROM log"), ["b", "c", "d"]);
   });
 
+  it("gets past a conflict that its transform leaves out, and pulls again", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE UNIQUE INDEX once ON notes (body)`,
+    );
+    let skipped = 0;
+    const client = await connect({
+      path: await newFile(),
+      url: database.url(),
+      authToken: database.token,
+      transform: ({ id }) => (id === skipped ? { operation: "skip" } : null),
+    });
+    await client.exec("INSERT INTO notes VALUES (7, 'b'), (8, 'c')");
+    await database.column(add("b"));
+    await assert.rejects(client.push(), /UNIQUE/);
+    skipped = 7;
+    await client.push();
+    assert.equal(await client.pull(), true);
+    assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
+  });
+
   it("does not delete the children of a parent that it replaces", async () => {
     const database = await cluster.newDatabase(
       `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`,

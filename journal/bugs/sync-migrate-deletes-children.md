@@ -3,7 +3,7 @@
 - **Promise:** both of Turso's clients work, and acknowledged writes survive
 - **State:** fixed
 - **Test:** "a libSQL replica's writes" in `e2e/src/sync.test.ts`
-- **Cost:** requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. The migration is refused below level 5, and through a proxy that is not the edge's `public_url`.
+- **Cost:** requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. The migration is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address.
 
 **Found by** an independent test of replicas. A migration copied, dropped and renamed a parent table, and succeeded. Every row of its `ON DELETE CASCADE` child was gone.
 
@@ -11,6 +11,9 @@
 
 **Fix.** The client keeps an answer's `base_url` from one stream to the next. So the edge answers that pipeline with its own URL and `?foreign_keys=off`, and begins the streams that come there with the setting.
 `PRAGMA foreign_keys = on` takes the parameter away. A wrong URL would strand the client, or send its token in the clear, so the edge refuses the `PRAGMA` unless it is sure of its address.
+
+**A slip in the first fix.** It took any `Host` with a port and no proxy's header for a direct client. A tester of the fix put a bare TLS terminator on another port than 443, and the token crossed the wire in the clear.
+The edge now gives an `http` URL only if the `Host` is the very address that the request came to.
 
 **Options that were reasoned through and dropped.**
 

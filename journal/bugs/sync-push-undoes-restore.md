@@ -2,7 +2,7 @@
 
 - **Promise:** `restores-in-place`; each write is applied once
 - **State:** fixed for restores; open for a name that is used again
-- **Test:** "is not sent again after a restore" in `e2e/src/sync.test.ts`
+- **Test:** "is not sent again after a restore" in `e2e/src/sync.test.ts`; for what is left, `e2e/known/push-reaches-next-database.mjs`, expected to fail
 - **Cost:** a restore reads the schema while its database is stopped, and copies the marks if there are any
 
 **Found by** an independent test of replicas. `@tursodatabase/sync` pushed a mistaken `DELETE`, and the owner restored in place. The replica pulled and pushed with no new write, and the table was empty again.

@@ -25,7 +25,7 @@ export async function lossyProxy(
 
 async function forward({ url, losses }: Orders, asked: IncomingMessage, reply: ServerResponse) {
   const body = await buffer(asked);
-  const headers = { ...asked.headers, via: "1.1 lossy" };
+  const { headers } = asked;
   const sent = request(url, { method: asked.method, path: asked.url, headers }).end(body);
   const [answer] = (await once(sent, "response")) as [IncomingMessage];
   const bytes = await buffer(answer);

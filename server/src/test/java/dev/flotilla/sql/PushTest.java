@@ -86,6 +86,41 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
+  void norDoesOneThatComesBackLaterOrUnderAnotherId() {
+    connect(SCHEMA);
+    assertRefused("ON DELETE", deleteParent(1), addParent(2, "b"), addParent(1, "a"));
+    connect(
+        "CREATE TABLE fans (name REFERENCES parent (name) ON DELETE CASCADE); INSERT INTO fans"
+            + " VALUES ('a')");
+    assertRefused("ON DELETE action of fans", deleteParent(1), addParent(2, "a"));
+  }
+
+  @Test
+  void whatIsGoneMayBeDroppedAgain() {
+    connect(SCHEMA);
+    assertApplied(
+        stmt("DROP index i"),
+        stmt("DROP table t"),
+        stmt("ALTER TABLE parent DROP COLUMN x"),
+        addParent(2, "b"));
+  }
+
+  @Test
+  void aTriggerThatCannotFireOrThatReadsAnotherTableDoublesNothing() {
+    connect(
+        SCHEMA
+            + """
+            CREATE TRIGGER copies AFTER UPDATE ON parent BEGIN
+              UPDATE child SET name = (SELECT max(parent.name) FROM parent);
+            END;
+            CREATE TRIGGER counts AFTER DELETE ON parent BEGIN UPDATE parent SET edits = edits - 1; END
+            """);
+    assertApplied(
+        stmt("UPDATE child SET name = ? WHERE parent = ?", "a", 1),
+        stmt("UPDATE parent SET edits = ? WHERE id = ?", 5, 1));
+  }
+
+  @Test
   void aParentMayBeDroppedWithItsChildren() {
     connect(SCHEMA);
     assertApplied(stmt("DROP table parent"), stmt("DROP table child"));

@@ -13,6 +13,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ import java.util.regex.Pattern;
 
 /** The head of a request. Whatever is absent reads as empty. */
 public final class RequestHead {
+  private static final List<String> PROXY_HEADERS =
+      List.of("forwarded", "x-forwarded-for", "x-forwarded-proto", "via");
+
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
   private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdef").precomputed();
   private static final CharMatcher NAME =
@@ -114,6 +119,18 @@ public final class RequestHead {
   /** The IP address at the other end of the connection. */
   public String address() {
     return channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";
+  }
+
+  /** Whether its host is the very socket that it came to, in the clear and through no proxy. */
+  public boolean namesOwnAddress() {
+    if (!(connection.channel().localAddress() instanceof InetSocketAddress own)
+        || connection.channel().pipeline().get(SslHandler.class) != null
+        || PROXY_HEADERS.stream().anyMatch(name -> !header(name).isEmpty())) {
+      return false;
+    }
+    String host = header(HttpHeaderNames.HOST);
+    return host.equals(NetUtil.toSocketAddressString(own))
+        || (own.getAddress().isLoopbackAddress() && host.equals("localhost:" + own.getPort()));
   }
 
   public boolean acceptsGzip() {

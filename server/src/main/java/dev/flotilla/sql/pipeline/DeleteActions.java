@@ -10,13 +10,26 @@ final class DeleteActions {
 
   /** A table with such a key to {@code parent}, which may have been dropped. */
   static Optional<String> childOf(String parent, OwnStatements sql) {
+    return childOf(parent, "TRUE", sql);
+  }
+
+  /** The same, if the key refers to a column that is not in the parent's primary key. */
+  static Optional<String> childByOtherKey(String parent, OwnStatements sql) {
+    return childOf(
+        parent,
+        "f.[to] COLLATE NOCASE IN (SELECT name FROM temp.pragma_table_info(f.[table], 'main') WHERE"
+            + " NOT pk)",
+        sql);
+  }
+
+  private static Optional<String> childOf(String parent, String condition, OwnStatements sql) {
     String children =
         """
         SELECT s.name FROM main.sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
         WHERE s.type = 'table' AND f."table" = %s COLLATE NOCASE
-          AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT') LIMIT 1
+          AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT') AND %s LIMIT 1
         """
-            .formatted(Quote.text(parent));
+            .formatted(Quote.text(parent), condition);
     return sql.column(children).stream().findFirst();
   }
 }

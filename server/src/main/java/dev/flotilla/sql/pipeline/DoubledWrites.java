@@ -1,7 +1,6 @@
 package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.schema.Definition;
@@ -30,23 +29,23 @@ final class DoubledWrites {
   private final Supplier<List<Definition>> definitions;
   private final Set<Write> pushed = new HashSet<>();
   private final Map<Write, String> triggers = new LinkedHashMap<>();
-  private final Set<Set<String>> seenReaches = new HashSet<>();
+  private final Set<String> noted = new HashSet<>();
 
   DoubledWrites(Supplier<List<Definition>> definitions) {
     this.definitions = definitions;
   }
 
-  /** {@code reach} has the tables that the change may write, unless it wrote only its own row. */
-  void add(PushedChange change, Set<String> reach) {
+  /** {@code fired} has the triggers that the change may have fired. */
+  void add(PushedChange change, Set<String> fired) {
     switch (change.kind()) {
       case INSERT -> pushed.add(new Write(change.table(), ""));
       case UPDATE -> change.columns().forEach(it -> pushed.add(new Write(change.table(), it)));
       default -> {}
     }
     if (!change.changesRow()) {
-      seenReaches.clear();
-    } else if (!reach.isEmpty() && seenReaches.add(reach)) {
-      noteTriggers(reach.stream().map(Ascii::toLowerCase).collect(toSet()));
+      noted.clear();
+    } else if (noted.addAll(fired)) {
+      noteTriggers(fired);
     }
   }
 
@@ -61,12 +60,10 @@ final class DoubledWrites {
     });
   }
 
-  private void noteTriggers(Set<String> tables) {
+  private void noteTriggers(Set<String> names) {
     for (Definition each : definitions.get()) {
-      if (each.type().equals("trigger") && tables.contains(Ascii.toLowerCase(each.table()))) {
-        writesOf(each).stream()
-            .filter(write -> tables.contains(write.table()))
-            .forEach(write -> triggers.putIfAbsent(write, each.name()));
+      if (each.type().equals("trigger") && names.contains(each.name())) {
+        writesOf(each).forEach(write -> triggers.putIfAbsent(write, each.name()));
       }
     }
   }
@@ -82,7 +79,7 @@ final class DoubledWrites {
       boolean isOwnTable = Ascii.equalsIgnoreCase(set.table(), trigger.table());
       set.values()
           .forEach((column, value) -> {
-            if (reads(value, column, isOwnTable)) {
+            if (reads(value, set.table(), column, isOwnTable)) {
               writes.add(new Write(set.table(), column));
             }
           });
@@ -91,10 +88,18 @@ final class DoubledWrites {
   }
 
   /** {@code NEW} and {@code OLD} have the columns of the trigger's own table. */
-  private static boolean reads(String value, String column, boolean isOwnTable) {
+  private static boolean reads(String value, String table, String column, boolean isOwnTable) {
+    // It may then have given the table any alias.
+    boolean namesTable = SqlTokens.words(value).contains(table);
     for (SqlTokens tokens = new SqlTokens(value); !tokens.isAt(""); ) {
-      boolean isOfRow = tokens.skip("NEW", ".") || tokens.skip("OLD", ".");
-      if (tokens.nextName().equals(column) && !tokens.isAt("(") && (isOwnTable || !isOfRow)) {
+      boolean isOfRow = tokens.isAtAny("NEW", "OLD");
+      String name = tokens.nextName();
+      boolean mayBeOfTable = true;
+      if (tokens.skip(".")) {
+        name = tokens.nextName();
+        mayBeOfTable = isOfRow ? isOwnTable : namesTable;
+      }
+      if (mayBeOfTable && name.equals(column) && !tokens.isAt("(")) {
         return true;
       }
     }

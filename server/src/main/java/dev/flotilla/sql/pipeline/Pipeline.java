@@ -288,10 +288,14 @@ final class Pipeline {
         }
         batch.succeeded();
       } catch (SqlFailure failure) {
+        out.truncate(before);
+        if (push != null && push.isDoneDespite(failure)) {
+          batch.succeeded();
+          continue;
+        }
         if (push != null && !push.goesOnAfter(failure)) {
           throw failure;
         }
-        out.truncate(before);
         entry = beginEntry(out, BatchResult.STEP_ERRORS_FIELD_NUMBER);
         answer.writeError(MAP_VALUE, failure);
         batch.failed();

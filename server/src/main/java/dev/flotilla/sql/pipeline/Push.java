@@ -14,7 +14,6 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,15 +41,11 @@ public final class Push {
   private final PipelineTerms terms;
   private final OwnStatements sql;
   private final DoubledWrites doubled;
-
-  /** The tables that were dropped, or had a row replaced, with an effect on other rows. */
-  private final Set<String> emptied = new LinkedHashSet<>();
-
+  private final ReplacedParents parents = new ReplacedParents();
   private final Map<String, Boolean> hasRowidAsKey = new HashMap<>();
 
   private PushedChange change = PushedChange.NONE;
-  private Set<String> reach = Set.of();
-  private boolean hadSideEffect;
+  private Set<String> triggers = Set.of();
   private long changesBefore;
 
   Push(Runner runner, PipelineTerms terms) {
@@ -68,36 +63,32 @@ public final class Push {
   }
 
   void beforeStep(WireReader step) {
-    PushedChange last = change;
     change = PushedChange.in(step);
-    if (hadSideEffect && (last.kind() == Kind.DROP_TABLE || change.putsBack(last))) {
-      emptied.add(last.table());
-    }
     if (change.kind() == Kind.COMMIT) {
       doubled.check();
-      emptied.forEach(this::checkHasNoChildren);
+      parents.check(sql);
     }
     if (change.changesRow()) {
       checkRowIsItsOwn();
     } else {
       hasRowidAsKey.clear();
     }
-    hadSideEffect = false;
     changesBefore = runner.numbers().getTotalChanges();
   }
 
   /** The step's statement has been compiled. */
   void onStarted() {
     if (change.changesRow()) {
-      reach = runner.started().traits().writtenTables().names();
+      triggers = runner.started().traits().writingTriggers();
     }
   }
 
   void afterStep() {
     StreamState counts = runner.numbers();
     long ownRows = change.changesRow() ? counts.getChanges() : 0;
-    hadSideEffect = counts.getTotalChanges() - changesBefore > ownRows;
-    doubled.add(change, hadSideEffect ? reach : Set.of());
+    boolean hadSideEffect = counts.getTotalChanges() - changesBefore > ownRows;
+    parents.add(change, hadSideEffect);
+    doubled.add(change, hadSideEffect ? triggers : Set.of());
     if (ownRows == 0 && change.setsKey()) {
       throw SQLITE_CONSTRAINT.because(
           "a row of %s has got a new primary key, and the replica does not send its old one"
@@ -118,6 +109,12 @@ public final class Push {
       case QUERY -> failure.isAboutData();
       default -> false;
     };
+  }
+
+  /** Whether the step drops what another client has dropped. The client leaves out IF EXISTS. */
+  boolean isDoneDespite(SqlFailure failure) {
+    return (change.kind() == Kind.DROP || change.kind() == Kind.DROP_TABLE)
+        && failure.getMessage().startsWith("no such ");
   }
 
   /** Gives the error for the whole batch, since the client ignores those of some steps. */
@@ -158,16 +155,5 @@ public final class Push {
             "SELECT '' FROM main.%s WHERE %s = %s"
                 .formatted(Quote.name(change.table()), Quote.name(change.key().getFirst()), rowid))
         .isEmpty();
-  }
-
-  private void checkHasNoChildren(String table) {
-    DeleteActions.childOf(table, sql)
-        .ifPresent(child -> {
-          throw SQLITE_CONSTRAINT.because(
-              ("replacing a row of %s, or dropping it, would run the ON DELETE action of %s, which"
-                      + " the replica may not have run; write ON CONFLICT DO UPDATE in place of"
-                      + " REPLACE")
-                  .formatted(table, child));
-        });
   }
 }

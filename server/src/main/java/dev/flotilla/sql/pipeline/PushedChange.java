@@ -1,6 +1,7 @@
 package dev.flotilla.sql.pipeline;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.text.SetClause;
@@ -34,6 +35,8 @@ record PushedChange(
     DELETE,
     ADD_COLUMN,
     DROP_TABLE,
+    /** Of an index, a view, a trigger or a column. */
+    DROP,
     QUERY,
     COMMIT,
     OTHER
@@ -55,8 +58,9 @@ record PushedChange(
       case "BEGIN" -> of(Kind.BEGIN, "");
       case "COMMIT" -> of(Kind.COMMIT, "");
       case "SELECT" -> of(Kind.QUERY, "");
-      case "ALTER" -> nameAfter("ADD", tokens).isEmpty() ? NONE : of(Kind.ADD_COLUMN, "");
-      case "DROP" -> tokens.skip("TABLE") ? of(Kind.DROP_TABLE, tokens.nextName()) : NONE;
+      case "ALTER" -> alteration(tokens);
+      case "DROP" ->
+          tokens.skip("TABLE") ? of(Kind.DROP_TABLE, tokens.nextName()) : of(Kind.DROP, "");
       case "INSERT" ->
           new PushedChange(
               Kind.INSERT,
@@ -91,12 +95,14 @@ record PushedChange(
     return kind == Kind.UPDATE && !Collections.disjoint(columns, key);
   }
 
-  /** Whether it inserts a row under the key of one that was deleted, as a {@code REPLACE} does. */
-  boolean putsBack(PushedChange last) {
-    return kind == Kind.INSERT
-        && last.kind == Kind.DELETE
-        && table.equals(last.table)
-        && valuesOf(columns).entrySet().containsAll(last.valuesOf(last.key).entrySet());
+  /** The values by which a delete finds its row. */
+  Map<String, Value> deletedKey() {
+    return valuesOf(key);
+  }
+
+  /** The values that an insert gives to these columns. */
+  Map<String, Value> inserted(Set<String> names) {
+    return Maps.filterKeys(valuesOf(columns), names::contains);
   }
 
   /** The key of a new row, if that is one integer. */
@@ -118,6 +124,13 @@ record PushedChange(
 
   private static PushedChange of(Kind kind, String table) {
     return new PushedChange(kind, table, List.of(), List.of(), List.of());
+  }
+
+  private static PushedChange alteration(SqlTokens tokens) {
+    while (!tokens.isAtAny("", "ADD", "DROP")) {
+      tokens.next();
+    }
+    return tokens.isAt("") ? NONE : of(tokens.isAt("ADD") ? Kind.ADD_COLUMN : Kind.DROP, "");
   }
 
   private static String nameAfter(String word, SqlTokens tokens) {

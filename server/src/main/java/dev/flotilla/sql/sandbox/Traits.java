@@ -52,6 +52,7 @@ public final class Traits {
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
   private @Nullable Set<String> builtIndexes;
+  private @Nullable Set<String> writingTriggers;
   private boolean hasPragma;
   private boolean inspects;
   private boolean checksIntegrity;
@@ -114,6 +115,11 @@ public final class Traits {
 
   public boolean usesJson() {
     return usesJson;
+  }
+
+  /** The triggers that it may fire, if they write. */
+  public Set<String> writingTriggers() {
+    return writingTriggers == null ? Set.of() : writingTriggers;
   }
 
   public boolean callsLastRowid() {
@@ -222,6 +228,8 @@ public final class Traits {
             });
       }
       case TRIGGERED_WRITE -> {
+        writingTriggers = writingTriggers == null ? new HashSet<>() : writingTriggers;
+        writingTriggers.add(subject);
         hasTriggeredWrites = true;
         inTrigger = true;
         trigger = subject;

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +44,6 @@ public final class WrittenTables {
     }
     mayReplace.merge(table, action != Action.DELETE, Boolean::logicalOr);
     possible = null;
-  }
-
-  public Set<String> names() {
-    return Set.copyOf(mayReplace.keySet());
   }
 
   /** It may give any table's rows other rowids. */

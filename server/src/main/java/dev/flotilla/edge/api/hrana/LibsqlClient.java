@@ -125,7 +125,7 @@ final class LibsqlClient {
             .formatted(
                 url.isPresent()
                     ? "until the fleet's upgrade is finalized"
-                    : "through a proxy that is not the edge's public_url"));
+                    : "unless it uses an https public_url, or the edge's own address"));
   }
 
   private static Optional<Boolean> turnsKeysOn(WireReader step) {

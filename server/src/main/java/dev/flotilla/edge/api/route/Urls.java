@@ -11,8 +11,6 @@ import java.util.Optional;
 /** The two forms of a database's URL: by path, and by host name if there is a domain. */
 public final class Urls {
   private static final String SEPARATOR = "--";
-  private static final List<String> PROXY_HEADERS =
-      List.of("forwarded", "x-forwarded-for", "x-forwarded-proto", "via");
 
   private final EdgeSettings settings;
   private final String domainSuffix;
@@ -39,22 +37,20 @@ public final class Urls {
   }
 
   /**
-   * The scheme and authority by which the sender of {@code request} has come here. Empty if a proxy
-   * may have changed them: a port that is left out may be 443.
+   * The scheme and authority by which the sender of {@code request} has come here, if that is sure.
+   * A proxy may have ended TLS and left no trace, so plain HTTP is sure only at our own address.
    */
   public Optional<String> originOf(RequestHead request) {
     String host = request.header(HttpHeaderNames.HOST);
     String edge = settings.publicUrl();
-    if (edge.isEmpty()) {
-      boolean isDirect =
-          !withoutPort(host).equals(host)
-              && PROXY_HEADERS.stream().allMatch(name -> request.header(name).isEmpty());
-      return isDirect ? Optional.of("http://" + host) : Optional.empty();
+    if (!edge.startsWith("https://")) {
+      return request.namesOwnAddress() ? Optional.of("http://" + host) : Optional.empty();
     }
-    boolean isPublic =
-        Ascii.equalsIgnoreCase(host, withoutScheme(edge)) || !fromHost(request).name().isEmpty();
-    return isPublic
-        ? Optional.of(edge.substring(0, edge.indexOf("//") + 2) + host)
+    String authority = withoutScheme(edge);
+    String name = withoutPort(fromHost(request).name().isEmpty() ? authority : host);
+    String port = authority.substring(withoutPort(authority).length());
+    return Ascii.equalsIgnoreCase(host, name + port)
+        ? Optional.of("https://" + host)
         : Optional.empty();
   }
 
