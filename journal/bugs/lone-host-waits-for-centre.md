@@ -27,7 +27,7 @@ We keep B9, since a fault may cost time and never a right answer. The judge has 
 A control node that has restarted is in the host's position: with no store it cannot tell its own disk from an old one.
 
 Opening level 5 gave each new fleet one more entry, which changed every seed's run. Seed 80, one of the fixed seeds, now meets this case: the only host reboots, and the centre is lost 82 ms later.
-It still runs under the same judge, marked as expected to fail.
+It still runs under the same judge, marked as expected to fail. An independent tester judged that weaker than before, so seed 109 joined those that must pass.
 
 | Other ways, on paper | Why not |
 |---|---|

@@ -152,7 +152,7 @@ class PinsTest {
         .hasMessageContaining("groups are pinned to the site west-1");
     NodeRecord sameSite = old.toBuilder().setName("other").setRegion("east").build();
     assertThatThrownBy(() -> rig.manage(FleetCalls.PUT_NODE, sameSite))
-        .hasMessageContaining("site west-1 is in the region west");
+        .hasMessageContaining("groups are pinned to the site west-1");
     assertThat(rig.manage(FleetCalls.PUT_NODE, old).getSite()).isEqualTo("west-1");
   }
 

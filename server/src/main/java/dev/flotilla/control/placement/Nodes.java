@@ -140,11 +140,8 @@ public final class Nodes {
               .formatted(node.name()));
     }
     List<NodeRecord> others = othersInService(all, next);
-    // A site that has been drained keeps its region too, since groups may be pinned to it.
-    for (NodeRecord other : known.getState() == State.REMOVED ? all : others) {
-      if (!other.getName().equals(node.name())
-          && other.getSite().equals(node.site())
-          && !other.getRegion().equals(node.region())) {
+    for (NodeRecord other : others) {
+      if (other.getSite().equals(node.site()) && !other.getRegion().equals(node.region())) {
         return Optional.of("site %s is in the region %s".formatted(node.site(), other.getRegion()));
       }
     }
@@ -156,11 +153,12 @@ public final class Nodes {
       return Optional.empty();
     }
     List<NodeRecord> after = new ArrayList<>(epoch.context.topology().records());
-    after.removeIf(it -> it.getName().equals(next.getName()));
+    after.removeIf(
+        it -> it.getName().equals(next.getName()) || it.getSite().equals(next.getSite()));
     after.add(next);
     return pins.siteDisplacedBy(Topology.of(after))
         .map(site ->
-            "groups are pinned to the site %s, whose region is known only from the earlier node %s; give this one another name"
+            "groups are pinned to the site %s, and the node %s would take that site out of its region; give the node or its site another name"
                 .formatted(site, next.getName()));
   }
 

@@ -17,7 +17,7 @@ class SimulationTest {
 
   static LongStream seeds() {
     // The last one once had a rotation wait too long for its shard.
-    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(1774))
+    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(109, 1774))
         .filter(seed -> seed != LONE_HOST_SEED);
   }
 
