@@ -11,4 +11,6 @@
 
 **Fix.** A statement, a dump or a file that asks for it is refused, and the error gives the remedy. [Six ways to make the ids random](../turso-functions.md#why-random-rowid-counts-up) had failed.
 
+The first fix also refused `CREATE TABLE IF NOT EXISTS` for a table that exists, which a tester showed to break an app's start after the upgrade. That now does nothing, as before.
+
 **Left.** A table that 0.4.0 made has no trace of the option, so it cannot be found, and goes on counting up.

@@ -11,6 +11,7 @@ import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.WriterMark;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Turns an upload into the pages of a sound database, or says what is wrong with it. */
 final class DatabaseCheck {
@@ -65,10 +66,14 @@ final class DatabaseCheck {
       database.connection().admitDumps();
       // SQLite then passes over the definitions that it cannot parse.
       database.connection().execute("PRAGMA writable_schema = ON");
-      database
-          .column(
-              "SELECT sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%RANDOM%ROWID%'")
-          .forEach(RandomRowid::refuseIn);
+      String tables =
+          "SELECT sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%RANDOM%ROWID%'";
+      for (String sql : database.column(tables)) {
+        Optional<RandomRowid> found = RandomRowid.in(sql);
+        if (found.isPresent()) {
+          throw found.get().refusal();
+        }
+      }
     }
   }
 

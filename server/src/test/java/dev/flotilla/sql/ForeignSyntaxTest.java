@@ -86,6 +86,21 @@ class ForeignSyntaxTest extends SessionFixture {
   }
 
   @Test
+  void aTableThatExistsMayStillBeAskedForWithRandomRowids() {
+    Client client = connect(TABLE);
+    String create = "CREATE %s (x) RANDOM ROWID";
+
+    client.run(
+        create.formatted("TABLE IF NOT EXISTS t"),
+        create.formatted("TABLE IF NOT EXISTS main.[T]") + ", STRICT;");
+
+    assertThat(client.error(create.formatted("TABLE IF NOT EXISTS u"))).contains("RANDOM ROWID");
+    assertThat(client.error(create.formatted("TEMP TABLE IF NOT EXISTS t")))
+        .contains("RANDOM ROWID");
+    assertThat(database.commits).isEmpty();
+  }
+
+  @Test
   void aScriptGoesOnAfterEach() {
     Client client =
         connect(

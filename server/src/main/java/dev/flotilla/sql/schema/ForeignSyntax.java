@@ -6,6 +6,7 @@ import dev.flotilla.sql.text.LimitedWrite;
 import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.DeclaredColumn;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.SqlFunction;
@@ -31,8 +32,17 @@ public final class ForeignSyntax {
     if (tokens.skip("BEGIN", "CONCURRENT")) {
       return Optional.of("BEGIN " + sql.substring(tokens.previousEnd()));
     }
-    RandomRowid.refuseIn(sql);
-    return LimitedWrite.parse(sql).map(write -> withSubquery(connection, write));
+    return RandomRowid.in(sql)
+        .map(create -> ifTableExists(connection, create))
+        .or(() -> LimitedWrite.parse(sql).map(write -> withSubquery(connection, write)));
+  }
+
+  /** Release 0.4.0 made such tables, and apps repeat {@code IF NOT EXISTS} at each start. */
+  private static String ifTableExists(Connection connection, RandomRowid create) {
+    if (DeclaredColumn.find(connection, create.schema(), create.table(), "rowid").isEmpty()) {
+      throw create.refusal();
+    }
+    return create.definition();
   }
 
   private static String withSubquery(Connection connection, LimitedWrite write) {
