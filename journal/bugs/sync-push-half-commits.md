@@ -30,6 +30,6 @@ So a mirror would both lose and double rows. Skipping the delete of a `REPLACE` 
 **A tester of the fix** found three more things.
 
 - A parent that came back later in the push, or under another id, still lost its children. `ReplacedParents` now follows the deleted keys through the whole push.
-- Harmless pushes were refused, for a trigger that could not fire, a column of another table, or a `DROP` of what was gone. Those pass now. Three are still refused:
+- Harmless pushes were refused, for a trigger that could not fire, a column of another table, a `DROP` of what was gone, or the rows of a scratch table that the same push drops. Those pass now. Three are still refused:
   a trigger such as `SET b = lower(NEW.b)`, a deleted parent whose id the next row takes, and an update that sets the key of a row that another client has deleted. The last two look the same on the wire as the harmful cases.
 - After a push that was refused for a conflict, the next pull breaks the replica. See [the clients' own faults](clients-own-faults.md).

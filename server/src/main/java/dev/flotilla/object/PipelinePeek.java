@@ -1,10 +1,12 @@
 package dev.flotilla.object;
 
+import static dev.flotilla.protocol.AutocommitQuestion.enterLast;
+
 import com.google.common.base.Ascii;
+import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
-import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
@@ -27,6 +29,7 @@ public final class PipelinePeek {
   private final WireReader pipeline = new WireReader();
   private final WireReader request = new WireReader();
   private final WireReader step = new WireReader();
+  private final AutocommitQuestion autocommitQuestion = new AutocommitQuestion();
 
   // What the last guess at a read met. A statement that begins with WITH may be a write.
   private boolean sawWith;
@@ -37,20 +40,8 @@ public final class PipelinePeek {
     return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
   }
 
-  /**
-   * Whether it ends by asking if a transaction is open: with {@code get_autocommit}, or with a step
-   * whose whole condition is {@code is_autocommit}, as a cursor must.
-   */
   public boolean asksAutocommit(Buffer requests) {
-    if (!enterLast(request, pipeline.open(requests)).next()) {
-      return false;
-    }
-    if (request.field() != StreamRequest.BATCH_FIELD_NUMBER) {
-      return request.field() == StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER;
-    }
-    return request.enter(request).next(RunBatch.BATCH_FIELD_NUMBER)
-        && enterLast(step, request.enter(request)).next(Step.CONDITION_FIELD_NUMBER)
-        && step.enter(step).next(Condition.IS_AUTOCOMMIT_FIELD_NUMBER);
+    return autocommitQuestion.ends(requests);
   }
 
   /** Whether that is all it does. */
@@ -59,14 +50,6 @@ public final class PipelinePeek {
         && request.enter(pipeline).next()
         && request.field() == StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER
         && !pipeline.next();
-  }
-
-  private static WireReader enterLast(WireReader element, WireReader list) {
-    element.close();
-    while (list.next()) {
-      element.enter(list);
-    }
-    return element;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

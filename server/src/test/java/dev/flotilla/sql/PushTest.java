@@ -96,6 +96,15 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
+  void rowsWithNoColumnsMayBeLeftOutOnlyIfTheirTableIsDropped() {
+    connect(SCHEMA);
+    Stmt.Builder create = stmt("CREATE TABLE IF NOT EXISTS next (id)");
+    Stmt.Builder fill = stmt("INSERT INTO \"next\"() VALUES (?)", 1);
+    assertRefused("renamed", create, fill, stmt("DROP table log"));
+    assertApplied(create, fill, stmt("DROP table next"));
+  }
+
+  @Test
   void whatIsGoneMayBeDroppedAgain() {
     connect(SCHEMA);
     assertApplied(

@@ -3,6 +3,7 @@ package dev.flotilla.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.pages.Page;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

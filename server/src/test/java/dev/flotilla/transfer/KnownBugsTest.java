@@ -8,6 +8,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.pages.Page;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.sql.SessionFixture;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;

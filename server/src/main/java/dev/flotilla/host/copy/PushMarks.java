@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.pipeline.Push;
@@ -21,7 +22,6 @@ import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.VfsFile;
 import dev.flotilla.sqlite.WriterMark;
-import dev.flotilla.transfer.RemoteFile;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
 
-import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Prepared;
 import dev.flotilla.sql.connection.Runner;
@@ -24,7 +24,7 @@ final class LastRowid {
     Prepared started = runner.started();
     if (runner.numbers().getLastInsertRowid() == 0
         && started.kind() != Kind.DEFINE
-        && new PipelinePeek().asksAutocommit(requests)
+        && new AutocommitQuestion().ends(requests)
         && callsBeforeInserting(started.statement().sql())) {
       runner.dropUnstarted();
       throw SQLITE_ERROR.because(

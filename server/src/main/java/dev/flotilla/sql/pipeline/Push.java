@@ -14,6 +14,7 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,9 @@ public final class Push {
   private final ReplacedParents parents = new ReplacedParents();
   private final Map<String, Boolean> hasRowidAsKey = new HashMap<>();
 
+  /** The tables whose rows could not be read. They must be dropped before the commit. */
+  private final Set<String> unfilled = new LinkedHashSet<>();
+
   private PushedChange change = PushedChange.NONE;
   private Set<String> triggers = Set.of();
   private long changesBefore;
@@ -65,6 +69,10 @@ public final class Push {
   void beforeStep(WireReader step) {
     change = PushedChange.in(step);
     if (change.kind() == Kind.COMMIT) {
+      if (!unfilled.isEmpty()) {
+        throw SQLITE_CONSTRAINT.because(
+            "the replica cannot send the rows of a table that it has renamed: " + unfilled);
+      }
       doubled.check();
       parents.check(sql);
     }
@@ -87,6 +95,9 @@ public final class Push {
     StreamState counts = runner.numbers();
     long ownRows = change.changesRow() ? counts.getChanges() : 0;
     boolean hadSideEffect = counts.getTotalChanges() - changesBefore > ownRows;
+    if (change.kind() == Kind.DROP_TABLE) {
+      unfilled.remove(change.table());
+    }
     parents.add(change, hadSideEffect);
     doubled.add(change, hadSideEffect ? triggers : Set.of());
     if (ownRows == 0 && change.setsKey()) {
@@ -111,8 +122,15 @@ public final class Push {
     };
   }
 
-  /** Whether the step drops what another client has dropped. The client leaves out IF EXISTS. */
+  /**
+   * Whether the step fills a table that is to be dropped, or drops what another client has dropped.
+   * The client leaves out IF EXISTS.
+   */
   boolean isDoneDespite(SqlFailure failure) {
+    if (change.lacksColumns()) {
+      unfilled.add(change.table());
+      return true;
+    }
     return (change.kind() == Kind.DROP || change.kind() == Kind.DROP_TABLE)
         && failure.getMessage().startsWith("no such ");
   }

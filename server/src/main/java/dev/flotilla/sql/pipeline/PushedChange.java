@@ -95,6 +95,11 @@ record PushedChange(
     return kind == Kind.UPDATE && !Collections.disjoint(columns, key);
   }
 
+  /** The client lists no columns for a table that it has since dropped or renamed. */
+  boolean lacksColumns() {
+    return kind == Kind.INSERT && columns.equals(List.of(")"));
+  }
+
   /** The values by which a delete finds its row. */
   Map<String, Value> deletedKey() {
     return valuesOf(key);

@@ -1,7 +1,6 @@
-package dev.flotilla.transfer;
+package dev.flotilla.pages;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.sqlite.VfsFile;

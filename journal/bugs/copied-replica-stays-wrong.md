@@ -1,0 +1,13 @@
+# A copy of a libSQL replica's files can stay wrong
+
+- **Promise:** a sync brings every acknowledged write
+- **State:** open
+- **Test:** `e2e/known/copied-replica-files.mjs`, expected to fail
+- **Cost:** none
+
+**Found by** the author of embedded replicas. A review then pointed out that a fix exists: refuse a replica at an unknown place.
+
+**Cause.** Two copies share a generation. Once both are forgotten, the server may send one to the very place at which the other rests, and their requests are then the same. See [the design](../embedded-replicas.md).
+
+**Why that fix was not built.** The first copy's request is the same as that of a replica which was never copied. So both would be refused.
+The manual of 0.4.0 promises the second that it need do nothing after a reused name or a restored shard, and tells apps not to copy the files.
