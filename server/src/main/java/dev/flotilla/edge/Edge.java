@@ -27,6 +27,7 @@ public final class Edge {
   private final Subscriptions subscriptions;
   private final Management management;
   final Budget.Pool budgetPool;
+  private final Budget budget;
 
   public Edge(
       NodeContext context,
@@ -43,6 +44,7 @@ public final class Edge {
     this.context = context;
     this.settings = settings;
     this.budgetPool = new Budget.Pool(context);
+    this.budget = new Budget(context, budgetPool);
     this.shards = shards;
     this.queries =
         new Queries(tokens, locator, accounts, quotas, new Deliveries(context, shards, port));
@@ -82,7 +84,7 @@ public final class Edge {
 
   /** For answers that are made on the node's loop. */
   public Budget budget() {
-    return new Budget(context, budgetPool);
+    return budget;
   }
 
   public Subscriptions subscriptions() {

@@ -71,10 +71,12 @@ public final class Budget {
 
   private final NodeContext context;
   private final Pool pool;
+  private final ReportTurns reportTurns;
 
   public Budget(NodeContext context, Pool pool) {
     this.context = context;
     this.pool = pool;
+    this.reportTurns = new ReportTurns(context.loop());
   }
 
   /**
@@ -217,7 +219,19 @@ public final class Budget {
       Supplier<CompletableFuture<T>> gather,
       ToIntFunction<T> sizeBytes,
       Function<T, ?> toJson) {
-    if (!fitsShare(tenant, reservedBytes, /* heldBytes= */ 0)) {
+    return reportTurns.run(
+        tenant.account(), () -> reportNow(tenant, reservedBytes, gather, sizeBytes, toJson));
+  }
+
+  /** Its share is smaller than that of a query's answer, which cannot be asked for again. */
+  private <T> CompletableFuture<Response> reportNow(
+      Tenant tenant,
+      int reservedBytes,
+      Supplier<CompletableFuture<T>> gather,
+      ToIntFunction<T> sizeBytes,
+      Function<T, ?> toJson) {
+    long free = pool.capacityBytes - heldBytes() - reservedBytes;
+    if (!FairShare.THIRD.allows(pool.answers.countedFor(tenant) + reservedBytes, free)) {
       return failedFuture(noRoomForReport());
     }
     CompletableFuture<T> gathered = gather.get();

@@ -13,7 +13,6 @@ import dev.flotilla.sim.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,18 +43,30 @@ class BudgetTest {
   @Test
   void reportsThatAreBeingGatheredCountAgainstTheirTenant() {
     CompletableFuture<String> gathered = new CompletableFuture<>();
-    LongFunction<CompletableFuture<Response>> ask =
-        account ->
-            budget.report(Tenant.of(account), 10 * MIB, () -> gathered, String::length, it -> it);
-    List<CompletableFuture<Response>> admitted =
-        LongStream.range(0, 17).mapToObj(_ -> ask.apply(1)).toList();
+    CompletableFuture<Response> first = report(1, 50 * MIB, gathered);
 
-    assertThat(world.awaitFailure(ask.apply(1)).code()).isEqualTo(Code.OVERLOADED);
-    CompletableFuture<Response> ofAnother = ask.apply(2);
+    assertThat(world.awaitFailure(report(1, 50 * MIB, gathered)).code()).isEqualTo(Code.OVERLOADED);
+    CompletableFuture<Response> ofAnother = report(2, 50 * MIB, gathered);
     gathered.complete("report");
     assertThat(world.await(ofAnother).tenant()).isEqualTo(Tenant.of(2));
-    assertThat(admitted).allMatch(it -> it.join().status() == 200);
+    assertThat(world.await(first).status()).isEqualTo(200);
     assertThat(budget.heldBytes()).isZero();
+  }
+
+  @Test
+  void manyReportsTakeTurnsAndLeaveRoomForTheirAccountsQueries() {
+    CompletableFuture<String> gathered = new CompletableFuture<>();
+    List<CompletableFuture<Response>> reports =
+        LongStream.range(0, 100).mapToObj(_ -> report(1, 4 * MIB, gathered)).toList();
+
+    assertThat(world.await(budget.encode(Tenant.of(1), 32 * MIB, () -> "rows"))).isEqualTo("rows");
+    gathered.complete("report");
+    assertThat(reports).allMatch(it -> world.await(it).status() == 200);
+  }
+
+  private CompletableFuture<Response> report(
+      long account, int bytes, CompletableFuture<String> gathered) {
+    return budget.report(Tenant.of(account), bytes, () -> gathered, String::length, it -> it);
   }
 
   @Test

@@ -46,14 +46,14 @@ class ReduceInMemoryTest {
   @Test
   void longNamesOfDatabasesTakeNoRoomFromTheRows() {
     StmtResult.Builder result = StmtResult.newBuilder().addCols(Col.newBuilder().setName("oid"));
-    for (int row = 0; row < 12_000; row++) {
+    for (int row = 0; row < 15_000; row++) {
       result.addRowsBuilder().addValuesBuilder().setInteger(1);
     }
     String sql =
         "SELECT sum(oid) + count(DISTINCT database) FROM results WHERE database LIKE 'aa%'";
 
     assertThat(reduce(sql, "a".repeat(60), result).getRows(0).getValues(0).getInteger())
-        .isEqualTo(DATABASES * 12_001);
+        .isEqualTo(DATABASES * 15_001);
   }
 
   private StmtResult reduce(String sql) {
