@@ -229,6 +229,11 @@ describe("a fleet that is lost", () => {
     assert.deepEqual(await heir.names(), ["app", "new"]);
     await backedUp(successor);
     await flotilla("backup", "verify", "--dir", successor.dir);
+
+    const { edges, admin_token } = successor.file;
+    const newFleet = ["--url", edges[0]?.url ?? "", "--admin-token", admin_token];
+    const oldBackup = ["--dir", safe, "--org", owner.slug];
+    await flotilla("backup", "export", "app", join(safe, "app.db"), ...oldBackup, ...newFleet);
   });
 
   it("has the shards that its successor's backup lacks, when that is lost too", async () => {

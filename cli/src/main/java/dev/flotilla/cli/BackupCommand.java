@@ -174,7 +174,7 @@ final class BackupCommand {
   }
 
   /** The logs that have a leader. The backup of any other has all that it will get for now. */
-  private static IntPredicate ledLogs(Target target) {
+  private static IntPredicate ledLogs(Target target) throws IOException {
     JsonNode status;
     try {
       status = target.admin().at("status").get();
@@ -183,6 +183,13 @@ final class BackupCommand {
         return _ -> true;
       }
       System.err.println("The fleet does not answer, so this goes only as far as its backup does.");
+      return _ -> false;
+    }
+    JsonNode claimed = status.path("backed_up_as_of");
+    if (claimed.isTextual()
+        && Present.isOfAnotherFleet(backupOf(target), Instant.parse(claimed.asText()))) {
+      System.err.println(
+          "The fleet that answers has another backup, so this goes only as far as this one does.");
       return _ -> false;
     }
     return log -> {

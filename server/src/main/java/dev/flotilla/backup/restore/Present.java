@@ -4,7 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.Point;
+import dev.flotilla.protocol.BackupCalls;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.IntPredicate;
 
 /**
@@ -43,11 +45,11 @@ public final class Present {
     if (!mayGoOn.test(log)) {
       return 0;
     }
-    long seen = lastDateIn(log);
+    long seen = lastDateIn(backup, log);
     int dates = 0;
     for (long polls = PATIENCE.dividedBy(POLL); polls > 0 && seen < millis; polls--) {
       pause.run();
-      long date = lastDateIn(log);
+      long date = lastDateIn(backup, log);
       if (date > seen && ++dates == 2) {
         millis = Math.min(millis, date);
       }
@@ -56,7 +58,12 @@ public final class Present {
     return millis;
   }
 
-  private long lastDateIn(int log) {
+  /** A fleet that claims a later time for its backup than this one has is writing another. */
+  public static boolean isOfAnotherFleet(Backup backup, Instant claimed) {
+    return lastDateIn(backup, BackupCalls.CATALOG_LOG) < claimed.toEpochMilli();
+  }
+
+  private static long lastDateIn(Backup backup, int log) {
     return backup.log(log).listFromNewest().points().mapToLong(Point::timeMillis).max().orElse(0);
   }
 }

@@ -137,15 +137,15 @@ public final class Fleet {
     return survey(shard, deadline)
         .thenCompose(inReach -> {
           List<String> members = List.copyOf(inReach.byNode().keySet());
+          deadline.check();
           if (!inReach.areAllEmpty()) {
             return new BackupChecks(context)
                 .checkHasNoMoreThan(inReach)
                 .exceptionally(thrown -> {
                   throw orDiscard(Failure.of(thrown));
                 })
-                .thenCompose(_ -> override(shard, members, deadline));
+                .thenCompose(_ -> override(shard, members, new Deadline(context.loop())));
           }
-          deadline.check();
           long endNanos = context.loop().nanoTime() + RESTORE_WAIT.toNanos();
           return restoreIfAny(shard, endNanos)
               .thenCompose(restored ->
