@@ -48,9 +48,13 @@ public final class Progress {
   /** Room that is lacking for less than this may only have been taken by a compaction. */
   private static final int LONG_REFUSAL_TICKS = 150;
 
-  private record Flight(long lastIndex, int bytes) {}
+  /** Large entries wait no longer for a follower that has stored nothing for this long. */
+  private static final int PACED_STALL_TICKS = 20;
+
+  private record Flight(long lastIndex, int bytes, long sentNanos) {}
 
   final RoundTrip roundTrip = new RoundTrip();
+  final Intake intake = new Intake(roundTrip);
 
   private final Raft raft;
   private final Log log;
@@ -317,8 +321,22 @@ public final class Progress {
       quietTicks = 0;
     }
     next += entries.size();
-    flights.add(new Flight(next - 1, bytes));
+    flights.add(new Flight(next - 1, bytes, raft.now()));
     flightBytes += bytes;
+    intake.onSent(bytes);
+  }
+
+  /** Whether a large entry should wait for it. That helps only one that is taking the log. */
+  boolean isSaturated(int nextBytes) {
+    boolean isTakingLog =
+        silentTicks <= Timing.ELECTION_TICKS
+            && stalledTicks <= PACED_STALL_TICKS
+            && !needsSnapshot()
+            && !isHeldBack();
+    boolean hasRoom =
+        match >= earlierCommits[LAG_TICKS] && intake.hasShortQueue(flightBytes, nextBytes);
+    boolean isPassed = match < log.commit();
+    return isTakingLog && !hasRoom && !(isPassed && intake.hasEarnedAnother());
   }
 
   boolean canSendMore() {
@@ -346,7 +364,9 @@ public final class Progress {
       behindTicks = 0;
     }
     while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
-      flightBytes -= flights.removeFirst().bytes;
+      Flight landed = flights.removeFirst();
+      flightBytes -= landed.bytes;
+      intake.onStored(landed.bytes, raft.now() - landed.sentNanos);
     }
   }
 

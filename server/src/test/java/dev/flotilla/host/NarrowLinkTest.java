@@ -1,0 +1,90 @@
+package dev.flotilla.host;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.raft.driver.PeerCalls;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.raft.Envelope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Host a leads, and its links carry a megabyte of log a second, as TCP does under loss. */
+class NarrowLinkTest extends OneDatabase {
+  private static final long NANOS_PER_BYTE = 1_000;
+
+  /** By follower, the last entry that it has acknowledged. */
+  private final Map<String, Long> matched = new HashMap<>();
+
+  private int largeWrites;
+  private long delayNanos;
+
+  @Test
+  void aFollowerThatNoCommitNeedsStillKeepsUp() {
+    writeOverNarrowLinksTo("c");
+    world.runFor(ofSeconds(10));
+    long committed = matched.getOrDefault("b", Long.MAX_VALUE);
+    world.runFor(ofSeconds(1));
+
+    assertThat(matched.get("c")).isGreaterThanOrEqualTo(committed);
+    assertThat(largeWrites).isGreaterThan(30);
+  }
+
+  @Test
+  void aChangeDoesNotWaitBehindTheLargeWritesOfManyDatabases() {
+    writeOverNarrowLinksTo("b", "c");
+    world.runFor(ofSeconds(10));
+    long start = world.nanos();
+    rig.delete(database);
+
+    assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(1));
+    assertThat(largeWrites).isGreaterThan(30);
+  }
+
+  @Test
+  void aFollowerThatStopsHoldsALargeWriteUpForUnderASecond() {
+    world.machine("c").pause();
+    long start = world.nanos();
+    rig.run(database, "INSERT INTO t VALUES (randomblob(5000000))");
+
+    assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(1));
+  }
+
+  private void writeOverNarrowLinksTo(String... followers) {
+    List<Database> writers = Stream.generate(rig::create).limit(16).toList();
+    writers.forEach(it -> rig.run(it, "CREATE TABLE t AS SELECT 0 AS v"));
+    Map<String, Long> busyUntil = new HashMap<>();
+    // The network draws a message's delay right after it has shown that message.
+    world.network().setLatency((_, _) -> 100_000 + delayNanos);
+    world
+        .network()
+        .observe(it -> {
+          delayNanos = 0;
+          if (it.method().equals(PeerCalls.REPLICATE) && List.of(followers).contains(it.to())) {
+            delayNanos =
+                Math.max(0, busyUntil.getOrDefault(it.to(), world.nanos()) - world.nanos())
+                    + NANOS_PER_BYTE * it.body().getSerializedSize();
+            busyUntil.put(it.to(), world.nanos() + delayNanos);
+          } else if (it.body() instanceof Envelope envelope) {
+            envelope.getMessagesList().stream()
+                .filter(each -> each.getShard() == HostRig.SHARD)
+                .forEach(each ->
+                    matched.merge(it.from(), each.getAppendReply().getMatched(), Math::max));
+          }
+        });
+    writers.forEach(this::keepWriting);
+  }
+
+  private void keepWriting(Database writer) {
+    rig.send(rig.query(writer, "UPDATE t SET v = randomblob(200000)"))
+        .thenAccept(answer -> {
+          largeWrites += answer.getResults(0).hasOk() ? 1 : 0;
+          world.after(ofMillis(500), () -> keepWriting(writer));
+        });
+  }
+}
