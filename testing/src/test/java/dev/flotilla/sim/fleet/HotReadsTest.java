@@ -9,7 +9,9 @@ import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.hrana.Typed;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.UsageLimits;
@@ -21,6 +23,7 @@ import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -283,6 +286,21 @@ class HotReadsTest extends ReadRig {
     assertThat(background).filteredOn(it -> !it.call().contains(victim)).allMatch(Reply::ok);
     assertThat(Stream.generate(() -> ask(far, COUNT).value().servedBy()).limit(20).distinct())
         .hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("reads passed on")
+  void aCopyAddsNothingToTheLoadOfALeaderThatIsLate() {
+    heat();
+    var passedOn = near.context().metrics().counter("flotilla.reads.passed.on");
+    double before = passedOn.count();
+    // The network draws a message's delay right after it has shown that message.
+    AtomicBoolean isLate = new AtomicBoolean();
+    world.network().observe(it -> isLate.set(it.method().equals(ReadCalls.ASK) && !it.isAnswer()));
+    world.network().setLatency((_, _) -> ofMillis(isLate.get() ? 1_100 : 1).toNanos());
+    world.runFor(ofSeconds(5));
+
+    assertThat(passedOn.count()).as("reads passed on").isEqualTo(before);
   }
 
   private void surge() {
