@@ -23,6 +23,7 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.ObjectMemory;
+import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.FleetLevel;
@@ -175,6 +176,7 @@ public final class Node {
     }
     MemoryCeilings.publish(fleet, metrics);
     HomeCore.keepNodeLoop(loop);
+    roles.replicas().ifPresent(this::measureCpuFor);
     probeLag(metrics.timer("flotilla.loop.lag"));
     NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
     monitor.start();
@@ -193,6 +195,16 @@ public final class Node {
       SqlDrill.start(new Sessions(sqlite.get(), context.limits(), loop::nanoTime, tempDir));
     }
     LOG.info("Node {} is listening", self.name());
+  }
+
+  private void measureCpuFor(Replicas replicas) {
+    CpuShare share = new CpuShare(context.level());
+    Thread meter = share.start();
+    shutdownSteps.add(() -> {
+      meter.interrupt();
+      return CompletableFuture.completedFuture(null);
+    });
+    loop.execute(() -> replicas.watchCpu(share::percent));
   }
 
   private Roles startRoles(@Nullable Backup backup) {

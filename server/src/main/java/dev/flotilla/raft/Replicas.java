@@ -84,6 +84,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,7 @@ public final class Replicas {
   private boolean keepsLogs;
   private BooleanSupplier isDiskHung = () -> false;
   private LongSupplier strainNanos = () -> 0;
+  private IntSupplier cpuPercent = () -> 0;
   private int catchUpTicksLeft = MAX_CATCH_UP_TICKS;
 
   /** Gauges are read on other threads, so each tick publishes them. */
@@ -261,6 +263,11 @@ public final class Replicas {
    */
   public void watchStrain(LongSupplier waitNanos) {
     strainNanos = waitNanos;
+  }
+
+  /** See {@link dev.flotilla.raft.core.Starvation}. */
+  public void watchCpu(IntSupplier percent) {
+    cpuPercent = percent;
   }
 
   /** Whether the node has just started, and is still applying what it had lost or missed. */
@@ -494,6 +501,7 @@ public final class Replicas {
     for (Member member : members.values()) {
       member.raft.noteDisk(isDiskHung());
       member.raft.noteStrain(strainMillis);
+      member.raft.starvation.noteCpu(cpuPercent.getAsInt());
       member.raft.tick(now);
       member.settle();
       sender.serve(member);

@@ -364,6 +364,7 @@ public final class Follower implements RaftRole {
             .setWantsSnapshot(!hasWholeState())
             .addAllSources(raft.sources())
             .setStrainMillis(raft.strainMillis)
+            .setCpuPercent(raft.starvation.cpuPercent)
             .setFit(isReady && raft.wantsToLead())
             .setReluctant(isReady && !raft.wantsToLead());
     Store.Room room = log.room();

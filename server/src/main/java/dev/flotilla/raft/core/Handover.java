@@ -14,15 +14,19 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes leadership on: to the preferred leader once that is stable, or to any fit voter if this
- * one is stopping, damaged, outdated or being removed.
+ * one is stopping, damaged, outdated or being removed. A preferred leader also makes way in {@link
+ * Starvation}.
  *
  * <p>The leader first lets its log drain, so that no proposal is left with an unknown outcome. It
  * then steps down before it tells the successor, for which no member holds its vote back.
  */
 public final class Handover {
+  private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
   private static final double GOLDEN_RATIO = 1.618034;
 
   /** The pause after an attempt that ran out of time. */
@@ -130,6 +134,13 @@ public final class Handover {
     long last = raft.log.lastIndex();
     boolean isDrained = !hasServed || raft.log.applied() == last;
     if (successor != null && successor.match() == last && isDrained) {
+      if (isRelief(successor)) {
+        LOG.warn(
+            "Giving shard {} to {}, since queries wait and this node gets only {}% of its CPU",
+            raft.shard, successor.follower(), raft.starvation.cpuPercent);
+        raft.starvation.onRelieved();
+        raft.restFromLeading(); // A quota does not show while the node has little to do.
+      }
       raft.become(new Follower(raft, successor.follower()));
       raft.send(successor.follower(), raft.message().setTakeOver(Empty.getDefaultInstance()));
     }
@@ -143,21 +154,31 @@ public final class Handover {
       return best(_ -> true, 1);
     }
     if (Memberships.isDueToLeave(membership, self)) {
-      return best(staying::contains, 1);
+      return best(it -> staying.contains(it.follower()), 1);
     }
     String preferred = membership.getPreferredLeader();
-    return preferred.equals(self) ? Optional.empty() : best(preferred::equals, returnTicks());
+    return preferred.equals(self)
+        ? best(this::isRelief, 1)
+        : best(it -> it.follower().equals(preferred), returnTicks());
+  }
+
+  /** Only the preferred leader is relieved, so a shard that starves each host does not circle. */
+  private boolean isRelief(Progress follower) {
+    return raft.isPreferredLeader()
+        && follower.reliefTicks() >= Timing.STARVED_TICKS + spreadTicks();
   }
 
   /**
    * A cold leader would only wake databases that it must give up again. A warm one gives its shards
-   * back by degrees: multiples of the golden ratio lie evenly, whatever the stride of their
-   * numbers.
+   * back by degrees.
    */
   private int returnTicks() {
-    return raft.isCold()
-        ? Timing.COLD_STABLE_TICKS
-        : Timing.STABLE_TICKS + (int) (raft.shard * GOLDEN_RATIO % 1 * Timing.SPREAD_TICKS);
+    return raft.isCold() ? Timing.COLD_STABLE_TICKS : Timing.STABLE_TICKS + spreadTicks();
+  }
+
+  /** Multiples of the golden ratio lie evenly, whatever the stride of the shards' numbers. */
+  private int spreadTicks() {
+    return (int) (raft.shard * GOLDEN_RATIO % 1 * Timing.SPREAD_TICKS);
   }
 
   private boolean isFit(Progress follower, int ticks) {
@@ -165,10 +186,10 @@ public final class Handover {
         && Memberships.isVoter(raft.log.membership(), follower.follower());
   }
 
-  private Optional<Progress> best(Predicate<String> acceptable, int fitTicks) {
+  private Optional<Progress> best(Predicate<Progress> acceptable, int fitTicks) {
     Membership membership = raft.log.membership();
     return followers.stream()
-        .filter(each -> isFit(each, fitTicks) && acceptable.test(each.follower()))
+        .filter(each -> isFit(each, fitTicks) && acceptable.test(each))
         .max(
             Comparator.comparing(
                     (Progress each) -> each.follower().equals(membership.getPreferredLeader()))

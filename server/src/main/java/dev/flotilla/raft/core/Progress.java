@@ -85,6 +85,9 @@ public final class Progress {
 
   private int strainedTicks;
 
+  /** The heartbeats at which it was clearly better off than a starved leader, less the others. */
+  private int reliefTicks;
+
   /** Since it was last fit to lead. */
   private int lapseTicks;
 
@@ -184,6 +187,10 @@ public final class Progress {
 
   int fitToLeadTicks() {
     return isFitToLead() ? steadyTicks : 0;
+  }
+
+  int reliefTicks() {
+    return reliefTicks;
   }
 
   private boolean isFitToLead() {
@@ -394,6 +401,8 @@ public final class Progress {
     boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
     fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
     steadyTicks += isFitToLead() && !isSpared(reply) ? 1 : 0;
+    int relief = raft.starvation.isRelievedBy(reply, raft.strainMillis) ? 1 : -1;
+    reliefTicks = Math.clamp(reliefTicks + relief, 0, Timing.STABLE_TICKS);
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
     }

@@ -104,6 +104,8 @@ public final class Raft {
   /** How long queries have lately waited on this node. Zero unless that is worth sparing it. */
   long strainMillis;
 
+  public final Starvation starvation = new Starvation();
+
   /** Nanoseconds since the node started, at the input that is being handled. */
   private long now;
 
@@ -392,7 +394,7 @@ public final class Raft {
   }
 
   private boolean isReluctant() {
-    return reluctantTicks > 0 || hungTicks > Timing.HUNG_TICKS;
+    return reluctantTicks > 0 || starvation.isResting() || hungTicks > Timing.HUNG_TICKS;
   }
 
   boolean isDiskHung() {

@@ -49,6 +49,9 @@ public final class Timing {
    */
   static final int STRAINED_TICKS = 8;
 
+  /** A starved leader gives its first shard up after this long, and the others by degrees. */
+  static final int STARVED_TICKS = 30;
+
   /** For this long after a restart, a node's code and caches are no warmer than any other's. */
   static final long COLD_NANOS = Duration.ofSeconds(20).toNanos();
 

@@ -1,0 +1,15 @@
+# Telling a starved host from a busy one
+
+A [host with half of its CPU kept its shards](bugs/starved-host-keeps-lead.md). It should give them up, but a change of leader empties caches and ends transactions, so it must not happen where it cannot help.
+The options were reasoned about, and only the last was built.
+
+| Sign | Verdict |
+|---|---|
+| Queries wait, or the loop is late | An overloaded shard causes that wherever it is led, so it would circle among its members. |
+| The time that the loop's thread waits for a core | The node's own threads cause that too, and an idle follower on an equally bad machine shows none. |
+| What others take of the node's cores, and how often a sleeping thread wakes late | Chosen, together with waiting queries. An idle follower can measure both, so hosts that are slow alike can see it. |
+
+A quota throttles only a busy process, so followers under the same quota look better than they are. For that reason only the home member gives way, and it rests for longer each time.
+
+With one busy loop on its only core, a real host measured 50 to 58%. Its followers, on a machine that other tests were loading, measured between 16 and 89%.
+The thresholds of 70% and 80% were chosen beforehand, and were not lowered to suit those runs.

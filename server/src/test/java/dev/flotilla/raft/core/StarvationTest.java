@@ -1,0 +1,66 @@
+package dev.flotilla.raft.core;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.raft.Rig;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The shard's home is node a. */
+final class StarvationTest {
+  private final Rig rig = new Rig(1, Tuning.DEFAULT, "a", "b", "c");
+
+  @BeforeEach
+  void found() {
+    rig.found(Rig.SHARD, "a", "b", "c");
+    rig.runSeconds(1);
+  }
+
+  @Test
+  void aStarvedHomeHandsOverOnceAndLeadsAgainWhenItHasItsCpuBack() {
+    long term = term();
+    set("a", 50, 2_000);
+    set("b", 50, 0);
+    set("c", 100, 0);
+    rig.runSeconds(9);
+    assertThat(rig.leader()).contains("c");
+
+    set("a", 50, 0);
+    rig.runSeconds(200);
+    assertThat(term()).isEqualTo(term + 1);
+
+    set("a", 100, 0);
+    rig.runSeconds(16);
+    assertThat(rig.leader()).contains("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "all are slow alike,           40, 2000,  60,   0",
+    "the shard has too much work, 100, 2000, 100,   0",
+    "no query waits,               50,    0, 100,   0",
+    "the others are full,          50, 2000, 100, 500",
+    "the others do not say,        50, 2000,   0,   0"
+  })
+  void itKeepsTheLead(String why, int cpu, int waits, int othersCpu, int othersWaits) {
+    long term = term();
+    set("a", cpu, waits);
+    set("b", othersCpu, othersWaits);
+    set("c", othersCpu, othersWaits);
+    rig.runSeconds(60);
+
+    assertThat(term()).as(why).isEqualTo(term);
+  }
+
+  private void set(String node, int cpuPercent, int waitMillis) {
+    rig.driver(node).watchCpu(() -> cpuPercent);
+    rig.driver(node).watchStrain(ofMillis(waitMillis)::toNanos);
+  }
+
+  private long term() {
+    return rig.replica("a").getTerm();
+  }
+}
