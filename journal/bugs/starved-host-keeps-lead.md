@@ -12,7 +12,7 @@ Three real hosts of one core each repeated it. One led databases that needed thr
 
 **Fix.** A shard's home member [hands over](../starved-hosts.md) when it has lost much of its CPU, its queries wait, and a follower is clearly better off. Heartbeats' replies carry the follower's share from level 5.
 
-**Not shown on real processes.** In four runs with the fix, no shard moved. Three of them logged the shares: the starved host measured about 50% and waits of seconds, but its followers had 16 to 89%, and never 80% for long.
+**Not shown on real processes.** In five runs with the fix, queries waited for seconds and no shard moved. Three of them logged the shares: the starved host measured about 50% and waits of seconds, but its followers had 16 to 89%, and never 80% for long.
 Other work was using their cores then. So the measuring has been seen to work, and the hand-over only in the unit test. It needs a run on a quiet machine.
 
 **Left.** A leader that is not the home member does not give way. Nor does a host before its workers are all taken or its loop has a queue, since only then do queries wait to start.

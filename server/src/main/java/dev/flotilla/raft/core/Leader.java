@@ -120,7 +120,7 @@ public final class Leader implements RaftRole {
     if (followers.values().stream().anyMatch(it -> it.isSaturated(bytes))) {
       return false;
     }
-    followers.values().forEach(progress -> progress.intake.onAdmitted(bytes));
+    followers.values().forEach(progress -> progress.pacing.onAdmitted(bytes));
     return true;
   }
 

@@ -54,7 +54,7 @@ public final class Progress {
   private record Flight(long lastIndex, int bytes, long sentNanos) {}
 
   final RoundTrip roundTrip = new RoundTrip();
-  final Intake intake = new Intake(roundTrip);
+  final Pacing pacing = new Pacing(roundTrip);
 
   private final Raft raft;
   private final Log log;
@@ -330,7 +330,7 @@ public final class Progress {
     next += entries.size();
     flights.add(new Flight(next - 1, bytes, raft.now()));
     flightBytes += bytes;
-    intake.onSent(bytes);
+    pacing.onSent(bytes);
   }
 
   /** Whether a large entry should wait for it. That helps only one that is taking the log. */
@@ -341,9 +341,9 @@ public final class Progress {
             && !needsSnapshot()
             && !isHeldBack();
     boolean hasRoom =
-        match >= earlierCommits[LAG_TICKS] && intake.hasShortQueue(flightBytes, nextBytes);
+        match >= earlierCommits[LAG_TICKS] && pacing.hasShortQueue(flightBytes, nextBytes);
     boolean isPassed = match < log.commit();
-    return isTakingLog && !hasRoom && !(isPassed && intake.hasEarnedAnother());
+    return isTakingLog && !hasRoom && !(isPassed && pacing.hasEarnedAnother());
   }
 
   boolean canSendMore() {
@@ -373,7 +373,7 @@ public final class Progress {
     while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
       Flight landed = flights.removeFirst();
       flightBytes -= landed.bytes;
-      intake.onStored(landed.bytes, raft.now() - landed.sentNanos);
+      pacing.onStored(landed.bytes, raft.now() - landed.sentNanos);
     }
   }
 

@@ -6,7 +6,7 @@ package dev.flotilla.raft.core;
  * behind it. One that lacks more, and that commits have passed, gets half of its speed for catching
  * up.
  */
-final class Intake {
+final class Pacing {
   private static final int QUEUE_TICKS = 3;
 
   /** Enough for the queue and twice the longest {@link RoundTrip}. */
@@ -29,7 +29,7 @@ final class Intake {
   /** What the last large entry has yet to earn, if the next is to follow it into a full queue. */
   private long owedBytes;
 
-  Intake(RoundTrip roundTrip) {
+  Pacing(RoundTrip roundTrip) {
     this.roundTrip = roundTrip;
   }
 
