@@ -15,5 +15,8 @@ Shards that want much now share equally what the others leave. Before, one that 
 
 The tests of a history that a reader holds now give the disks a small allowance, and assert what they did before. Two tests that demanded a cut on an empty disk were replaced.
 
+**The fix caused a bug,** which its independent tester found. The allowance was a share of the leader's disk, so one account's history filled a follower's much smaller one, and other accounts' writes were refused.
+A host that is short of room now reports its disk's size, and leaders go by the smallest for an hour. `DiskRoomTest.historyKeepsToItsShareOfAFollowersSmallerDisk` shows it. A follower of the earlier release reports no size.
+
 **Left.** Once histories fill their quarter of the disk, either old history goes or writes are refused. Refusing would stop an account that rewrites a small database quickly for the rest of the day, so that was not tried.
 Nor was a larger share: RocksDB frees room only by compacting, which needs room.

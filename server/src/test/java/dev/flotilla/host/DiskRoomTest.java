@@ -110,6 +110,21 @@ class DiskRoomTest extends OneDatabase {
   }
 
   @Test
+  void historyKeepsToItsShareOfAFollowersSmallerDisk() {
+    rig.run(database, INSERT);
+    rewrite(50);
+    setRoom("c", 11 * MIB, 40 * MIB);
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(rig.describe(database).getUsage().getHistoryBytes()).isLessThan(40 * MIB / 16);
+
+    setRoom("c", 40 * MIB, 40 * MIB);
+    world.runFor(Duration.ofSeconds(61)); // Until the first snapshot holds no history.
+    rewrite(50);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(rig.describe(database).getUsage().getHistoryBytes()).isBetween(5 * MIB, 10 * MIB);
+  }
+
+  @Test
   void historyPastItsShareOfTheDiskGoesOldestFirstAndSmallHistoriesStayWhole() {
     HOSTS.forEach(host -> setRoom(host, 40 * MIB, 40 * MIB));
     Database quiet = rig.create();

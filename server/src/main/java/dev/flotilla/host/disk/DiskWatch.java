@@ -1,11 +1,13 @@
 package dev.flotilla.host.disk;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.ShardPort.LargeCommit;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.runtime.Caches;
 import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.placer.DiskReport;
@@ -39,6 +41,11 @@ public final class DiskWatch {
   /** A report is repeated at each tick, and counts for a few. */
   private static final Duration REPORT_LIFE = Duration.ofSeconds(4);
 
+  /** A disk that has been enlarged falls silent, so its old size has to be forgotten. */
+  private static final Duration CAPACITY_LIFE = Duration.ofHours(1);
+
+  private static final int REMEMBERED_DISKS = 1_000;
+
   /** What one data shard has on this disk, and the hosts that hold the same. */
   public record Share(List<String> members, long historyBytes) {
     public static Share of(Replica replica, ShardState state) {
@@ -59,6 +66,9 @@ public final class DiskWatch {
   /** By sender, the room that this host's large commits need while they are on their way. */
   private final Map<Object, Claim> claims = new HashMap<>();
 
+  /** By host, the size of its disk as it last reported it. That outlasts its lack of room. */
+  private final Map<String, Long> capacities;
+
   private Pressure own = Pressure.NONE;
   private long capacityBytes;
   private long historyBytes;
@@ -71,6 +81,12 @@ public final class DiskWatch {
   public DiskWatch(NodeContext context, Supplier<List<Share>> shards) {
     this.context = context;
     this.shards = shards;
+    Cache<String, Long> remembered =
+        Caches.bounded(REMEMBERED_DISKS)
+            .expireAfterWrite(CAPACITY_LIFE)
+            .ticker(context.loop()::nanoTime)
+            .build();
+    this.capacities = remembered.asMap();
   }
 
   public void start() {
@@ -159,11 +175,16 @@ public final class DiskWatch {
   }
 
   /**
-   * The history that a shard may keep. All shards share a quarter of the disk, or a sixteenth once
-   * a replica is short of room. Those that want much share equally what the others leave.
+   * The history that a shard may keep. All shards share a quarter of the smallest disk, or a
+   * sixteenth once a replica is short of room. Those that want much share equally what the others
+   * leave.
    */
   public long historyAllowance(Share shard) {
-    long budget = capacityBytes / (among(shard.members()) == Pressure.NONE ? 4 : 16);
+    long smallest = capacityBytes;
+    for (String member : shard.members()) {
+      smallest = Math.min(smallest, capacities.getOrDefault(member, smallest));
+    }
+    long budget = smallest / (among(shard.members()) == Pressure.NONE ? 4 : 16);
     long others = historyBytes - shard.historyBytes();
     return Math.max(fairPart(budget), budget - Math.max(0, others));
   }
@@ -203,7 +224,12 @@ public final class DiskWatch {
     }
     if (now != own || isShort()) {
       own = now;
-      announce(DiskReport.newBuilder().setPressure(own).setFreeBytes(room.freeBytes()).build());
+      announce(
+          DiskReport.newBuilder()
+              .setPressure(own)
+              .setFreeBytes(room.freeBytes())
+              .setCapacityBytes(capacityBytes)
+              .build());
     }
   }
 
@@ -228,6 +254,9 @@ public final class DiskWatch {
   }
 
   private void note(String host, DiskReport report) {
+    if (report.getCapacityBytes() > 0) {
+      capacities.put(host, report.getCapacityBytes());
+    }
     if (report.getPressure() == Pressure.NONE) {
       pressed.remove(host);
     } else {
