@@ -146,6 +146,16 @@ Each file gives the state of things when it was written, under the names that th
 - [Embedded replicas](embedded-replicas.md)
 - [Limits on use, and insights](limits-on-use.md)
 
+### Mending 0.4.0
+
+- [Setting a fork's losing copy aside](setting-aside.md)
+- [An override that loses nothing is a healing](override-as-healing.md)
+- [One reader for a shard's backup places](backup-places.md)
+- [Lots that arrive late, and rows that were thrown away](late-lots.md)
+- [Regular expressions, and editions of the functions](regular-expressions.md)
+- [Pacing large writes](pacing-large-writes.md)
+- [Telling a starved host from a busy one](starved-hosts.md)
+
 ### Measuring, checking and the code
 
 - [The peak and the slowest 1% of the main job](main-job.md)

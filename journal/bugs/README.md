@@ -561,6 +561,16 @@ The other four expect `ALTER COLUMN` to leave or accept rows that it now convert
 
 The first round's scripts were lost with their machine; the project's tests remain. Changed tests and judges had [a review](../changed-tests.md) too.
 
+### After 0.4.0
+
+| Round | Part | Finds | Covered | Left |
+|---|---|---|---|---|
+| First, on 839cf090, under an hour each | The core | 7 | Failed, hung and full disks; torn writes; fleets of one and two hosts; hot copies and read regions under partitions; halts and overrides | A branch's seed across an override; a fast clock that lifts a monthly quota; a hung `tmp`; an override's call-off; any run with a backup |
+| | The clients | 14 | Replicas in conflict; protobuf cursors under faults; tokens for tables in read regions; `drizzle-kit` | A push that is retried while the first waits; partitions; Prisma's and Kysely's migrations; the console's SQL box |
+| | The operator's tools | 5, two of them in new fixes | A used fleet of 0.3.0; rolling from 0.4.0 and back; backups under partitions | Drains; a node that goes back in the finalize; jobs through restores |
+| The fixes, 20 to 30 minutes each | Forks, suspensions, jobs and clocks | 3 | A cut-off region's writes were all salvaged; 131 cancelled migrations matched their counts | Saving on a full disk; a lone node on its old disk that is still up when the others return |
+| | Replicas, restores and SQL | 7 | 54,000 patterns against 0.4.0; odd imports | Restores across regions' places; faults under load |
+
 ## What 0.2.0 had admitted
 
 The files call these *known bugs*, by these numbers. They were read from that release's manual and journal.
