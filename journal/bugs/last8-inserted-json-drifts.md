@@ -38,6 +38,14 @@ A fix that changes no result belongs in SQLite's `UPDATE`, which picks the index
 | Refuse the index | `json_array(a, b)` over plain values is sound, and databases already have such indexes. |
 | Refuse each write of the table that calls a JSON function | It may write another column. |
 
-The check errs towards refusing. It takes any `json_extract` or value of a virtual table for JSON, and in a table `WITHOUT ROWID` it does not tell the columns apart.
+**The first check refused sound writes,** as the fix's tester found, even some that call no JSON function. It took every value of a virtual table for JSON, and every value in a trigger once the caller had any JSON, which the index's own `json_array` supplied. In a table `WITHOUT ROWID` it did not tell the columns apart. It also missed a `DEFAULT`, which is computed at the program's end, and the second argument of `max`.
 
-**Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`.
+Now it follows each parameter of a trigger by itself, starts where the program starts, and knows the order of a key's columns. Of virtual tables only the `value` of `json_each` and its kind counts, and a `CAST` to a number clears the call that it encloses.
+
+**Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`. `JsonIndexCheckTest` has one case that is expected to fail for each of these points:
+
+- JSON from the third or a later argument of `min` or `max` is missed. The listed program does not say how many arguments a call has.
+- A generated column's JSON is missed if the statement passes it through `nullif`, `min` or `max`, or to a trigger while some trigger is called from two places. It cannot be told from what an index left in a register that is used again. The first check caught this, at the price of refusing statements with no JSON.
+- A `json_extract` or a `value` of `json_each` is refused even if it gives a number, which only running it would show.
+
+A statement that has JSON may also be refused needlessly if it calls one trigger from two places, or if a key `WITHOUT ROWID` repeats a column.

@@ -18,7 +18,7 @@ final class JsonIndexCheck {
   private JsonIndexCheck() {}
 
   static void check(Prepared write, Definitions definitions) {
-    for (WrittenJson.Row row : WrittenJson.in(write.statement())) {
+    for (WrittenJson.Row row : WrittenJson.in(write.statement(), write.traits().readsJsonTable())) {
       definitions.refresh(/* needsMain= */ true);
       List<Definition> schema = row.isInMain() ? definitions.main() : definitions.temporary();
       schema.stream()
@@ -32,15 +32,13 @@ final class JsonIndexCheck {
     for (Definition index : schema) {
       if (index.isIndex() && Ascii.equalsIgnoreCase(index.table(), table.name())) {
         BitSet embedded = columns.embeddedBy(index);
-        // A table WITHOUT ROWID stores its columns in another order, so there any of them counts.
-        if (row.hasRowid()) {
-          embedded.and(columns.inFields(row.fields()));
-        }
+        embedded.and(columns.inFields(row.fields(), row.hasRowid()));
         if (!embedded.isEmpty()) {
           throw SQLITE_ERROR.because(
               ("this statement may write %1$s.%2$s as JSON, which the index %3$s would embed now"
                    + " and take for a string later, and so miss the row. Write the value as plain"
-                   + " text, with || '' after it, or put json(%2$s) in the indexed expression")
+                   + " text, with || '' after it, CAST it to a number's type, or put json(%2$s) in"
+                   + " the indexed expression")
                   .formatted(table.name(), columns.name(embedded.nextSetBit(0)), index.name()));
         }
       }

@@ -46,6 +46,9 @@ public final class Traits {
     }
   }
 
+  private static final Set<String> JSON_TABLES =
+      Set.of("json_each", "json_tree", "jsonb_each", "jsonb_tree");
+
   private final BiPredicate<String, String> unindexes;
   private final WrittenTables writtenTables = new WrittenTables();
   private String trigger = "";
@@ -63,6 +66,7 @@ public final class Traits {
   private boolean callsChanges;
   private boolean callsLastRowid;
   private boolean usesJson;
+  private boolean readsJsonTable;
   private boolean callsLike;
   private boolean callsGlob;
   private boolean callsVectorMarker;
@@ -111,6 +115,11 @@ public final class Traits {
 
   public boolean callsVectorMarker() {
     return callsVectorMarker;
+  }
+
+  /** Whether it reads {@code json_each} or one of its kind. */
+  public boolean readsJsonTable() {
+    return readsJsonTable;
   }
 
   public boolean usesJson() {
@@ -172,6 +181,7 @@ public final class Traits {
         readsTable = true;
         String table = Ascii.toLowerCase(subject);
         usesJson |= table.startsWith("json");
+        readsJsonTable |= JSON_TABLES.contains(table);
         if (table.startsWith("pragma_")) {
           inspects = true;
           checksIntegrity |= Pragmas.checksIntegrity(table.substring("pragma_".length()));

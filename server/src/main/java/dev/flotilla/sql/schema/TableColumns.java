@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,7 @@ public final class TableColumns {
   // All names from here on are in lower case.
   private final Map<String, Integer> positions = new HashMap<>();
   private final Map<Integer, Set<String>> inputs = new HashMap<>();
+  private final List<String> primaryKey = new ArrayList<>();
   private final Set<String> constrained = new HashSet<>();
   private final SetMultimap<String, String> keyColumns = HashMultimap.create();
 
@@ -68,6 +70,10 @@ public final class TableColumns {
         case "AS" -> readExpression(sql, tokens);
         case "CHECK", "UNIQUE" ->
             constrained.addAll(tokens.isAt("(") ? SqlTokens.words(bracket(sql, tokens)) : subjects);
+        case "PRIMARY" -> {
+          tokens.next();
+          primaryKey.addAll(tokens.isAt("(") ? firstWords(bracket(sql, tokens)) : subjects);
+        }
         case "FOREIGN" -> {
           tokens.next();
           subjects = SqlTokens.words(bracket(sql, tokens));
@@ -80,6 +86,19 @@ public final class TableColumns {
         default -> {}
       }
     }
+  }
+
+  /** The first word of each item of a list in brackets. */
+  private static List<String> firstWords(String list) {
+    List<String> words = new ArrayList<>();
+    for (SqlTokens tokens = new SqlTokens(list); !tokens.isAt(""); ) {
+      boolean startsItem = tokens.isAtAny("(", ",");
+      tokens.next();
+      if (startsItem && !tokens.isAt("(")) {
+        words.add(tokens.nextName());
+      }
+    }
+    return words;
   }
 
   private void readExpression(String sql, SqlTokens tokens) {
@@ -183,13 +202,23 @@ public final class TableColumns {
     return throughVirtual(embedded, position -> named(passageIn(position).passed()));
   }
 
-  /** The columns that these fields of a row hold, in a table with rowids. */
-  public BitSet inFields(BitSet fields) {
-    BitSet columns = new BitSet();
-    for (int position = 0, field = 0; position < names.size(); position++) {
-      columns.set(position, !isVirtual(position) && fields.get(field++));
+  /** The columns that these fields of a row may hold. Without a rowid, the key comes first. */
+  public BitSet inFields(BitSet fields, boolean hasRowid) {
+    List<String> key = hasRowid ? List.of() : primaryKey;
+    if (named(key).cardinality() < key.size()) {
+      // Whether a column that the key repeats is stored again depends on its collations.
+      return named(positions.keySet());
     }
-    return columns;
+    List<String> order =
+        Stream.concat(
+                key.stream(),
+                IntStream.range(0, names.size())
+                    .filter(position -> !isVirtual(position))
+                    .mapToObj(position -> Ascii.toLowerCase(name(position))))
+            .distinct()
+            .toList();
+    return named(
+        IntStream.range(0, order.size()).filter(fields::get).mapToObj(order::get).toList());
   }
 
   private JsonPassage passageIn(int position) {

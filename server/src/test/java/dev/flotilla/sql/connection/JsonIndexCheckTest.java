@@ -2,6 +2,7 @@ package dev.flotilla.sql.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sql.SessionFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,16 @@ class JsonIndexCheckTest extends SessionFixture {
       CREATE TRIGGER pass AFTER INSERT ON inbox BEGIN INSERT INTO t (j) VALUES (new.x); END;
       INSERT INTO t VALUES (7, '[7]', NULL);
       """;
+  private static final String DEFAULTS =
+      "CREATE TABLE t (a DEFAULT (json_array())); CREATE INDEX i ON t (json_array(a));";
+  private static final String PAIRS =
+      """
+      CREATE TABLE doc (id PRIMARY KEY, body);
+      CREATE TABLE t (a REFERENCES doc ON UPDATE CASCADE, b);
+      CREATE UNIQUE INDEX i ON t (json_array(a, b));
+      INSERT INTO doc (id) VALUES (1), (2), (3);
+      INSERT INTO t VALUES (3, 3);
+      """;
 
   @ParameterizedTest
   @ValueSource(
@@ -26,6 +37,9 @@ class JsonIndexCheckTest extends SessionFixture {
         "INSERT INTO t (j) SELECT value FROM json_each('[[1]]')",
         "INSERT INTO t (j) SELECT json_group_array(1)",
         "INSERT INTO t (n) VALUES (7) ON CONFLICT DO UPDATE SET j = '[[1]]' -> 0",
+        "INSERT INTO t (j) VALUES (max('', json_array()))",
+        "INSERT INTO t (j) VALUES (iif(random(), json_array(), CAST(json(random()) AS INTEGER)))",
+        "INSERT INTO t (j) VALUES (CAST(json_array() AS TEXT))",
         "INSERT INTO inbox VALUES (json('[1]'))",
         "UPDATE t SET j = json_set(j, '$[0]', 8)"
       })
@@ -45,6 +59,10 @@ class JsonIndexCheckTest extends SessionFixture {
         "TABLE t (n, j, s AS (json(j)) STORED); CREATE INDEX i ON t (json_array(s))",
         "TABLE t (n, j); CREATE INDEX i ON t (n) WHERE length(json_set('{}', '$.a', j)) > 9",
         "TABLE t (j, n PRIMARY KEY) WITHOUT ROWID; CREATE INDEX i ON t (json_array(j))",
+        "TABLE t (n, j, PRIMARY KEY (j)) WITHOUT ROWID; CREATE INDEX i ON t (json_array(j))",
+        "TABLE t (n, j, PRIMARY KEY (n, n COLLATE NOCASE)) WITHOUT ROWID;"
+            + " CREATE INDEX i ON t (json_array(j))",
+        "TABLE t (n, j, d DEFAULT (json_array())); CREATE INDEX i ON t (json_array(d, n))",
         "TEMP TABLE t (n, j); CREATE INDEX i ON t (json_array(j))",
         "TABLE t (n, j); BEGIN; CREATE INDEX i ON t (json_array(j))"
       })
@@ -69,6 +87,111 @@ class JsonIndexCheckTest extends SessionFixture {
                 .formatted(term));
 
     client.run(INSERT);
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET b = new.a WHERE rowid = new.rowid; END;
+        INSERT INTO t VALUES (1, 2)
+        """,
+        """
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN
+          UPDATE doc SET body = 1; UPDATE doc SET body = 2;
+        END;
+        CREATE TRIGGER h AFTER UPDATE ON doc BEGIN UPDATE t SET b = new.body; END;
+        INSERT INTO t VALUES (1, 2)
+        """,
+        """
+        CREATE INDEX nested ON t (json_array(json(a), json(b)));
+        INSERT INTO t VALUES (3, 3) ON CONFLICT DO UPDATE SET b = max(b, excluded.a)
+        """,
+        "INSERT INTO t SELECT value, 1 FROM generate_series(1, 3)",
+        "CREATE VIRTUAL TABLE f USING fts5 (x, y); INSERT INTO t SELECT x, y FROM f",
+        "INSERT INTO t SELECT 1, key FROM json_each('[[1]]')",
+        """
+        CREATE TRIGGER g AFTER INSERT ON doc BEGIN INSERT INTO t VALUES (new.id, 1); END;
+        INSERT INTO doc VALUES (4, json('{}'))
+        """,
+        "UPDATE doc SET id = id + 10, body = json('1')",
+        "INSERT INTO t VALUES (CAST(json_extract('[1]', '$[0]') AS INTEGER), 2)",
+        "INSERT INTO t SELECT id, CAST(json_extract(body, '$.a') AS REAL) FROM doc",
+        """
+        CREATE TABLE w (meta, a, id PRIMARY KEY) WITHOUT ROWID;
+        CREATE INDEX u ON w (json_array(a, id));
+        INSERT INTO w VALUES (json('{}'), 1, 2)
+        """,
+        """
+        CREATE TABLE w (meta, a, b, PRIMARY KEY ("B" COLLATE NOCASE DESC, a)) WITHOUT ROWID;
+        CREATE INDEX u ON w (json_array(a, b));
+        INSERT INTO w VALUES (json('{}'), 1, 2);
+        UPDATE w SET meta = json('[]')
+        """
+      })
+  void aWriteThatBringsNoJsonToTheIndexRuns(String script) {
+    int last = script.lastIndexOf(';') + 1;
+    connect(PAIRS + script.substring(0, last));
+    Client client = connect();
+
+    client.run(script.substring(last));
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void jsonIsFollowedIntoATriggerThatIsCalledTwice() {
+    Client client =
+        connect(
+            SCHEMA
+                + """
+                CREATE TABLE front (a, b);
+                CREATE TRIGGER twice AFTER INSERT ON front BEGIN
+                  INSERT INTO inbox VALUES (new.a); INSERT INTO inbox VALUES (new.b);
+                END;
+                """);
+
+    assertThat(client.error("INSERT INTO front VALUES (1, json('[1]'))")).contains("t.j as JSON");
+  }
+
+  @Test
+  void jsonFromADefaultIsRefused() {
+    connect(DEFAULTS);
+
+    assertThat(connect().error("INSERT INTO t DEFAULT VALUES")).contains("t.a as JSON");
+  }
+
+  @Test
+  void soItIsInTheStreamThatMadeTheIndex() {
+    assertThat(connect(DEFAULTS).error("INSERT INTO t DEFAULT VALUES")).contains("t.a as JSON");
+  }
+
+  @Test
+  @ExpectedToFail("missing from index")
+  void jsonFromTheThirdArgumentOfMaxStaysInTheIndex() {
+    Client client = connect(PAIRS + "INSERT INTO t VALUES (1, max('', '', json_array()))");
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("missing from index")
+  void aVirtualColumnsJsonThatPassesThroughNullifStaysInTheIndex() {
+    Client client = connect(PAIRS + "CREATE TABLE s (x, v AS (json(x)))");
+
+    client.run("INSERT INTO s VALUES ('[]')", "INSERT INTO t SELECT 1, nullif(v, '') FROM s");
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail("as JSON")
+  void aNumberFromJsonExtractCanBeWritten() {
+    Client client = connect(PAIRS);
+
+    client.run("INSERT INTO t VALUES (1, json_extract('[1]', '$[0]'))");
 
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
