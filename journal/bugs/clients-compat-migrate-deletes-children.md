@@ -12,3 +12,5 @@
 **Fix.** `IgnoredPragma` rolls such a transaction back once a `DROP TABLE` has changed another table's rows.
 
 **What no server can see.** A migration of that client that leaves the `PRAGMA` out is an ordinary batch, and cascades as one.
+
+The first guard ended at a later `foreign_keys=ON`. An independent tester showed that `drizzle-kit` writes one between two rebuilds, so the second still deleted rows. The guard now lasts for the transaction (`MisledClientsTest.norAfterASecondOneThatTurnsThemOnAgain`).

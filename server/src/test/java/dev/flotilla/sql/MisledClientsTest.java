@@ -29,6 +29,14 @@ final class MisledClientsTest extends SessionFixture {
   }
 
   @Test
+  void norAfterASecondOneThatTurnsThemOnAgain() {
+    Client client = connect(SCHEMA + "INSERT INTO child VALUES (1)");
+    client.run("BEGIN", "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON");
+
+    assertThat(client.error("DROP TABLE parent")).contains("before the BEGIN");
+  }
+
+  @Test
   void aParentWithNoChildrenIsDroppedAllTheSame() {
     Client client =
         connect(

@@ -32,7 +32,7 @@ final class IgnoredPragma {
     if (!runner.inTransaction()) {
       wasIgnored = false;
     } else if (started.kind() == Kind.PRAGMA) {
-      ForeignKeysPragma.turnsOn(started.statement().sql()).ifPresent(on -> wasIgnored = !on);
+      ForeignKeysPragma.turnsOn(started.statement().sql()).ifPresent(on -> wasIgnored |= !on);
     } else if (wasIgnored && started.kind() == Kind.DROP) {
       dropping = tableIn(SqlTokens.ofStatement(started.statement().sql()));
       changesBefore = runner.numbers().getTotalChanges();
