@@ -31,3 +31,9 @@ A commit waits in its object's `CommitStage`, where nobody sees it yet and it ca
 | Hold proposals back at the leader | They must keep their order, so small ones would wait there instead. |
 | BBR for the log's connections | It [holds small messages up](customers-run.md#bbr-holds-small-messages-up), not every kernel has it, and it does nothing for a link that is really narrow. |
 | Several connections | That raises the rate at which the same thing happens. |
+
+## Why it was taken back
+
+The code is in commit 8e3ea12e. An independent tester gave one follower syncs of 500 ms, beside two sound members. An insert of 24 MB then got 504 after 34 s, and a one-row insert beside it `SQLITE_BUSY` after 30 s. On 0.4.0 they take 1.6 and 0.7 s.
+
+The pacing took slow acknowledgements for a narrow link, and put no bound on a commit's whole wait, during which the commit holds the write lock. A slow disk is a more common fault than steady loss, so the old bug is the lesser one.

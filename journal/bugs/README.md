@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 450 files: 399 fixed, 16 that leave only a limit which the manual states, 22 partly fixed and 13 open. Some share a cause.
+There are 533 files: 468 fixed, 16 that leave only a limit which the manual states, 29 partly fixed and 20 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -21,15 +21,21 @@ There are 450 files: 399 fixed, 16 that leave only a limit which the manual stat
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
-| [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | open | `BirthTimeTest.andItDatesAnExpiryByThemToo`, expected to fail | none |
-| [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | open | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`, expected to fail; `andWhileTheLastIs` is its control | none |
 | [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
+| [Turso's clients lose or misread data by faults of their own](clients-own-faults.md) | P1, E1 | open | the scripts in `e2e/known` that the table names, expected to fail | none |
+| [A copy of a libSQL replica's files can stay wrong](copied-replica-stays-wrong.md) | a sync brings every acknowledged write | open | `e2e/known/copied-replica-files.mjs`, expected to fail | none |
+| [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | open | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
+| [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | open | none | none |
+| [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | open | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate`, expected to fail | none |
+| [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | open | `NarrowLinkTest`, expected to fail | none |
+| [A keyed transaction that is run again shows rowids that are rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | open | `e2e/known/rerun-shows-other-rowid.mjs`, expected to fail | none |
+| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | open | CatchUpTest.branchKeepsTheDataOfASourceThatWasDeletedSince, expected to fail | none |
+| [Four fixes refuse more than they need to](needless-refusals.md) | With nothing broken, every call is served | open | none | none |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | partly fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
-| [A create got 200, though an override had marked its database as lost](create-confirmed-though-lost.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade` | none |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | partly fixed | `HealingTest`, `RandomFaultsTest.staysSafeWhileASequencerHealsSecondFaults`; for a fleet of three nodes, `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | one of two voters that reboots also needs the third member, or a quorum of routing replicas |
 | [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | partly fixed | `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail | a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
@@ -42,27 +48,41 @@ There are 450 files: 399 fixed, 16 that leave only a limit which the manual stat
 | [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | partly fixed | `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes |
 | [One JSON column left a trigger's copy unprotected, and makes an UPDATE be refused](sql11-json-guess-unprotects.md) | D4, O19, P19 | partly fixed | `StoredColumnsTest.aTriggersCopyIsProtectedBesideWhatMayBeWrittenJson`; `anyUpdateWorksBesideAnInputThatOnlyLooksLikeJson`, expected to fail | such a table [refuses](last8-stored-column-refusals.md) an `UPDATE` of a stale row if a trigger may read a stored column, as other tables do |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `sql.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
-| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | none |
+| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`, `aRunThatNothingCouldStopMeetsOnlyShortValues`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | a statement of over 500 calls in a row has a lower limit on values; a program of over 32 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `sql.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [A busy WebSocket with no open stream was cut at a clean stop, with no goodbye](streams10-open-loop-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail | no socket runs anything new in a stop's last second |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `sql.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
+| [The audit list could lack a confirmed call](audit-misses-calls.md) | the audit list has every management call but a `GET` | partly fixed | `AuditTest.aSavedCallOutlastsAPowerCut`; for what is left, `AuditTest.theListShowsThatACutOffEdgesCallsAreMissing`, expected to fail | a management call that succeeds waits for a sync of its edge's disk, for at most 100 ms |
+| [A read that began with a comment waited for another request's commit](core-read-waits-for-stalled-write.md) | A read does not wait for another request's commit | partly fixed | `ObjectTest.aLoneReadDoesNotWaitForAnothersCommit`; for what is left, `norDoesAPragmaThatOnlyReads`, expected to fail | none |
+| [One clock that was under a second off gave a wrong past](core-skewed-clock-wrong-past.md) | A branch from a past time has every write that was acknowledged before that time, and none that was sent after it | partly fixed | `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` | none |
+| [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed, but for words that a trigger computes | `EditionUpgradeTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
+| [A node deleted confirmed writes that no other node had](fork-loser-deleted.md) | Never lose data that was confirmed as saved | partly fixed | `raft.SetAsideTest`, `e2e/src/set-aside.test.ts` | A member whose copy is given up after an override or a restore first writes the whole shard to a file. That takes time and room, and with no room it does not rejoin. |
+| [An override marked creates that were under way as lost, though no disk was lost](override-loses-unconfirmed-create.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail | If the proof fails only after the fence, the override takes a second attempt. |
+| [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | partly fixed | `StarvationTest` and `CpuShareTest` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
+| [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed for restores; open for a name that is used again | "is not sent again after a restore" in `e2e/src/sync.test.ts`; for what is left, `e2e/known/push-reaches-next-database.mjs`, expected to fail | a restore reads the schema while its database is stopped, and copies the marks if there are any |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | fixed, but for a limit | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `raft.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
-| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | fixed, but for a limit | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, and `MemoryFlipTest`; for what is left, `raft.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. A record in RocksDB's memory takes 4 more bytes. A put of 200 bytes took 1.7 µs of CPU, against 1.2 to 1.7, and a random get 5.6 to 7.8 µs, against 7.6 to 8.6 (three runs each, on a busy machine). |
-| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | fixed, but for a stated limit | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; for what is left, `SqliteLimitsTest` | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
-| [History goes before its period when it passes a bound in bytes](history-bound-in-bytes.md) | U25 | a limit | `host.KnownBugsTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, expected to fail | none |
-| [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | a limit | `transfer.KnownBugsTest.aDumpWhoseLinesEndInCrlfKeepsOneInAValue`, expected to fail | none |
+| [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | fixed, but for a limit | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, `MemoryFlipTest` and `OverlayTest`; for what is left, `raft.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. |
+| [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | fixed, but for a stated limit | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; `StaleIndexesTest.aListedFullTextIndexIsNotSearchedUnderAnyNameUntilItIsRebuilt`; for what is left, `sql.KnownBugsTest`, expected to fail | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
+| [History went before its period, though the disk had room](history-bound-in-bytes.md) | U25 | fixed, but for a limit | `HistoryTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, `HistoryBoundsTest` and `limits.test.ts` | An account that rewrites much now fills up to a quarter of a disk, so its shard's snapshots, scrubs and backups and its databases' moves are larger. Not timed. |
 | [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | a limit | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
-| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | fixed where a stored column is at stake; the rest is a stated limit | `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`; for the limit, `SqliteLimitsTest` | none |
 | [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | fixed, but for a limit | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
 | [An era that an override had ended elected a leader, which gave a stale read](override-old-era-returns.md) | B5, B9 | fixed, but for the limit below | `CatalogEraTest` | a query to a shard that has ever been overridden or restored carries 6 more bytes |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | a stated limit | `WriteLockTest.oneThatRunsOutOfTimeBehindManyTransactionsIsToldSo` and `aTurnTakesUnderAMillisecondMoreThanTwoReadsWould`; for the limit, `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | fixed, but for a limit | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
 | [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | fixed, but for a limit | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
-| [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | fixed, but for a limit | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`; for what is left, `e2e/known/serverless-forgets-last-rowid.mjs`, expected to fail | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
-| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | fixed, but for a stated limit | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `SqliteLimitsTest` | a table with such a conflict is updated up to nine times; not measured |
+| [The upgrade silently skipped a row whose new stored value was taken](stored-column-conflict.md) | D4, O19 | fixed, but for a stated limit | `IndexUpgradeTest.onlyARowWhoseNewValueIsTakenKeepsItsOldOne`, `noUpdateGivesARowAStoredValueThatIsTaken`; for what is left, `sql.KnownBugsTest`, expected to fail | a table with such a conflict is updated up to nine times; not measured |
 | [Committed writes left the usage after a restore or an override](usage-lost-writes-leave.md) | B11, U2, U9 | fixed, but for a limit | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce, OverrideTest.sizesAreRightAfterAShardHasForgottenMovesBothWays; for what is left, `e2e/known/usage-lost-writes-leave.mjs`, expected to fail | None beyond the recount. |
 | [`rows_read` is too low](usage-reads-lost-in-failover.md) | U5 | fixed, but for a limit | BillingTest.readsOfManyDatabasesOutliveTheirLeader; for what is left, `host.KnownBugsTest.theLastSecondsReadsOutliveTheirLeader` and `sql.KnownBugsTest.rowsReadHasACountInsideALargerStatement`, expected to fail | One update of a record on each replica for each database that was read in a second. Not measured. |
+| [A listener got one `{}` more than its table had commits](listen-gives-extra-event.md) | `beta/listen` gives each commit once, with its counts or none | a stated limit | `CommitNoticesTest.aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesIsUnknown` | none |
+| [A rotated group token worked at a cut-off edge for as long as the partition lasted](rotated-token-at-cut-off-edge.md) | S8 | fixed, but for a limit | `StaleRoutingTest.anEdgeThatReachesOnlyAHostHearsOfARotationThroughIt` | An edge with no current replica calls the hosts that it has used, and six more, once a second. A query of an account that was idle can wait 1 s for that. The fix needs level 5. |
+| [A suspended machine carried out an expired change, or read under an expired lease](stopped-clock-outlasts-deadline.md) | C2, and reads are never stale | fixed, but for a limit | `LateOrdersTest.anOrderExpiresWhileItsReceiversMonotonicClockStandsStill` and `andWhileItsSendersDoes`, `DatabasesTest.aChangeIsNotSentAfterItsEdgeHasSleptThroughItsTime`, `ReadRegionsTest.andThoughAllOfThemDo` | When a wall clock jumps ahead, the changes that its node has under way can get 503 or 504, and its leases end early. |
+| [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | fixed | `BirthTimeTest.andItDatesAnExpiryByThemToo` | none |
+| [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | fixed | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`; `andWhileTheLastIs` is its control | none |
+| [A create got 200, though an override had marked its database as lost](create-confirmed-though-lost.md) | A database can be queried once its create is acknowledged | fixed | `OverrideTest.aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade`, `norIsABranchOrADatabaseThatWasLostAfterAMove` | A branch takes one more round trip, from its edge to its shard's leader. Not timed. |
+| [An import reads CRLF inside values as LF](import-line-ends-in-values.md) | P20 | fixed | `LineEndsTest.aLineEndInAValueIsNeverGuessedAt`, and the same in `ScriptLinesTest` | such a script now needs an option |
+| [A stored column that embeds inserted JSON changes at the next UPDATE](last8-inserted-json-drifts.md) | D4 | fixed where an index or anything else relies on the value | `StoredColumnsTest.aStoredColumnThatEmbedsInsertedJsonStaysInItsIndex`, `StoredColumnCheckTest`, `JsonIndexCheckTest`; for the limit, `SqliteLimitsTest` | some writes of JSON are refused until they or the index are changed |
+| [The serverless driver's repeat after a 503 stored 0 for `last_insert_rowid()`](serverless-forgets-last-rowid.md) | D5, D15 | fixed | `DeduplicatorTest.andOneThatHasInsertedARow`, `TrackedTransactionsTest.aStreamWithOnlyItsLastRowidHearsSoOfFailuresThatInviteARepeat`, `MisledClientsTest` | once such a client has inserted a row, it gets 429 and 5xx as Hrana errors in a 200, and its requests leave the edge's short path. Not measured. |
 | [ALTER COLUMN left NULL in a NOT NULL column](alter-column-not-null.md) | P17, D4 | fixed | `AlterColumnTest.rowsThatDoNotFitMakeItFail` | not measured |
 | [A new default was refused for rows that already broke a foreign key](alter-column-old-foreign-key.md) | P17 | fixed | `AlterColumnTest.onlyReferencesThatItWouldBreakStopIt` | not measured |
 | [ALTER COLUMN could not retype a column of a table with 2,000 columns](alter-column-widest-table.md) | P17 | fixed | `AlterColumnTest.theWidestTableIsRetypedAndKeepsItsRowids` | such a table's rows are written twice |
@@ -462,6 +482,69 @@ There are 450 files: 399 fixed, 16 that leave only a limit which the manual stat
 | [After a crash, `rows_read` by database was more than the organization's](usage-reads-over-organizations.md) | U5 | fixed | `BillingTest.theLastReadsOfADatabaseThatLeavesCountForItsAccountTooAfterACrash` | One more log entry for a move or a delete of a database that was read in the last second |
 | [One account's calls for usage got other accounts 429](usage-scans-shared.md) | D9 | fixed | BillingTest.oneAccountsScansRefuseNoOthers | An account's scans of one shard run one after another. Not measured. |
 | [`vector_top_k` could search an index that was listed as stale](vector-search-uses-stale-index.md) | O19 | fixed, and never released | `VectorSearchTest.searchIsRefusedOnlyThroughAnIndexThatMayBeStale` | none unless the database has a listed index |
+| [The backup stayed stopped after the right disks were put back](backup-stays-stopped.md) | O27, O36 | fixed | UploaderTest.theBackupGoesOnOnceTheRightDisksAreBack, aLeaderThatWasSetBackWithItsMemoryStaysStoppedOnceItHasPassedTheBackup, `e2e/src/backup-old-disks.test.ts` | A fork's note now holds a term's id, which older releases never read |
+| [A `DELETE` that was compiled with `foreign_keys` off passes the size limit](cached-delete-passes-limit.md) | growth through a trigger is refused over the limit | fixed | `CachedTraitsTest` | none |
+| [A migration that turned foreign keys off inside its transaction deleted child rows](clients-compat-migrate-deletes-children.md) | P1 | fixed | `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored` | such a migration fails, also if it would have dropped the children's table later |
+| [Listeners were given a part of a table's changes as the whole, and missed `ALTER COLUMN`](clients-listen-misses-uncounted.md) | no commit is missed, and uncounted changes give `{}` | fixed | `CommitNoticesTest.eachCommitNamesItsTables` | a trigger that empties a table deletes its rows one by one |
+| [A listener that opened during a rotation stayed open](clients-listener-outlives-rotation.md) | a rotation and `block_reads` end a stream at once | fixed | `LateListenersTest` | just after `block_reads` is lifted, an edge that has not heard of that may still refuse a listener |
+| [A rate limit stopped a new libSQL replica for good, and made a committed write throw](clients-replica-opened-in-refusal.md) | E1, E7 | fixed | "gives a generation whatever the rate limit" and "do not throw for a rate limit" in `e2e/src/sync.test.ts` | up to five calls of a sync for each query pass the limits uncounted, and 40 can be saved up. Their pages count as egress. |
+| [A WebSocket's request ran with the token of a later hello](clients-socket-request-takes-later-token.md) | A token for tables may do only what its rules grant | fixed | `SocketTest.aRequestRunsWithTheTokenThatCameBeforeIt`, `aTokenForTablesGetsNoRowsOfACursorThatAnotherOpened` | A request that waits in its stream until its token has expired now fails, even if the socket has a newer one. |
+| [A deleted organization's tokens worked for a second, at the edge that had deleted it](control-deleted-organization-works-on.md) | Q10, S9 | fixed | `e2e/src/quotas.test.ts` | One look-up in a small map for each query. Not timed. |
+| [Reusing a forgotten node's name lifted a pin](control-reused-node-name-drops-pin.md) | C26, C27, C38 | fixed | `PinsTest.noReusedNameTakesADrainedSiteOutOfItsRegion` | A new node cannot take the name of a pinned site's last node to another site. It cannot put a drained site in another region while another record names that site. |
+| [An edge forgot its own rotation, and the rotated group token wrote again](control-rotation-undone-by-old-replica.md) | S8 | fixed | `StaleRoutingTest.aReplicaThatIsOlderThanAnAccountDoesNotUndoTheRotationOfItsDefaultGroup` | none |
+| [A suspended organization deleted its databases at a node that had just started](control-suspended-deletes-at-started-edge.md) | Q9 | fixed | `SuspensionsTest.aSuspendedTenantChangesNothing` | A restore in place or a job's change first asks the ledger, if its edge has had no word from it for 1.5 s. |
+| [A keyed delete that a suspension had refused deleted the database when it was repeated](control-suspension-ignores-keys.md) | C6 | fixed | `SuspensionsTest.aRepeatGivesItsFirstAnswerThoughASuspensionHasBegunOrEnded`, `e2e/src/quotas.test.ts` | A suspended organization's keyed create or delete takes an entry of the catalog, and gets 503 while the centre is down. The fix needs level 5. |
+| [An export that spanned an override had pages of two histories](core-export-mixes-eras.md) | An export is one intact snapshot, or breaks its connection | fixed | `CopiesTest.aSnapshotOfALostCommitGetsNoPagesOfTheOneThatTookItsVersion` | One look-up of the history for each read of a snapshot that is no longer the head. |
+| [A leader whose disk hung on reads kept its shards](core-hung-reads-keep-lead.md) | A shard serves while two of its three voters are up, and the status names what is stuck | fixed | `DiskProbeTest`, `ReadWatchTest` | Two updates of a counter around each call that reads from RocksDB. That was not measured. |
+| [A fleet's only host served from a disk that it knew to be old](core-lone-host-ignores-mark.md) | A node whose folder is behind its mark waits | fixed | `RestartRuleTest.norWhileItsMarkShowsThatItIsOldUntilAnOperatorOverrides` | An operator who sets such a host back on purpose must delete its mark first, as the runbook says, or else override its shards. |
+| [CSV that is uploaded over HTTP gets a bare syntax error](csv-at-upload-route.md) | an error names its cause | fixed | `OtherExportersTest.aSpreadsheetIsRefusedWithTheWayToImportIt` | none |
+| [A quote in a CSV header makes all columns one](csv-inch-mark.md) | P33 | fixed | `CsvTableTest.aColumnHasATypeThatChangesNoValue`, `quotesThatMaySwallowRowsAreNeverGuessedAt` | a file with tabs is read up to twice more |
+| [An empty folder that the wrong release had started was refused by the right one](empty-folder-keeps-old-level.md) | A node of the wrong release is shut out, and the right release then opens its folder | fixed | `LevelMarkTest.aFolderThatHasNeverMetItsFleetMaySkipALevel`, `e2e/src/upgrade.alone.ts` | One more file in a new folder, until its node meets a peer. |
+| [An export from a lost fleet's backup was refused while the new fleet answered](export-of-lost-fleet-refused.md) | O30 | fixed | `e2e/src/backup.test.ts`, "comes back on new disks and ports" | none |
+| [A fleet's restore undid the last confirmed deletes and settings](fleet-restore-undoes-deletes.md) | B10, N5 | fixed | RevocationsTest.soIsADeleteAndItsRepeat, soIsARotationAndASettingButNoCreate, `e2e/src/backup.test.ts` | With a backup, each delete and change of settings waits for one upload. While the store is away they take effect, but get 504. |
+| [The heap of Flotilla's own functions counts against no limit](functions-heap-uncounted.md) | other tenants are protected | fixed | `TursoFunctionsTest.aCallsHeapCountsAsItsStreamsMemoryWhileItLasts` | a call on megabytes can get `SQLITE_NOMEM` |
+| [An import refuses `ALTER COLUMN` and `vector_top_k`](import-refuses-own-sql.md) | P17, V2 | fixed | `OtherExportersTest.aScriptMayAlterAColumn`, `aScriptMaySearchItsOwnVectorIndex` | none |
+| [An import replaces stored values that the app's own function computed](import-rewrites-app-hashes.md) | D4 | fixed | `ImportedStoredValuesTest.whatTheAppsOwnFunctionStoredIsNeverReplaced` | such a file is refused |
+| [The audit list left out the newer fields of a call](jobs-audit-omits-limits.md) | an entry gives the names and limits in the body | fixed | `e2e/src/watch/audit.ts`, "shows rate limits" | none |
+| [A cancelled job changed databases after its counts were final](jobs-cancelled-job-goes-on.md) | the counts are final once `under_way` is 0, and a database that is `failed` is unchanged | fixed | `LateLotsTest` | one more call and one round of the ledger shard for each lot; level 5 |
+| [A dry run passed over the quota of writes, and a refused write ended its stream](jobs-dry-run-ignores-quota.md) | a dry run meets the checks of a commit; a request that gets 429 has changed nothing | fixed | `JobsTest.aDryRunFailsWhereTheQuotaOfWritesIsUsedUp`, `DatabaseQuotasTest` | on a stream with temporary tables or settings, a pipeline of several requests gets 200, and its write fails with `QUOTA_EXCEEDED` |
+| [An upload inherited the mark of a job](jobs-import-keeps-mark.md) | an imported file or dump has had no job | fixed | `e2e/src/jobs.test.ts`, "runs on an upload" | none |
+| [A query job ran on a database several times, and billed each run](jobs-query-billed-many-times.md) | a job counts like any other client | fixed | `JobsTest.aQueryWithLargeRowsIsBilledOnceOnEachDatabase` | a query has fewer databases under way; level 5 |
+| [A reduce ignored its organization's limits, and a stuck one kept its place](jobs-reduce-limits.md) | a reduce has the limits of one request, and other tenants are protected | fixed | `ReducerTest`; `e2e/src/jobs.test.ts`, "holds a reduce" | a reduce is billed in `cpu_ms`, from level 5 |
+| [A reduce refused a column named `rowid`, and rows far below the job's limit](jobs-reduce-table.md) | a reduce runs over the rows of any job | fixed | `JobsTest.reduceTakesColumnsThatAreNamedAsTheRowid`, `ReduceInMemoryTest.longNamesOfDatabasesTakeNoRoomFromTheRows` | the rows are parsed twice; the table may take 128 MiB, up from 96; past 24 MiB of names it is a view |
+| [A table named as a pragma turned off a job's check](jobs-table-hides-pragma.md) | foreign keys are checked before a migration commits | fixed | `JobsTest.aTableThatIsNamedAsAPragmaTurnsNoCheckOff` | none |
+| [Creates and deletes failed while their shard's leader could not reach the centre](leader-cut-from-centre.md) | Changes work through one fault | fixed | `CutLinksTest` | While that link is down, the shard's catalog entries take one more hop. |
+| [A database could move to a shard that had no snapshot yet, and be lost with it](move-to-shard-without-snapshot.md) | O39 | fixed | UploaderTest.theLogIsNotReleasedBeforeTheFirstSnapshot, `e2e/src/backup-moves.test.ts` | While the store is away, no database moves to a shard whose leader was elected meanwhile. A shard keeps its log during its first snapshot. |
+| [The operator's repeated delete removed a database of a later organization](operator-repeat-reaches-later-organization.md) | C6 | fixed | `LateOrdersTest.anOperatorsRepeatedDeleteSparesALaterOrganizationOfTheName` | For a day, the admin token cannot use the same key to delete the same name in the later organization. The fix needs level 5. |
+| [A migration ran twice after its ledger shard went back by 32 migrations](ops-job-runs-twice-after-ledger-override.md) | a database has a migration exactly once | fixed | `JobsTest.aDatabaseThatMayHaveForgottenAMigrationFailsItOnceTheLedgerIsSetBack` | such a database fails with `MIGRATION_UNKNOWN`; a job's record has one more field, from level 5 |
+| [An organization's deletion ended before its shards had deleted its databases](organization-ends-before-its-deletes.md) | Q10 | fixed | `LateOrdersTest.anOrganizationLastsUntilItsShardsHaveItsDeletes` | The name stays taken while such a shard has no leader. |
+| [An override went on from a copy that was older than the backup](override-passes-over-later-backup.md) | O25, O27 | fixed | `e2e/src/backup-old-disks.test.ts` | A new call at level 5. While the backup cannot be read, an override needs `--discard-backup`. |
+| [With a slow backup store, every override was refused as too late](override-slow-store.md) | O25 | fixed | None in the project. The finder's script, with a slow store, was run again. | none |
+| [`RANDOM ROWID` gives ids that can be guessed](random-rowid-counts-up.md) | what the option means in libSQL | fixed, by a refusal | `ForeignSyntaxTest.whatIsNoneOfThemChangesNothing`, `OtherExportersTest.aTableWithRandomRowidsIsRefused` | SQL that has the option must drop it, and a libSQL file with it must come as a dump |
+| [A change that got 400 called a move off](refused-change-ends-move.md) | A refused call changes nothing | fixed | `MovesTest.aChangeThatIsRefusedLeavesAMoveAlone` | none |
+| [`\pL` misses the letters that are newer than 2010](regexp-misses-letters.md) | V9 | fixed at level 5 | `RegularExpressionsTest.matches`, `randomPatternsFindWhatTheJdkFinds` | as for [the wrong case](regexp-wrong-case.md) |
+| [A pattern that ignores case never ends](regexp-never-ends.md) | V9, U19 | fixed | `RegularExpressionsTest.matches`, `noLetterHangsAFleetThatIsNotYetFinalized` | none |
+| [`REGEXP` confuses `Y` with `[Yy]`](regexp-wrong-case.md) | V7, V9 | fixed at level 5 | `RegularExpressionsTest.matches`, `randomPatternsFindWhatTheJdkFinds`, `EditionUpgradeTest` | indexes on regular expressions are checked or rebuilt once; alternatives no longer share their start |
+| [A drill counted writes twice if the old fleet deleted the organization meanwhile](restore-drill-counts-twice.md) | O33 | fixed | RestoreTest.usageStaysOfAnAccountThatMayHaveBeenDeletedPastTheCatalog | none |
+| [A restore to a time gave a deleted organization's data to the later owner of its name](restore-earlier-organization.md) | O30 | fixed | RestoreTest.earlierOrganizationOfTheNameIsReachedOnlyByItsId, laterOrganizationCountsBeforeTheBackupHasIt | While the catalog's backup is behind, a restore needs `--from-org-id` |
+| [After the runbook's repair of a log, deleted data outstayed the retention](restore-mended-log-never-expires.md) | O34 | fixed | UploaderTest.dataLeavesInTimeAfterTheSnapshotsOfAnIdleLogWereDeleted | Two more listings for each leader and oldest snapshot |
+| [A shard's older backup place passed for a deleted database's last state](restore-older-place-passes-for-last.md) | O29, O38 | fixed | RestoreTest.placeThatTheShardHasLeftDoesNotPassForItsEnd, VerifierTest.anEarlierPlaceIsCheckedAndTheGapAfterItIsNamed | `verify` also reads the places that a shard has left |
+| [The override founded a shard empty when a region's backup disk was not mounted](restore-override-passes-region-place.md) | O25 | fixed | ShardPlacesTest.norIsAPlaceWhoseDiskIsNotMounted | If a region's place is really lost, the operator must move the shard's notes away, or discard the backup |
+| [After a region's restore, `backup restore` said that the pinned group was gone](restore-region-group-gone.md) | O30 | fixed | `e2e/src/region-restore.test.ts` | none |
+| [An organization's region did not keep its ledger shard there](restore-region-ledger-leaves.md) | An organization with a region has its usage, limits and jobs kept there | fixed | `PinsTest.anAccountsRegionHoldsItsLedgerThroughDrainsAndLossesUntilItIsDeleted` | Such a region's shards wait with two replicas while it has no spare host. The fix needs level 5, and organizations from before that have no stored region. |
+| [A region's restore lost a database that had just moved](restore-region-loses-moved.md) | O39, A4 | fixed | ShardPlacesTest.theSnapshotsOfAllPlacesComeInOrderAndEachPlaceIsReadInItsTurn, RestoreTest.databaseThatWasLostWithItsRegionHasItsLastStateInTheEarlierPlace | none |
+| [A region's restore gave the region's copies up before it found the backup damaged](restore-region-unchecked-backup.md) | A3 | fixed | `e2e/src/region-restore.test.ts` | The backup is read twice. While the first reading takes over 10 s, the call gets 503 and must be repeated, which the command does. |
+| [A repeated `backup restore shop shop` gave an empty database](restore-repeat-gives-empty.md) | O30 | fixed | RestoreTest.importThatFailedDoesNotHideItEither, `e2e/src/backup.test.ts` | One more replay of a shard for each failed import of that name |
+| [Undoing a delete at once left out the last confirmed writes](restore-undo-delete-at-once.md) | O30, O38 | fixed | RestoreTest.lastStateHasTheWritesThatTheFleetHadYetToUpload, lastStateIsRefusedWhileTheShardsBackupStaysBehind, `e2e/src/backup.test.ts` | With the fleet up, `backup restore` and `export` wait for two or three uploads, which are 4 s apart. A restore from a shard that is down needs `--at`. |
+| [A token for tables is judged by words in its SQL](rights-by-words-in-text.md) | the rules of docs/use/table-tokens.md | fixed | `TableTokensTest.anInsertThatAutoincrementsReadsNoOtherCounter`, `wordsInStringsAndNamesRefuseNothing` | none |
+| [A new database showed the slowest statements of a deleted one](slow-statements-by-name.md) | a name's next owner gets nothing of the earlier one's | fixed | `e2e/src/api/periods.ts`, "the slowest statements" | a database that moves starts its list afresh |
+| [A burst of calls for insights ran a node out of memory](stress-insights-kill-node.md) | it is the database that took a resource that goes without | fixed | `BudgetTest.reportsThatAreBeingGatheredCountAgainstTheirTenant` | an organization's calls take turns at an edge, 12 at a time, and get 429 after waiting for 5 s |
+| [Listeners with long lists of tables ran a node out of memory](stress-listeners-tables-kill-node.md) | an edge holds its limit of listeners, and gives the next 429 | fixed | `ListenerRoundsTest` | a listener with a large request counts as several |
+| [`migrate()` on a libSQL replica deleted the children of a rebuilt table](sync-migrate-deletes-children.md) | both of Turso's clients work, and acknowledged writes survive | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. The migration is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address. |
+| [A move under steady writes sent a libSQL replica the whole database](sync-move-resends-database.md) | a sync sends only the changed pages, also across a failover and a move | fixed | `SyncPlansTest.aMoveInTheMiddleOfASyncCostsNoWholeDownload` | a move takes two steps along for each replica, while they fit |
+| [A push that failed in one row committed the others, and triggers wrote their rows twice](sync-push-half-commits.md) | a transaction commits whole or not at all; past a limit, nothing is changed | fixed | `PushTest`; "a push" in `e2e/src/sync.test.ts` | a push runs on a worker, and its connection is not used again. Not measured. A refused change holds up a replica's later ones until the app's `transform` leaves it out. |
+| [A libSQL replica could not write again after a lost answer, or once its name was used again](sync-replica-stuck.md) | a fault suspends availability only while it lasts and 10 s more; after a reused name, the app need do nothing | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | see [the migration's](sync-migrate-deletes-children.md) |
+| [A database with its own `request_millis` fails all statements after an upgrade](upgrade-locks-out-limited-database.md) | O19, O16 | fixed | `EditionUpgradeTest.aDatabaseWithAShortLimitOfItsOwnOpensThoughTheWorkDoesNotFit`, `onlyAPatternThatMayMatchOtherwiseIsInDoubt` | none |
 
 ## Independent tests
 
@@ -571,8 +654,9 @@ The first round's scripts were lost with their machine; the project's tests rema
 | The fixes, 20 to 30 minutes each | Forks, suspensions, jobs and clocks | 3 | A cut-off region's writes were all salvaged; 131 cancelled migrations matched their counts | Saving on a full disk; a lone node on its old disk that is still up when the others return |
 | | Replicas, restores and SQL | 7 | 54,000 patterns against 0.4.0; odd imports | Restores across regions' places; faults under load |
 | | The catalog, backups, history and indexes | 5 | Load under faults in fleets of both releases; keyed repeats; delivery through a follower | An override as a healing in a mixed fleet; a region's restore that a host of 0.4.0 reads |
+| | Pacing, clocks and clients | 6 | Load under pauses, starvation and clock jumps | Read regions' leases after a sleep; whether a starved host really hands over |
 
-The testers judged three changes of tests to be weaker: seed 80 is expected to fail, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
+The testers judged four changes of tests to be weaker: seed 80 is expected to fail, `UnsureClientsTest` holds the lock for less time, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
 
 ## What 0.2.0 had admitted
 

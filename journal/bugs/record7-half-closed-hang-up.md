@@ -32,3 +32,5 @@ So the 100 ms cannot be kept while the client's first status line is its answer'
 The cost is that such a client, if it is still there, must send its write again.
 
 **What is left.** These are still applied after a hang-up: a write that is running, and one that waits for something else than the lock, such as a leader. A reset that takes over 0.5 s to arrive is missed.
+
+An independent tester found the price of that refusal: beside transactions of 150 ms, 15 of 16 such writes got 503, since the check itself gives the lock away (`UnsureClientsTest.alsoAfterALongerTransaction`, expected to fail).

@@ -33,3 +33,5 @@ So a mirror would both lose and double rows. Skipping the delete of a `REPLACE` 
 - Harmless pushes were refused, for a trigger that could not fire, a column of another table, a `DROP` of what was gone, or the rows of a scratch table that the same push drops. Those pass now. Three are still refused:
   a trigger such as `SET b = lower(NEW.b)`, a deleted parent whose id the next row takes, and an update that sets the key of a row that another client has deleted. The last two look the same on the wire as the harmful cases.
 - After a push that was refused for a conflict, the next pull breaks the replica. See [the clients' own faults](clients-own-faults.md).
+
+The refusal of a taken integer key also hits a replica's upsert of its own row, which the client sends in the same form. An independent tester found that. The refusal stays, since without it another client's row is lost in silence.

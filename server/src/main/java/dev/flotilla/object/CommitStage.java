@@ -15,17 +15,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the commits of a turn to the log. It belongs to the loop.
  *
- * <p>Nearly all go at once. One that is large, finds no room or turn in the log, or has a
- * provisional time is <em>staged</em>: it waits here, while nobody else sees it or gets the write
- * lock. The rules can change meanwhile, so it may still be refused, and that concerns only its own
- * request.
+ * <p>Nearly all go at once. One that is large, finds no room in the log or has a provisional time
+ * is <em>staged</em>: it waits here, while nobody else sees it or gets the write lock. The rules
+ * can change meanwhile, so it may still be refused, and that concerns only its own request.
  */
 final class CommitStage {
   /** It is never called from within {@link #submit}. */
@@ -36,9 +34,6 @@ final class CommitStage {
     /** The request's staged commits have been thrown away. The log has settled all others. */
     void onRefused(Request request, Failure cause);
   }
-
-  /** Smaller entries go ahead of those that wait for a turn. */
-  private static final int LARGE_ENTRY_BYTES = 32 << 10;
 
   private final NodeContext context;
   private final OpenDatabase database;
@@ -59,11 +54,6 @@ final class CommitStage {
 
   /** The next entry is being read from its file, or dated. */
   private boolean paused;
-
-  /**
-   * The next entry's, if it is large. One that fails needs nothing: the object is being stopped.
-   */
-  private @Nullable CompletableFuture<Void> turn;
 
   /** It is reported once the log is empty, so that no entry outlasts its request. */
   private @Nullable Failure refusal;
@@ -134,10 +124,6 @@ final class CommitStage {
     lastEntries.clear();
     sentParts = 0;
     refusal = null;
-    if (turn != null) {
-      turn.cancel(/* mayInterruptIfRunning= */ false);
-      turn = null;
-    }
     if (owner != null) {
       owner.staged = null;
       owner = null;
@@ -150,13 +136,6 @@ final class CommitStage {
       Commit commit = commits.getFirst();
       Spill spill = commit.version().spill;
       int inMemory = sentParts - (spill == null ? 0 : spill.parts.size());
-      int bytes =
-          spill != null && inMemory < 0
-              ? spill.parts.get(sentParts).length()
-              : commit.parts().get(inMemory).command().size();
-      if (bytes >= LARGE_ENTRY_BYTES && !hasTurn(bytes)) {
-        return;
-      }
       if (spill != null && inMemory < 0) {
         fetch(commit, spill, spill.parts.get(sentParts));
       } else if (inMemory < commit.parts().size() - 1) {
@@ -171,24 +150,12 @@ final class CommitStage {
           database.shard.releaseDisk(this);
         }
         sentParts = 0;
-        turn = null;
         log.publish(commits.removeFirst(), commit.date(lastEntries.removeFirst()));
       }
     }
   }
 
-  private boolean hasTurn(int bytes) {
-    if (turn == null) {
-      turn = database.shard.turnForLarge(bytes);
-      if (!turn.isDone()) {
-        turn.thenRun(() -> context.loop().execute(this::resume));
-      }
-    }
-    return turn.state() == Future.State.SUCCESS;
-  }
-
   private void sendPart(ByteString entry) {
-    turn = null;
     sentParts++;
     log.addPart(entry);
   }

@@ -23,9 +23,6 @@ public interface ShardPort {
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
   CompletableFuture<Void> replicate(ByteString entry);
 
-  /** Completes once the shard's followers can take a large entry. It may be cancelled. */
-  CompletableFuture<Void> turnForLarge(int bytes);
-
   /** Whether a stored commit of the database has this idempotency key. */
   boolean hasReceipt(long sequence, String key);
 

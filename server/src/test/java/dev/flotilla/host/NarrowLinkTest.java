@@ -5,6 +5,7 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Envelope;
@@ -25,24 +26,26 @@ class NarrowLinkTest extends OneDatabase {
   private long delayNanos;
 
   @Test
+  @ExpectedToFail("the far follower's log")
   void aFollowerThatNoCommitNeedsStillKeepsUp() {
     writeOverNarrowLinksTo("c");
     world.runFor(ofSeconds(10));
     long committed = matched.getOrDefault("b", Long.MAX_VALUE);
     world.runFor(ofSeconds(1));
 
-    assertThat(matched.get("c")).isGreaterThanOrEqualTo(committed);
+    assertThat(matched.get("c")).as("the far follower's log").isGreaterThanOrEqualTo(committed);
     assertThat(largeWrites).isGreaterThan(30);
   }
 
   @Test
+  @ExpectedToFail("the delete's time")
   void aChangeDoesNotWaitBehindTheLargeWritesOfManyDatabases() {
     writeOverNarrowLinksTo("b", "c");
     world.runFor(ofSeconds(10));
     long start = world.nanos();
     rig.delete(database);
 
-    assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(1));
+    assertThat(ofNanos(world.nanos() - start)).as("the delete's time").isLessThan(ofSeconds(1));
     assertThat(largeWrites).isGreaterThan(30);
   }
 

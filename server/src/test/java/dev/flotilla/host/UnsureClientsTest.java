@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
@@ -53,6 +54,16 @@ class UnsureClientsTest extends OneDatabase {
 
   @Test
   void nobodyWaitsWhileItsEdgeLooksAndItThenGoesFirst() {
+    assertGoesFirstAfter(Duration.ofMillis(50));
+  }
+
+  @Test
+  @ExpectedToFail("the checked write")
+  void alsoAfterALongerTransaction() {
+    assertGoesFirstAfter(Duration.ofMillis(200));
+  }
+
+  private void assertGoesFirstAfter(Duration transaction) {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     var checked = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
     world.runFor(Duration.ofSeconds(1));
@@ -62,12 +73,12 @@ class UnsureClientsTest extends OneDatabase {
     world.runFor(Duration.ofMillis(10));
 
     rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
-    world.runFor(Duration.ofMillis(50));
+    world.runFor(transaction);
     assertThat(second).isCompleted();
     rig.run(rig.query(database, "ROLLBACK").setBaton(second.join().getBaton()));
     world.runFor(Duration.ofMillis(200));
 
-    assertThat(checked).isCompleted();
+    assertThat(checked).as("the checked write").isCompleted();
     assertThat(third).isNotDone();
   }
 }

@@ -447,11 +447,6 @@ public final class Leadership implements ShardPort, ShardLeader {
     return unstaging.replicate(commit);
   }
 
-  @Override
-  public CompletableFuture<Void> turnForLarge(int bytes) {
-    return shard.replica().turnForLarge(bytes);
-  }
-
   /** A later term of this node has another steady clock. */
   private void logMark(DateMark mark) {
     if (!ended) {

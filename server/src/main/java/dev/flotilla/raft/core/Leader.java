@@ -115,15 +115,6 @@ public final class Leader implements RaftRole {
     return log.isBackedUp();
   }
 
-  /** Whether every follower can take a large entry now. If so, they count on its coming. */
-  public boolean admitLarge(int bytes) {
-    if (followers.values().stream().anyMatch(it -> it.isSaturated(bytes))) {
-      return false;
-    }
-    followers.values().forEach(progress -> progress.pacing.onAdmitted(bytes));
-    return true;
-  }
-
   /** Whether a voter stays on only until its copy has been compared with the others. */
   public boolean awaitsScrub() {
     return awaitsScrub;

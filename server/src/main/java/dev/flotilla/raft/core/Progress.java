@@ -48,13 +48,9 @@ public final class Progress {
   /** Room that is lacking for less than this may only have been taken by a compaction. */
   private static final int LONG_REFUSAL_TICKS = 150;
 
-  /** Large entries wait no longer for a follower that has stored nothing for this long. */
-  private static final int PACED_STALL_TICKS = 20;
-
-  private record Flight(long lastIndex, int bytes, long sentNanos) {}
+  private record Flight(long lastIndex, int bytes) {}
 
   final RoundTrip roundTrip = new RoundTrip();
-  final Pacing pacing = new Pacing(roundTrip);
 
   private final Raft raft;
   private final Log log;
@@ -328,22 +324,8 @@ public final class Progress {
       quietTicks = 0;
     }
     next += entries.size();
-    flights.add(new Flight(next - 1, bytes, raft.now()));
+    flights.add(new Flight(next - 1, bytes));
     flightBytes += bytes;
-    pacing.onSent(bytes);
-  }
-
-  /** Whether a large entry should wait for it. That helps only one that is taking the log. */
-  boolean isSaturated(int nextBytes) {
-    boolean isTakingLog =
-        silentTicks <= Timing.ELECTION_TICKS
-            && stalledTicks <= PACED_STALL_TICKS
-            && !needsSnapshot()
-            && !isHeldBack();
-    boolean hasRoom =
-        match >= earlierCommits[LAG_TICKS] && pacing.hasShortQueue(flightBytes, nextBytes);
-    boolean isPassed = match < log.commit();
-    return isTakingLog && !hasRoom && !(isPassed && pacing.hasEarnedAnother());
   }
 
   boolean canSendMore() {
@@ -371,9 +353,7 @@ public final class Progress {
       behindTicks = 0;
     }
     while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
-      Flight landed = flights.removeFirst();
-      flightBytes -= landed.bytes;
-      pacing.onStored(landed.bytes, raft.now() - landed.sentNanos);
+      flightBytes -= flights.removeFirst().bytes;
     }
   }
 

@@ -9,7 +9,6 @@ import dev.flotilla.runtime.Failure.Code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The callers that wait on one term of leadership. */
@@ -28,8 +27,6 @@ final class LeaderWaiters {
 
   private record Waiter(long round, Completion outcome) {}
 
-  private record Turn(int bytes, CompletableFuture<Void> come) {}
-
   private final Leader leader;
 
   private final long term;
@@ -43,7 +40,6 @@ final class LeaderWaiters {
 
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final Deque<Waiter> reads = new ArrayDeque<>();
-  private final Deque<Turn> turns = new ArrayDeque<>();
 
   LeaderWaiters(Leader leader, long term, Rounds rounds) {
     this.term = term;
@@ -64,23 +60,6 @@ final class LeaderWaiters {
     held.add(new Proposal(Entry.ofCommand(term, command), outcome));
     held.getLast().isUnhurried = true;
     rounds.onUnhurried(command.size(), now);
-  }
-
-  CompletableFuture<Void> turnForLarge(int bytes) {
-    Turn turn = new Turn(bytes, new CompletableFuture<>());
-    if (turns.isEmpty() && leader.admitLarge(bytes)) {
-      turn.come.complete(null);
-    } else {
-      turns.add(turn);
-    }
-    return turn.come;
-  }
-
-  void giveTurns() {
-    while (!turns.isEmpty()
-        && (turns.getFirst().come.isCancelled() || leader.admitLarge(turns.getFirst().bytes))) {
-      turns.removeFirst().come.complete(null);
-    }
   }
 
   boolean canAppend() {
@@ -134,7 +113,6 @@ final class LeaderWaiters {
             Stream.concat(proposals.stream(), held.stream()).filter(it -> !it.isUnhurried).count());
     proposals.forEach(proposal -> proposal.outcome.onFailed(unknown));
     held.forEach(proposal -> proposal.outcome.onFailed(notLeader));
-    turns.forEach(turn -> turn.come.completeExceptionally(notLeader));
     reads.forEach(read -> read.outcome.onFailed(notLeader));
   }
 }

@@ -188,14 +188,6 @@ public final class Member implements Replica {
     });
   }
 
-  @Override
-  public CompletableFuture<Void> turnForLarge(int bytes) {
-    LeaderWaiters current = currentWaiters();
-    return current == null
-        ? CompletableFuture.failedFuture(notLeader())
-        : current.turnForLarge(bytes);
-  }
-
   /** The driver calls it when the round has come. */
   void appendProposals() {
     LeaderWaiters current = currentWaiters();
@@ -459,9 +451,6 @@ public final class Member implements Replica {
       hashes.forget(shard());
     } else if (machine == null && isStateUsable()) {
       machine = factory.open(this);
-    }
-    if (waiters != null) {
-      waiters.giveTurns();
     }
     if (waiters != null && waiters.canAppend()) {
       driver.joinRound(this);

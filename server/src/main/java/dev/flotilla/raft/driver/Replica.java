@@ -80,14 +80,6 @@ public interface Replica {
   }
 
   /**
-   * Completes once the followers can take a large command, without falling behind or keeping small
-   * ones waiting. It fails if the term ends first, and may be cancelled. Act on it in a later task.
-   */
-  default CompletableFuture<Void> turnForLarge(int bytes) {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  /**
    * Completes once it is certain that no other member had led a later term at the time of this
    * call: after a round that a quorum has answered. Call it after the read that it is to vouch for.
    * It fails with {@code NOT_LEADER}.
