@@ -654,7 +654,7 @@ The first round's scripts were lost with their machine; the project's tests rema
 | The fixes, 20 to 30 minutes each | Forks, suspensions, jobs and clocks | 3 | A cut-off region's writes were all salvaged; 131 cancelled migrations matched their counts | Saving on a full disk; a lone node on its old disk that is still up when the others return |
 | | Replicas, restores and SQL | 7 | 54,000 patterns against 0.4.0; odd imports | Restores across regions' places; faults under load |
 | | The catalog, backups, history and indexes | 5 | Load under faults in fleets of both releases; keyed repeats; delivery through a follower | An override as a healing in a mixed fleet; a region's restore that a host of 0.4.0 reads |
-| | Pacing, clocks and clients | 6 | Load under pauses, starvation and clock jumps | Read regions' leases after a sleep; whether a starved host really hands over |
+| For 15 minutes | Pacing, clocks and clients | 6 | Load under pauses, starvation and clock jumps | Read regions' leases after a sleep; whether a starved host really hands over |
 
 The testers judged four changes of tests to be weaker: seed 80 is expected to fail, `UnsureClientsTest` holds the lock for less time, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
 

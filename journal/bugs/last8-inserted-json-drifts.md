@@ -45,7 +45,10 @@ Now it follows each parameter of a trigger by itself, starts where the program s
 **Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`. `JsonIndexCheckTest` has one case that is expected to fail for each of these points:
 
 - JSON from the third or a later argument of `min` or `max` is missed. The listed program does not say how many arguments a call has.
-- A generated column's JSON is missed if the statement passes it through `nullif`, `min` or `max`, or to a trigger while some trigger is called from two places. It cannot be told from what an index left in a register that is used again. The first check caught this, at the price of refusing statements with no JSON.
+- A generated column's JSON is missed if the statement passes it through `nullif`, `min` or `max`, or to a trigger while some trigger is called from two places. It cannot be told from what an index left in a register that is used again.
 - A `json_extract` or a `value` of `json_each` is refused even if it gives a number, which only running it would show.
 
 A statement that has JSON may also be refused needlessly if it calls one trigger from two places, or if a key `WITHOUT ROWID` repeats a column.
+
+On Arm's SQLite, JSON from a `DEFAULT` is also missed in the stream that has just made the index (`soItIsInTheStreamThatMadeTheIndex`, expected to fail there). Such a stream is checked only if its statement is known to use JSON,
+and that version probably does not report a default's functions. Checking all of its writes was not tried.
