@@ -53,10 +53,15 @@ async function call(line: string, body?: object, bearer?: string): Promise<strin
   return text((await open()).end(request(line, body, bearer)));
 }
 
+/** Creates a database, and gives its token. */
+async function createWithToken(name: string): Promise<string> {
+  const created = await call(`POST ${DATABASES}`, { name, token: true });
+  return /"jwt":"([^"]+)"/.exec(created)?.[1] ?? assert.fail(created);
+}
+
 /** Creates a database, and gives a way to run SQL on it. */
 async function create(name: string): Promise<(sql: string) => Promise<string>> {
-  const created = await call(`POST ${DATABASES}`, { name, token: true });
-  const jwt = /"jwt":"([^"]+)"/.exec(created)?.[1] ?? assert.fail(created);
+  const jwt = await createWithToken(name);
   return (sql) => call(`POST /db/acme/${name}/v1/execute`, { stmt: { sql } }, jwt);
 }
 
@@ -122,4 +127,28 @@ describe("a change that comes late", () => {
       });
     });
   }
+});
+
+describe("a write that waits for the lock, from a client that has finished sending", () => {
+  it("is made only if that client is still there", async () => {
+    const jwt = await createWithToken("locked");
+    const line = "POST /db/acme/locked/v3/pipeline";
+    const run = (sql: string) => ({ type: "execute", stmt: { sql } });
+    const lone = (sql: string) => ({ requests: [run(sql), { type: "close" }] });
+    assert.match(await call(line, lone("CREATE TABLE t (who)"), jwt), OK);
+    const [leaving, staying] = [await open(), await open()];
+    const begun = await call(line, { requests: [run("BEGIN IMMEDIATE")] }, jwt);
+    const baton = /"baton":"([^"]+)"/.exec(begun)?.[1] ?? assert.fail(begun);
+    leaving.end(request(line, lone("INSERT INTO t VALUES ('left')"), jwt)).resume();
+    const answer = text(staying.end(request(line, lone("INSERT INTO t VALUES ('stayed')"), jwt)));
+
+    await sleep(3000);
+    await once(leaving.destroy(), "close");
+    await sleep(200);
+    await call(line, { baton, ...lone("COMMIT") }, jwt);
+
+    assert.match(await answer, OK);
+    const rows = await call(line, lone("DELETE FROM t RETURNING who"), jwt);
+    assert.deepEqual(rows.match(/left|stayed/g), ["stayed"]);
+  });
 });

@@ -21,13 +21,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the commits of a turn to the log. It belongs to the loop.
  *
- * <p>Nearly all go at once. One that is large, finds no room in the log or has a provisional time
- * is <em>staged</em>: it waits here, while nobody else sees it or gets the write lock. The rules
- * can change meanwhile, so it may still be refused, and that concerns only its own request.
+ * <p>Nearly all go at once. One that is large, finds no room in the log, has a provisional time or
+ * may have lost its client is <em>staged</em>: it waits here, while nobody else sees it or gets the
+ * write lock. The rules can change meanwhile, so it may still be refused, and that concerns only
+ * its own request.
  */
 final class CommitStage {
-  /** It is never called from within {@link #submit}. */
+  /** It is told of no outcome from within {@link #submit}. */
   interface Listener {
+    /** Completes later, and fails unless the request's client is seen to wait. */
+    CompletableFuture<?> lookForClient(Request request);
+
     /** The last of the request's staged commits has been published. */
     void onPublished(Request request);
 
@@ -75,6 +79,7 @@ final class CommitStage {
    */
   void submit(Request request, List<Commit> made) {
     checkState(isEmpty(), "a commit was made while another was staged");
+    boolean hadWritten = request.hasWritten();
     for (int i = 0; i < made.size(); i++) {
       Commit commit = made.get(i);
       database.lock.addBacklog(commit.version().weightBytes);
@@ -86,6 +91,11 @@ final class CommitStage {
           request.hasWritten()
               ? ReceiptWriter.attach(last, request, commit.keys(), hasAnswer)
               : last.command());
+    }
+    if (!hadWritten
+        && request.hasWritten()
+        && request.client.needsLook(context.loop().nanoTime())) {
+      pauseFor(listener.lookForClient(request), _ -> {});
     }
     send();
     if (!isEmpty()) {

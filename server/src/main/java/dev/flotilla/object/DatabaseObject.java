@@ -12,6 +12,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.shard.Attempt;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -59,8 +60,7 @@ public final class DatabaseObject {
     this.onGone = onGone;
     this.database =
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
-    this.engine =
-        new Engine(node.resources, node.requests, node.watchdog::checkClient, database, events);
+    this.engine = new Engine(node.resources, node.requests, database, events);
     this.log = new CommitLog(node.resources.context.background(), database, events);
     this.stage = new CommitStage(node.resources.context, database, log, events);
     this.requests = new ActiveRequests(node.resources, node.requests, database);
@@ -308,6 +308,11 @@ public final class DatabaseObject {
     @Override
     public boolean repeatsKey(Commit commit) {
       return log.repeatsKey(commit);
+    }
+
+    @Override
+    public CompletableFuture<?> lookForClient(Request request) {
+      return node.watchdog.lookForClient(request, engine.waiting());
     }
 
     @Override

@@ -14,16 +14,12 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.move.StreamState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +66,6 @@ final class Engine {
   private final WorkingCopy pages;
   private final WriteLock lock;
   private final RequestShares shares;
-  private final Function<Request, CompletableFuture<Optional<Failure>>> askEdge;
   private final Listener listener;
   private final LockQueue parked = new LockQueue();
 
@@ -80,13 +75,7 @@ final class Engine {
   private boolean grantsDue;
   private boolean stopped;
 
-  Engine(
-      Resources node,
-      RequestShares shares,
-      Function<Request, CompletableFuture<Optional<Failure>>> askEdge,
-      OpenDatabase database,
-      Listener listener) {
-    this.askEdge = askEdge;
+  Engine(Resources node, RequestShares shares, OpenDatabase database, Listener listener) {
     this.shares = shares;
     this.node = node;
     this.database = database;
@@ -185,6 +174,11 @@ final class Engine {
 
   int waitingWriters() {
     return parked.size();
+  }
+
+  /** The requests that wait for the lock. */
+  Iterable<Request> waiting() {
+    return parked.all();
   }
 
   /** From now on the lock is given to nobody. */
@@ -501,9 +495,7 @@ final class Engine {
     for (int turns = 0; grantee != null && turns < MAX_GRANTS_IN_A_ROW; turns++) {
       Request next = grantee;
       grantee = null;
-      if (next.dropped == null && next.doubtsClient(node.loop.nanoTime())) {
-        checkClient(next);
-      } else if (next.dropped == null) {
+      if (next.dropped == null) {
         run(next);
       }
     }
@@ -512,29 +504,6 @@ final class Engine {
       // Unlike a task, a timer waits until the sockets have been read.
       node.loop.schedule(Duration.ZERO, this::runGrantees);
     }
-  }
-
-  /** Others have the lock meanwhile. If its client is there, it then goes first. */
-  private void checkClient(Request request) {
-    if (!request.startClientCheck(node.loop.nanoTime())) {
-      drop(
-          request,
-          Code.UNAVAILABLE.because(
-              "the write waited for the lock, and its client may have hung up meanwhile, so it was"
-                  + " not run. Keep the sending side open, and do not pipeline requests behind a"
-                  + " write"));
-      return;
-    }
-    unlock(request.connection);
-    Futures.on(
-        node.loop,
-        askEdge.apply(request),
-        refusal -> {
-          if (request.dropped == null) {
-            request.onClientSeen(node.loop.nanoTime());
-            refusal.ifPresentOrElse(cause -> drop(request, cause), () -> park(request));
-          }
-        });
   }
 
   /** Its failure waits for what it has committed, so that a repeat finds the receipts. */

@@ -30,6 +30,10 @@ final class LockQueue {
     return size;
   }
 
+  Iterable<Request> all() {
+    return requests;
+  }
+
   /** A request whose turn with the lock came to nothing goes {@code first}. */
   void add(Request request, boolean first) {
     request.transactionsAtParking = transactions;

@@ -3,7 +3,6 @@ package dev.flotilla.object;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.object.RequestState.CheckingClient;
 import dev.flotilla.object.RequestState.Ended;
 import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.object.RequestState.OnWorker;
@@ -27,14 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Request {
   static final long NO_COMMIT = Long.MAX_VALUE;
 
-  /** How long an edge has to say whether a request's client still waits. */
-  static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
-
   /** Reads that took longer are not run again under the write lock. */
   private static final long MAX_RERUN_NANOS = Duration.ofMillis(200).toNanos();
-
-  /** A hang-up need not be noticed sooner. */
-  private static final long UNCHECKED_NANOS = Duration.ofMillis(100).toNanos();
 
   /** What may still become of the work that it has done. */
   enum Mode {
@@ -56,6 +49,7 @@ final class Request {
 
   final SessionView connection;
   final Permit permit;
+  final ClientDoubt client;
   final long admittedNanos;
   final long deadlineNanos;
   final Grant grant;
@@ -73,14 +67,6 @@ final class Request {
 
   private RequestState state = new Ready();
   private Mode mode;
-
-  /** Its edge has said that its client could hang up unnoticed. */
-  private boolean mayBeAbandoned;
-
-  /** Its edge has been asked to look for its client, which it can do only once. */
-  private boolean wasClientChecked;
-
-  private long clientSeenNanos;
 
   /** How many small requests it counts as, while {@link ActiveRequests} keeps it. */
   int weight;
@@ -145,7 +131,7 @@ final class Request {
       long deadlineNanos) {
     this.permit = permit;
     this.mode = mode;
-    this.clientSeenNanos = admittedNanos;
+    this.client = new ClientDoubt(admittedNanos, call.isClientInDoubt);
     this.admittedNanos = admittedNanos;
     this.call = call;
     this.connection = connection;
@@ -282,30 +268,6 @@ final class Request {
   void onUnparked(long nowNanos) {
     wasKeptWaiting |=
         state instanceof Parked parked && nowNanos - parked.sinceNanos() > deadlineNanos - nowNanos;
-  }
-
-  /** Its edge has said that its client still waits, and whether it could be wrong about that. */
-  void onAwaited(boolean isUnsure) {
-    mayBeAbandoned = isUnsure;
-  }
-
-  /** Whether its client may have hung up, so that it must not use the lock as things stand. */
-  boolean doubtsClient(long nowNanos) {
-    return mayBeAbandoned && !hasWritten() && nowNanos - clientSeenNanos > UNCHECKED_NANOS;
-  }
-
-  /** False if its edge has looked before, or has no time to. */
-  boolean startClientCheck(long nowNanos) {
-    if (wasClientChecked || deadlineNanos - nowNanos <= ASK_TIMEOUT.toNanos()) {
-      return false;
-    }
-    moveTo(new CheckingClient());
-    wasClientChecked = true;
-    return true;
-  }
-
-  void onClientSeen(long nowNanos) {
-    clientSeenNanos = nowNanos;
   }
 
   /**

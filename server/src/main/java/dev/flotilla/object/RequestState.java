@@ -7,17 +7,14 @@ import org.jspecify.annotations.Nullable;
  * {@link Request#moveTo} changes its state.
  *
  * <pre>
- * Ready          -> OnWorker        its next turn cannot run on the loop
- *                -> Parked          it needs the write lock, which another has
- *                -> CheckingClient  it has got the lock, but its client may have gone meanwhile
- *                -> Finished        its last turn has ended
- * OnWorker       -> Ready           the worker has ended the turn
- * Parked         -> Ready           it is given the lock
- *                -> OnWorker        it is to run without the lock, up to the statement that fails
- * CheckingClient -> Parked          its client still waits
- *                -> OnWorker        the same, but its snapshot has become stale
- * Ready, Parked, CheckingClient -> Dropped   it is given up
- * any but Ended  -> Ended           its caller has had the answer, or the failure
+ * Ready         -> OnWorker  its next turn cannot run on the loop
+ *               -> Parked    it needs the write lock, which another has
+ *               -> Finished  its last turn has ended
+ * OnWorker      -> Ready     the worker has ended the turn
+ * Parked        -> Ready     it is given the lock
+ *               -> OnWorker  it is to run without the lock, up to the statement that fails
+ * Ready, Parked -> Dropped   it is given up
+ * any but Ended -> Ended     its caller has had the answer, or the failure
  * </pre>
  */
 sealed interface RequestState {
@@ -33,9 +30,6 @@ sealed interface RequestState {
 
   /** It waits for the write lock, in the {@link LockQueue}. */
   record Parked(long sinceNanos) implements RequestState {}
-
-  /** It waits for the write lock too, but first for its edge to look for its client. */
-  record CheckingClient() implements RequestState {}
 
   /**
    * It has its answer, which waits at the output gate or for a quorum.
@@ -61,14 +55,13 @@ sealed interface RequestState {
     return switch (this) {
       case Ready _ -> last instanceof OnWorker || last instanceof Parked;
       case OnWorker _, Dropped _ -> last instanceof Ready || last.isWaitingForLock();
-      case Parked _ -> last instanceof Ready || last instanceof CheckingClient;
-      case CheckingClient _, Finished _ -> last instanceof Ready;
+      case Parked _, Finished _ -> last instanceof Ready;
       case Ended _ -> !(last instanceof Ended);
     };
   }
 
   default boolean isWaitingForLock() {
-    return this instanceof Parked || this instanceof CheckingClient;
+    return this instanceof Parked;
   }
 
   /** Whether it will run no more, and waits only for its reply to leave. */

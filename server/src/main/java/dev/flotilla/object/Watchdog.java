@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Undoing;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +40,9 @@ final class Watchdog {
   private static final int HEAVY_TICKS = 2;
   private static final int ASK_TICKS = 2;
   private static final int GRACE_TICKS = 50;
+
+  /** How long an edge has to say whether a request's client still waits. */
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
 
   /** 8 s, which outlasts a pause of the edge, and ends within the 10 s that a fault excuses. */
   private static final int UNVOUCHED_TICKS = 400;
@@ -92,19 +95,37 @@ final class Watchdog {
   }
 
   /**
-   * Has a request's edge look for a hang-up that does not show by itself. It gives why the request
-   * is to be dropped, if it is. An edge's silence is left to the regular questions.
+   * Has a request's edge look for a hang-up that does not show by itself, and fails unless the
+   * client is seen. The writes that are {@code waiting} behind it share that round trip.
    */
-  CompletableFuture<Optional<Failure>> checkClient(Request request) {
+  CompletableFuture<?> lookForClient(Request request, Iterable<Request> waiting) {
+    long nowNanos = context.loop().nanoTime();
+    for (Request next : waiting) {
+      if (next.client.wantsEarlyLook(nowNanos)) {
+        var _ = look(next);
+      }
+    }
+    return look(request);
+  }
+
+  private CompletableFuture<?> look(Request request) {
+    return request.client.look(() -> askToLook(request.call), context.loop()::nanoTime);
+  }
+
+  private CompletableFuture<?> askToLook(QueryCall call) {
     Attempts question =
-        Attempts.newBuilder().addAttempts(request.call.toAttempt()).setCheckClients(true).build();
+        Attempts.newBuilder().addAttempts(call.toAttempt()).setCheckClients(true).build();
     return context
         .network()
-        .call(request.call.edgeNode, EdgeCalls.AWAITED, question, Request.ASK_TIMEOUT)
-        .handle((answer, _) ->
-            answer != null && answer.getAttemptsCount() == 0
-                ? Optional.of(lostTouch())
-                : Optional.empty());
+        .call(call.edgeNode, EdgeCalls.AWAITED, question, ASK_TIMEOUT)
+        .exceptionally(_ -> Attempts.getDefaultInstance())
+        .thenAcceptAsync(
+            answer -> {
+              if (answer.getAttemptsCount() == 0) {
+                throw lostTouch();
+              }
+            },
+            context.loop());
   }
 
   private static Failure lostTouch() {
@@ -167,7 +188,7 @@ final class Watchdog {
     requests.forEach(it -> question.addAttempts(it.request.call.toAttempt()));
     context
         .network()
-        .call(edge, EdgeCalls.AWAITED, question.build(), Request.ASK_TIMEOUT)
+        .call(edge, EdgeCalls.AWAITED, question.build(), ASK_TIMEOUT)
         .exceptionally(_ -> Attempts.getDefaultInstance())
         .thenAcceptAsync(
             answer -> {
@@ -193,7 +214,7 @@ final class Watchdog {
         it.vouchedTick = it.ticks;
       }
       if (awaited.contains(attempt)) {
-        request.onAwaited(unsure.contains(attempt));
+        request.client.onAwaited(unsure.contains(attempt));
         continue;
       }
       boolean isRevoked = revoked.contains(attempt) || it.ticks - it.vouchedTick > UNVOUCHED_TICKS;

@@ -62,6 +62,7 @@ public abstract class QueryCall {
   public int patienceMillis = Integer.MAX_VALUE;
   public int era;
   public boolean endsWithEdge;
+  public boolean isClientInDoubt;
   public Testimony testimony = Testimony.getDefaultInstance();
 
   /** Whether many of its database's queries were still waiting when its turn came. */

@@ -37,8 +37,10 @@ public final class EdgeInquiries {
     /** Whether its client could have hung up unnoticed. */
     boolean isUnsure(Attempt attempt);
 
-    /** Looks if that has happened. It completes on the node's loop. */
-    CompletableFuture<?> checkClient(Attempt attempt);
+    /**
+     * Looks for its client, and gives false if that is not seen. It completes on the node's loop.
+     */
+    CompletableFuture<Boolean> checkClient(Attempt attempt);
 
     /** Whether the attempt's token has been rotated or has expired. */
     boolean isRevoked(Attempt attempt);
@@ -121,10 +123,15 @@ public final class EdgeInquiries {
           .exceptionally(_ -> Attempts.getDefaultInstance());
     }
     List<CompletableFuture<?>> checks = new ArrayList<>();
+    List<Attempt> seen = new ArrayList<>(attempts);
     if (checkClients) {
-      own.forEach(edge -> attempts.forEach(attempt -> checks.add(edge.checkClient(attempt))));
+      own.forEach(edge -> attempts.forEach(attempt -> checks.add(check(edge, attempt, seen))));
     }
-    return Futures.all(checks).thenApply(_ -> answerHere(attempts));
+    return Futures.all(checks).thenApply(_ -> answerHere(seen));
+  }
+
+  private static CompletableFuture<?> check(Edge edge, Attempt attempt, List<Attempt> seen) {
+    return edge.checkClient(attempt).thenApply(isSeen -> isSeen || seen.remove(attempt));
   }
 
   private Attempts answerHere(List<Attempt> attempts) {

@@ -62,6 +62,7 @@ public final class QueryCodec {
     call.patienceMillis = Integer.MAX_VALUE;
     call.era = 0;
     call.endsWithEdge = false;
+    call.isClientInDoubt = false;
     call.testimony = Testimony.getDefaultInstance();
     int requestsEnd = 0;
     try {

@@ -20,6 +20,7 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.World;
@@ -58,6 +59,7 @@ import dev.flotilla.wire.shard.Query;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -86,6 +88,11 @@ public final class HostRig {
 
   /** Its client has done so, which shows only once the edge is asked to look. */
   Attempt silentlyGone = Attempt.getDefaultInstance();
+
+  /** The attempts whose clients the edge has been asked to look for. */
+  final List<Attempt> lookedFor = new ArrayList<>();
+
+  Duration lookTime = Duration.ZERO;
 
   /** One whose client has gone, or whose token is dead. */
   boolean edgeHasRestarted;
@@ -149,7 +156,10 @@ public final class HostRig {
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
-    test.network().serve(EdgeCalls.AWAITED, (_, asked) -> completedFuture(awaited(asked)));
+    test.network()
+        .serve(
+            EdgeCalls.AWAITED,
+            (_, asked) -> asked.getCheckClients() ? look(asked) : completedFuture(awaited(asked)));
     client = new ShardClient(test, new Everywhere());
     found(SHARD);
     found(OTHER_SHARD);
@@ -381,9 +391,6 @@ public final class HostRig {
     if (edgeHasRestarted) {
       return Attempts.getDefaultInstance();
     }
-    if (asked.getCheckClients() && asked.getAttemptsList().contains(silentlyGone)) {
-      unawaited = silentlyGone;
-    }
     return Attempts.newBuilder()
         .addAllUnsure(isEdgeUnsure ? asked.getAttemptsList() : List.of())
         .addAllVouchedFor(asked.getAttemptsList())
@@ -392,6 +399,14 @@ public final class HostRig {
                 .filter(it -> clientsWait && !it.equals(unawaited))
                 .toList())
         .build();
+  }
+
+  private CompletableFuture<Attempts> look(Attempts asked) {
+    lookedFor.addAll(asked.getAttemptsList());
+    if (asked.getAttemptsList().contains(silentlyGone)) {
+      unawaited = silentlyGone;
+    }
+    return Futures.delay(world.context("test").loop(), lookTime).thenApply(_ -> awaited(asked));
   }
 
   private Account account() {

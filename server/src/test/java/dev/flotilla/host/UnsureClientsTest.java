@@ -2,13 +2,16 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that wait for the lock, from an edge that would not see their clients hang up. */
 class UnsureClientsTest extends OneDatabase {
@@ -35,50 +38,60 @@ class UnsureClientsTest extends OneDatabase {
   }
 
   @Test
-  void aWriteThatHasToWaitAgainAfterItsOneCheckIsRefused() {
+  void soIsOneWhoseClientLeftWhileItWaitedAgainAfterAnEarlyLook() {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
-    var checked = rig.send(rig.query(database, INSERT));
-    world.runFor(Duration.ofSeconds(1));
-    var second = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
-    world.runFor(Duration.ofMillis(10));
+    var first = queue(rig.open(database, INSERT));
+    var second = queue(rig.open(database, "BEGIN IMMEDIATE"));
+    Query.Builder ghost = rig.open(database, INSERT);
+    var dropped = queue(ghost);
     rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
     world.runFor(Duration.ofSeconds(5));
+    assertThat(first).isCompleted();
+    assertThat(rig.lookedFor).contains(ghost.getAttempt());
 
+    rig.silentlyGone = ghost.getAttempt();
     rig.run(rig.query(database, "ROLLBACK").setBaton(world.await(second).getBaton()));
-    world.runFor(Duration.ofSeconds(1));
 
-    assertThat(rig.number(database, COUNT)).isZero();
-    assertThat(world.awaitFailure(checked).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(world.awaitFailure(dropped).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(rig.number(database, COUNT)).isOne();
     rig.run(database, INSERT);
   }
 
-  @Test
-  void nobodyWaitsWhileItsEdgeLooksAndItThenGoesFirst() {
-    assertGoesFirstAfter(Duration.ofMillis(50));
-  }
-
-  @Test
-  @ExpectedToFail("the checked write")
-  void alsoAfterALongerTransaction() {
-    assertGoesFirstAfter(Duration.ofMillis(200));
-  }
-
-  private void assertGoesFirstAfter(Duration transaction) {
+  @ParameterizedTest
+  @ValueSource(ints = {50, 200, 5000})
+  void aWriteWhoseClientStaysKeepsItsPlaceAmongTransactions(int transactionMillis) {
     String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
-    var checked = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
-    world.runFor(Duration.ofSeconds(1));
-    var second = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
-    world.runFor(Duration.ofMillis(10));
-    var third = rig.send(rig.open(database, "BEGIN IMMEDIATE"));
-    world.runFor(Duration.ofMillis(10));
+    var first = queue(rig.open(database, INSERT));
+    var second = queue(rig.open(database, "BEGIN IMMEDIATE"));
+    var third = queue(rig.open(database, INSERT));
+    var fourth = queue(rig.open(database, "BEGIN IMMEDIATE"));
 
     rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
-    world.runFor(transaction);
-    assertThat(second).isCompleted();
-    rig.run(rig.query(database, "ROLLBACK").setBaton(second.join().getBaton()));
+    String next = world.await(second).getBaton();
+    world.runFor(Duration.ofMillis(transactionMillis));
+    assertThat(first).isCompleted();
+    rig.run(rig.query(database, "ROLLBACK").setBaton(next));
     world.runFor(Duration.ofMillis(200));
 
-    assertThat(checked).as("the checked write").isCompleted();
-    assertThat(third).isNotDone();
+    assertThat(third).isCompleted();
+    assertThat(fourth).isCompleted();
+  }
+
+  @Test
+  void aQueueOfDistantClientsSharesOneRoundTrip() {
+    rig.lookTime = Duration.ofMillis(300);
+    String holder = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
+    var writes = Stream.generate(() -> queue(rig.query(database, INSERT))).limit(20).toList();
+
+    rig.run(rig.query(database, "ROLLBACK").setBaton(holder));
+    world.runFor(Duration.ofMillis(500));
+
+    assertThat(writes).allSatisfy(it -> assertThat(it).isCompleted());
+  }
+
+  private CompletableFuture<Answer> queue(Query.Builder query) {
+    var answer = rig.send(query);
+    world.runFor(Duration.ofMillis(200));
+    return answer;
   }
 }

@@ -3,7 +3,6 @@ package dev.flotilla.object;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.object.RequestState.CheckingClient;
 import dev.flotilla.object.RequestState.Dropped;
 import dev.flotilla.object.RequestState.Ended;
 import dev.flotilla.object.RequestState.Finished;
@@ -19,7 +18,6 @@ class RequestStateTest {
           new Ready(),
           new OnWorker(1),
           new Parked(0),
-          new CheckingClient(),
           new Finished(0, false, null),
           new Dropped(),
           new Ended());
@@ -29,10 +27,9 @@ class RequestStateTest {
     assertThat(STATES).hasSize(RequestState.class.getPermittedSubclasses().length);
     assertThat(STATES.stream().map(RequestStateTest::movesFrom))
         .containsExactly(
-            "Ready: OnWorker Parked CheckingClient Finished Dropped Ended",
+            "Ready: OnWorker Parked Finished Dropped Ended",
             "OnWorker: Ready Ended",
             "Parked: Ready OnWorker Dropped Ended",
-            "CheckingClient: OnWorker Parked Dropped Ended",
             "Finished: Ended",
             "Dropped: Ended",
             "Ended: ");

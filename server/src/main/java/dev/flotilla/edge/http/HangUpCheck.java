@@ -15,8 +15,8 @@ public interface HangUpCheck {
         }
 
         @Override
-        public CompletableFuture<?> run() {
-          return completedFuture(null);
+        public CompletableFuture<Boolean> run() {
+          return completedFuture(true);
         }
       };
 
@@ -24,8 +24,8 @@ public interface HangUpCheck {
   boolean isNeeded();
 
   /**
-   * Closes the connection if the client has gone. That takes a round trip, and may work only once
-   * for a request. It never fails.
+   * Whether the client is seen to be there. If it has gone, the connection is closed. That takes a
+   * round trip, and may work only four times for a request. It never fails.
    */
-  CompletableFuture<?> run();
+  CompletableFuture<Boolean> run();
 }

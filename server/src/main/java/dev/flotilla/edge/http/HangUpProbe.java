@@ -22,13 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class HangUpProbe {
   private static final byte[] START_OF_RESPONSE = "HTTP/1.1 ".getBytes(US_ASCII);
 
-  /** It doubles each time, because a reset may take any round trip, and shows at the next write. */
+  /** So many are left for the moments when a write is about to commit. */
+  private static final int KEPT_BYTES = 4;
+
+  /** Each pause is four times the one before. */
   private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
 
   private static final Duration POLL = Duration.ofMillis(2);
 
-  /** For a byte to be acknowledged or refused. A client that does neither may still be there. */
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  /** For a byte to be acknowledged or refused. Other writers may be waiting meanwhile. */
+  private static final Duration PATIENCE = Duration.ofMillis(900);
 
   private static final int TCP_CLOSE = 7;
 
@@ -53,25 +56,33 @@ final class HangUpProbe {
     return sentBytes;
   }
 
-  /** Sends bytes until the channel closes, but keeps the last for {@link #check}. */
+  /** Checks now and then, with the bytes that it can spare. */
   void repeat() {
-    Duration pause = FIRST_PAUSE.multipliedBy(1L << sentBytes);
-    if (sentBytes < START_OF_RESPONSE.length - 1 && sendNext() != null) {
-      timer = loop.schedule(pause, this::repeat);
+    if (sentBytes < START_OF_RESPONSE.length - KEPT_BYTES && channel.isActive()) {
+      timer = loop.schedule(FIRST_PAUSE.multipliedBy(1L << (2 * sentBytes)), this::repeat);
+      var _ = check();
     }
   }
 
-  /** Sends a byte, and closes the channel if that is answered with a reset. */
-  CompletableFuture<?> check() {
-    ChannelFuture write = sendNext();
-    if (write == null || !(channel instanceof EpollSocketChannel socket)) {
-      return completedFuture(null);
+  /**
+   * Sends a byte, and says whether the client took it. A reset closes the channel. A client that
+   * has no room for the byte is there too: to close a socket with unread bytes is to reset it.
+   */
+  CompletableFuture<Boolean> check() {
+    if (sendNext() == null) {
+      return completedFuture(false);
     }
-    return Futures.poll(loop, POLL, PATIENCE, () -> isReset(socket) || isTaken(write, socket))
-        .thenRun(() -> {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return completedFuture(channel.isActive());
+    }
+    return Futures.poll(
+            loop, POLL, PATIENCE, () -> isReset(socket) || socket.tcpInfo().unacked() == 0)
+        .thenApply(answered -> {
           if (isReset(socket)) {
             socket.close();
+            return false;
           }
+          return answered;
         });
   }
 

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
@@ -55,7 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         }
 
         @Override
-        public CompletableFuture<?> run() {
+        public CompletableFuture<Boolean> run() {
           return completedFuture(null).thenComposeAsync(_ -> checkIfOwed(), server.loop());
         }
       };
@@ -493,7 +494,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     return current == null ? state == State.SHORTCUT && !holdsMemory() : current.awaitsAnswer();
   }
 
-  private CompletableFuture<?> checkIfOwed() {
-    return owesAnswer() ? reserveProbe().check() : completedFuture(null);
+  private CompletableFuture<Boolean> checkIfOwed() {
+    // A FIN can be stuck only behind bytes that the kernel has no room for.
+    boolean wouldShow =
+        !inputEnded && channel instanceof UnixChannel socket && SocketQueues.isAllRead(socket);
+    return owesAnswer() && !wouldShow
+        ? reserveProbe().check()
+        : completedFuture(channel.isActive());
   }
 }

@@ -98,7 +98,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
   }
 
   @Override
-  public CompletableFuture<?> checkClient(Attempt attempt) {
+  public CompletableFuture<Boolean> checkClient(Attempt attempt) {
     return hangUpCheckOf(attempt).run().whenCompleteAsync((_, _) -> {}, context.loop());
   }
 

@@ -67,7 +67,7 @@ final class Delivery extends QueryCall implements Call {
   /** A clock may run a fifth slower than another, which then counts a quarter more. */
   private static final int DRIFT_DIVISOR = 4;
 
-  /** A pipeline that has waited for longer than this has its token checked again as it is sent. */
+  /** A pipeline that has waited for longer than this has its token and its client checked again. */
   private static final long PROMPT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Who has the attempt. */
@@ -181,14 +181,15 @@ final class Delivery extends QueryCall implements Call {
       sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
       return false;
     }
-    Failure revoked =
-        deliveries.timeoutNanos - leftNanos > PROMPT_NANOS ? sender.revocation() : null;
+    boolean hasWaited = deliveries.timeoutNanos - leftNanos > PROMPT_NANOS;
+    Failure revoked = hasWaited ? sender.revocation() : null;
     if (revoked != null) {
       sender.onUndelivered(revoked);
       return false;
     }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
     era = knownEra();
+    isClientInDoubt = hasWaited && hangUpCheck().isNeeded();
     testimony = Testimony.getDefaultInstance();
     return true;
   }
@@ -235,14 +236,28 @@ final class Delivery extends QueryCall implements Call {
 
   @Override
   public void succeed(Buffer answer) {
-    if (takeBack()) {
-      search.onAnswered();
-      if (!sender.isAwaited() && leavesWriteLock(answer)) {
-        // Settling ends the stream that it left, unless a repeat has been given the baton too.
-        var _ = callSettle();
-      }
-      sender.onDelivered(leader(), answer);
+    if (!takeBack()) {
+      return;
     }
+    search.onAnswered();
+    String leader = leader();
+    if (hangUpCheck().isNeeded()
+        && (isClientInDoubt || loop.nanoTime() - sentNanos > PROMPT_NANOS)
+        && leavesWriteLock(answer)) {
+      Buffer kept = answer.share();
+      var look = hangUpCheck().run().whenCompleteAsync((_, _) -> {}, loop);
+      Futures.on(loop, look, _ -> deliver(leader, kept));
+    } else {
+      deliver(leader, answer);
+    }
+  }
+
+  private void deliver(String leader, Buffer answer) {
+    if (!sender.isAwaited() && leavesWriteLock(answer)) {
+      // Settling ends the stream that it left, unless a repeat has been given the baton too.
+      var _ = callSettle();
+    }
+    sender.onDelivered(leader, answer);
   }
 
   /** Ask it just after the leader has answered. */

@@ -88,8 +88,8 @@ final class JobQueries implements EdgeInquiries.Edge {
   }
 
   @Override
-  public CompletableFuture<?> checkClient(Attempt attempt) {
-    return completedFuture(null);
+  public CompletableFuture<Boolean> checkClient(Attempt attempt) {
+    return completedFuture(true);
   }
 
   @Override

@@ -157,6 +157,7 @@ public final class QueryGates implements QueryCall.Handler {
             call, network.call(call.edgeNode, EdgeCalls.AWAITED, question, ASK_TIMEOUT)),
         awaited -> {
           if (awaited.getAttemptsCount() > 0) {
+            call.isClientInDoubt = awaited.getUnsureCount() > 0;
             handle(call, hasCaughtUp);
           } else {
             call.fail(Code.UNAVAILABLE.because("a request that waited lost touch with its client"));
