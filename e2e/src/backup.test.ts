@@ -203,7 +203,13 @@ describe("a fleet that is lost", () => {
     ok(await other.call("/groups/default/auth/rotate", { method: "POST" }));
     await sleep(500);
     ok(await other.call("/databases/rotated/auth/rotate", { method: "POST" }));
-    ok(await other.tryDelete("last"));
+    const seed = { type: "database", name: "last" };
+    const body = { name: "renamed", seed };
+    await eventually(async () =>
+      ok(await other.call("/databases", { body, headers: { "Idempotency-Key": "rename" } })),
+    );
+    const renamedToken = (await other.api().databases.createToken("renamed")).jwt;
+    await eventually(async () => ok(await other.tryDelete("last", "rename")));
     await Promise.all(cluster.nodes.map((node) => node.kill()));
 
     const safe = join(cluster.dir, "safe");
@@ -222,6 +228,7 @@ describe("a fleet that is lost", () => {
       401,
     );
     await assertGone(new Database(otherHeir, last.name, last.id, last.token));
+    assert.deepEqual(await new Database(otherHeir, "renamed", "", renamedToken).column(ROWS), [1]);
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });

@@ -1,14 +1,20 @@
 # A restore keeps a rename's delete but not its branch
 
 - **Promise:** O33
-- **State:** open
-- **Test:** CatchUpTest.branchKeepsTheDataOfASourceThatWasDeletedSince, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts`
+- **Cost:** With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload.
 
 An independent test of [the fix for undone deletes](fleet-restore-undoes-deletes.md) branched a database, deleted the source, and lost the fleet within 4 s.
 After the restore the source was gone and the branch was lost. The data is still in the old fleet's backup, under the source's name.
 
 **Cause.** A delete hurries the catalog's upload, but not the shard's. Before that fix, the catalog's upload came first only by chance.
 
-No fix has been tried yet. One would have a delete wait for its shard's backup too. Another would have the restore make the branch again where the backup has the source's very revision.
-The earlier fix stays, since a deleted database that answers again is silent, and this is not.
+**Fix.** The sequencer remembers the branches of the last 30 s (`YoungBranches`). Before it deletes a source, it has their shards upload them. That covers expiries and the restore of one shard too.
+A new sequencer finds such branches in the catalog's last 10,000 entries. The finder's script holds.
+
+| Other ways, on paper | Why not |
+|---|---|
+| Make the branch again at the restore | It cannot for a branch on another shard, and needs more rules for a source that was written since, and for a branch of a branch. The test that was expected to fail assumed this design, and was replaced. |
+| Let only the delete's answer wait for the shard | A delete that got 504 could still leave neither name. |
+| Wait for a branch of any age | A shard whose backup has stopped would bar such deletes for good. |

@@ -18,8 +18,8 @@ import java.util.function.Function;
  *     published at the call. It never fails.
  */
 record Revocations(Loop loop, Function<Duration, CompletableFuture<Boolean>> backUp) {
-  /** A call waits for the backup until it is this old, which is well within its deadline. */
-  private static final Duration WAIT = Duration.ofMillis(1_400);
+  /** A call waits for the backup until it is this old, which leaves time for the way back. */
+  private static final Duration WAIT = Duration.ofMillis(1_800);
 
   static Revocations withoutBackup(Loop loop) {
     return new Revocations(loop, _ -> completedFuture(true));

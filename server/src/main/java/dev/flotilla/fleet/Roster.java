@@ -44,6 +44,16 @@ public final class Roster {
     return topology;
   }
 
+  /** Whether two nodes are on one machine, as far as their addresses tell. */
+  public boolean shareMachine(String one, String other) {
+    String host = hostOf(one);
+    return one.equals(other) || (!host.isEmpty() && host.equals(hostOf(other)));
+  }
+
+  private String hostOf(String node) {
+    return records.getOrDefault(node, NodeRecord.getDefaultInstance()).getHost();
+  }
+
   /** Shows {@code listener} every record now, and each later change. */
   public void watch(Consumer<NodeRecord> listener) {
     this.listener = this.listener.andThen(listener);

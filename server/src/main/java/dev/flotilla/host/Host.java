@@ -74,6 +74,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The host role: it opens this node's shards, and hands each call to the one that it names. */
@@ -101,6 +102,7 @@ public final class Host {
   private final JobRunner jobRunner;
   private final OutcomeKeeper outcomes;
   private final RestoreSql restoreSql;
+  private IntFunction<CompletableFuture<Boolean>> backUp = _ -> completedFuture(true);
   private int phase;
 
   public Host(
@@ -174,6 +176,11 @@ public final class Host {
 
   public CommitClock commitClock() {
     return services.commitClock();
+  }
+
+  /** The function uploads all that a shard has committed, and says whether it could. */
+  public void backUpWith(IntFunction<CompletableFuture<Boolean>> backUp) {
+    this.backUp = backUp;
   }
 
   public Replicas replicas() {
@@ -402,7 +409,15 @@ public final class Host {
     return shard(awaited.getShard(), Shard.class)
         .applying(awaited.getSequence())
         .thenRun(() -> checkNotLost(awaited))
-        .thenApply(_ -> Empty.getDefaultInstance());
+        .thenCompose(
+            _ -> awaited.getBackedUp() ? backUp.apply(awaited.getShard()) : completedFuture(true))
+        .thenApply(isSafe -> {
+          if (!isSafe) {
+            throw Code.UNAVAILABLE.because(
+                "the backup of shard " + awaited.getShard() + " is behind");
+          }
+          return Empty.getDefaultInstance();
+        });
   }
 
   /** An override can take a shard past a create without making the database. */

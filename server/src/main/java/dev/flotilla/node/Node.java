@@ -218,7 +218,7 @@ public final class Node {
             new ShardLoads(context, it, backup, fleet.restoredFrom(), threads, tempDir).start());
     if (backup != null) {
       Uploaders uploaders = new Uploaders(context, backup.writtenAt(context.level()::get), threads);
-      roles.host().ifPresent(it -> uploaders.addShards(it.replicas(), it.commitClock()));
+      roles.host().ifPresent(uploaders::addShards);
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();
       new StoredEnds(backup, threads).start(context);

@@ -83,6 +83,8 @@ final class FakeShards {
   /** They take no entry, and describe no database. */
   boolean areHung;
 
+  boolean isBackupBehind;
+
   Predicate<String> refusesToFound = _ -> false;
   Predicate<ChangeMembers> neverSettles = _ -> false;
 
@@ -114,6 +116,12 @@ final class FakeShards {
     network.serve(
         MoveCalls.BAR,
         (_, bar) -> completedFuture(bar.getDeparture().toBuilder().setStage(answerToBar).build()));
+    network.serve(
+        ShardCalls.AWAIT_ENTRY,
+        (_, awaited) ->
+            awaited.getBackedUp() && isBackupBehind
+                ? new CompletableFuture<>()
+                : completedFuture(Empty.getDefaultInstance()));
     network.serve(ShardCalls.ENFORCE, (_, _) -> completedFuture(Empty.getDefaultInstance()));
     network.serve(ShardCalls.DESCRIBE, (_, route) -> unlessHung(() -> describe(route)));
     network.serve(ShardCalls.LIST_OBJECTS, (_, list) -> completedFuture(list(list)));

@@ -3,9 +3,13 @@ package dev.flotilla.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.fleet.Role;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
@@ -64,6 +68,64 @@ class RevocationsTest {
 
     assertInDoubt(rig.call(node, ControlCalls.DELETE_DATABASE, app), "is in force");
     assertInDoubt(rig.call(node, ControlCalls.DELETE_DATABASE, app), "may still have it");
+  }
+
+  @Test
+  void aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch() {
+    isStoreUp = true;
+    rig.shards.isBackupBehind = true;
+    Database source = branched("old", "new");
+
+    Failure refusal = rig.world.awaitFailure(rig.send(rig.deleting("old")));
+    assertThat(refusal.code()).isEqualTo(Code.UNAVAILABLE);
+    rig.runSeconds(10);
+    assertThat(rig.shards.holds(source)).isTrue();
+
+    rig.shards.isBackupBehind = false;
+    rig.delete("old");
+  }
+
+  @Test
+  void theNextSequencerKnowsOfThatBranch() {
+    rig.world
+        .context(node)
+        .topology()
+        .with(Role.CONTROL)
+        .forEach(it -> rig.control(it.name()).backUpRevocationsWith(_ -> completedFuture(true)));
+    rig.shards.isBackupBehind = true;
+    branched("old", "new");
+    rig.stop(node);
+    rig.await(() -> rig.findSequencer().filter(it -> !it.equals(node)).isPresent());
+
+    assertThat(rig.world.awaitFailure(rig.send(rig.deleting("old"))))
+        .hasMessageContaining("lacks a new branch");
+  }
+
+  @Test
+  void aBranchThatIsGoneOrOldHoldsNoDeleteUp() {
+    isStoreUp = true;
+    rig.shards.isBackupBehind = true;
+    branched("first", "gone");
+    branched("second", "kept");
+
+    rig.delete("gone");
+    rig.delete("first");
+    rig.runSeconds(31);
+    rig.delete("second");
+
+    assertThat(rig.shards.objects()).extracting(Database::getName).containsExactly("kept");
+  }
+
+  private Database branched(String name, String branch) {
+    Database source = rig.create(name);
+    Route route = source.getRoute();
+    Seed.Builder seed =
+        Seed.newBuilder()
+            .setShard(route.getShard())
+            .setLayer(route.getSequence())
+            .setParentId(route.getId());
+    rig.world.await(rig.send(rig.creating(branch).setSeed(seed)));
+    return source;
   }
 
   private void assertInDoubt(CompletableFuture<?> call, String words) {

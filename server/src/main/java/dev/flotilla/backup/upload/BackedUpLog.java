@@ -22,7 +22,11 @@ import java.util.function.BooleanSupplier;
  */
 interface BackedUpLog extends TermHistory {
   /** Some entries, and the position of the last. */
-  record Stretch(List<ByteString> entries, Position last) {}
+  record Stretch(List<ByteString> entries, Position last) {
+    long bytes() {
+      return entries.stream().mapToLong(ByteString::size).sum();
+    }
+  }
 
   /** The state at one entry, in parts. Wait for one part before the next, and before closing. */
   interface Copy {

@@ -16,7 +16,7 @@ final class FeedCheck {
   private final Archive catalog;
 
   /** A fleet that is set back begins an epoch, so the first entry of each is enough. */
-  private long checkedEpoch;
+  private volatile long checkedEpoch;
 
   FeedCheck(Archive catalog) {
     this.catalog = catalog;

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -52,7 +51,7 @@ final class Uploader {
   /** This much leaves sooner, since all replicas keep it in memory until it is uploaded. */
   private static final int ENOUGH_BYTES = 512 << 10;
 
-  private static final int MAX_OBJECT_BYTES = 4 << 20;
+  static final int MAX_OBJECT_BYTES = 4 << 20;
 
   /** A new snapshot is due once the log since the last is as large as that was, and this large. */
   private static final long MIN_LOG_BYTES = 64 << 20;
@@ -73,8 +72,6 @@ final class Uploader {
 
   private static final Duration REVIEW_FOR_EACH_SEGMENT = Duration.ofMillis(20);
 
-  private static final Duration CONFIRMATION_POLL = Duration.ofMillis(20);
-
   /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
   private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
 
@@ -89,6 +86,8 @@ final class Uploader {
   private final Duration retention;
   private final Loop loop;
   private final LoopCalls onLoop;
+  private final SourceCalls calls;
+  private final FastLane fastLane;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
   private final long startedNanos;
@@ -132,10 +131,8 @@ final class Uploader {
 
   private volatile String problem = "";
 
-  /** Somebody waits for the entries up to this index. */
-  private volatile long awaitedIndex;
-
-  private volatile long storedIndex;
+  private long storedIndex;
+  private volatile boolean wasHurried;
   private final Semaphore hurried = new Semaphore(0);
   private final AtomicLong steps = new AtomicLong();
   private volatile long lastFailedStep;
@@ -155,6 +152,8 @@ final class Uploader {
     this.retention = backup.retention();
     this.loop = loop;
     this.onLoop = new LoopCalls(loop);
+    this.calls = new SourceCalls(source, onLoop);
+    this.fastLane = new FastLane(archive, calls, this::checkCatalogIsOwn);
     this.snapshotThreads = snapshotThreads;
     this.expiryThread = expiryThread;
     this.startedNanos = loop.nanoTime();
@@ -172,19 +171,30 @@ final class Uploader {
   }
 
   /**
-   * Has a step upload the entries up to an index now, without gathering more. What it gives comes
-   * true once they can be restored, or a step that began after this call has failed.
+   * Has the entries up to an index uploaded now. Poll what it gives on the loop. That comes true
+   * once they can be restored, or a try that was not over at this call has failed.
    */
-  BooleanSupplier hurry(long index) {
-    awaitedIndex = index;
+  BooleanSupplier hurry(long index, Executor threads) {
+    wasHurried = true;
     long earlierSteps = steps.get();
     hurried.release();
-    return () -> canRestore(index) || lastFailedStep > earlierSteps;
+    return new BooleanSupplier() {
+      private Optional<CompletableFuture<Void>> upload = Optional.empty();
+
+      @Override
+      public boolean getAsBoolean() {
+        if (canRestore(index)) {
+          return true;
+        }
+        upload = upload.or(() -> fastLane.upload(index, threads));
+        return upload.map(CompletableFuture::isDone).orElse(lastFailedStep > earlierSteps);
+      }
+    };
   }
 
   /** Entries are worth nothing until there is a snapshot to replay them on. */
   boolean canRestore(long index) {
-    return hasStored(index) && base != null;
+    return fastLane.canRestore(index);
   }
 
   /** Sleeps between steps, unless it is hurried. */
@@ -227,7 +237,7 @@ final class Uploader {
 
   private void awaitClock() {
     while (!source.isClockChecked() && !isOver(CLOCK_PATIENCE, startedNanos)) {
-      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
+      Uninterruptibles.sleepUninterruptibly(SourceCalls.POLL);
     }
   }
 
@@ -237,7 +247,7 @@ final class Uploader {
     List<Point> snapshots = listing.snapshots();
     Chain chain = snapshots.isEmpty() ? null : listing.from(snapshots.getLast());
     checkIsOwn(new ArchiveEnd(listing));
-    Position last = fromSource(source::last);
+    Position last = calls.get(source::last);
     boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
     completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
     if (chain != null && continues(chain)) {
@@ -287,23 +297,23 @@ final class Uploader {
    * note's point, and takes the note away.
    */
   private void checkIsOwn(ArchiveEnd end) {
-    long era = fromSource(source::wholeSinceEra);
+    long era = calls.get(source::wholeSinceEra);
     List<Point> forks = archive.forks().stream().filter(fork -> fork.era() >= era).toList();
     if ((!archive.equals(catalog) && !catalog.forks().isEmpty())
-        || forks.stream().anyMatch(fork -> archive.mayBeForkOf(this::termIdAt, fork))) {
+        || forks.stream().anyMatch(fork -> archive.mayBeForkOf(calls::termIdAt, fork))) {
       throw foreign();
     }
     boolean isKnown = tail != null && end.isAt(tail.end());
-    if (isKnown || end.isIn(this::termIdAt, era)) {
+    if (isKnown || end.isIn(calls::termIdAt, era)) {
       for (Point fork : forks) {
-        confirmLeadership();
+        calls.confirmLeadership();
         archive.forgetFork(fork);
       }
       return;
     }
-    confirmLeadership();
-    Point self = new Point(fromSource(source::last), source.nowMillis());
-    archive.noteFork(self, termIdAt(self.position()).orElse(0));
+    calls.confirmLeadership();
+    Point self = new Point(calls.get(source::last), source.nowMillis());
+    archive.noteFork(self, calls.termIdAt(self.position()).orElse(0));
     throw foreign();
   }
 
@@ -320,17 +330,18 @@ final class Uploader {
   }
 
   /** The sequencer may have started, or left its note, since the last review. */
-  private void checkCatalogIsOwn(Point end) {
+  private void checkCatalogIsOwn(List<ByteString> entries, Point end) {
     if (!catalog.forks().isEmpty()) {
       throw foreign();
     }
-    if (feedCheck.contradicts(source.feedEntriesIn(gathered))) {
+    if (feedCheck.contradicts(source.feedEntriesIn(entries))) {
       catalog.noteFork(end, 0);
       throw foreign();
     }
   }
 
   private Failure foreign() {
+    fastLane.close();
     completeAsOfMillis = 0;
     return Code.CONFLICT.because(
         "the backup was found to have a later history than the fleet, so it is left alone; to keep"
@@ -338,12 +349,8 @@ final class Uploader {
             + " backup's data, restore the fleet");
   }
 
-  private OptionalLong termIdAt(Position position) {
-    return fromSource(() -> source.termIdAt(position));
-  }
-
   private boolean continues(Chain chain) {
-    return fromSource(() -> source.continues(chain.end().position()));
+    return calls.get(() -> source.continues(chain.end().position()));
   }
 
   private Chain behind(Chain newest) {
@@ -363,6 +370,11 @@ final class Uploader {
     gatheredThrough = position;
     gathered.clear();
     gatheredBytes = 0;
+    if (base == null) {
+      fastLane.close();
+    } else {
+      fastLane.open(new FastLane.Footing(position, lastObject()));
+    }
     // Databases move once the log is released, and a shard with no snapshot cannot be restored.
     hasHadBase |= base != null;
     if (hasHadBase) {
@@ -373,26 +385,26 @@ final class Uploader {
   /** Returns whether it has come to the source's end. */
   private boolean gatherAndUpload() {
     long nowMillis = source.nowMillis();
-    Position last = fromSource(source::last);
+    Position last = calls.get(source::last);
 
     while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < MAX_OBJECT_BYTES) {
-      BackedUpLog.Stretch stretch = fromSource(this::readOn);
+      BackedUpLog.Stretch stretch = calls.readAfter(gatheredThrough);
       gathered.addAll(stretch.entries());
       gatheredThrough = stretch.last();
-      gatheredBytes += stretch.entries().stream().mapToLong(ByteString::size).sum();
+      gatheredBytes += stretch.bytes();
     }
     boolean isAtEnd = gatheredThrough.getIndex() >= last.getIndex();
-    boolean isDue = !hasStored(awaitedIndex) || isOver(GATHER, uploadedNanos);
+    boolean isDue = isOver(GATHER, uploadedNanos);
     if (gatheredBytes >= ENOUGH_BYTES || (!gathered.isEmpty() && isDue)) {
       uploadedNanos = loop.nanoTime();
       // A backlog's segments were not the log's end at any later time than the archive was.
       Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);
       Segment segment = new Segment(requireNonNull(uploaded), end, gatheredBytes);
       if (isAtEnd) {
-        confirmLeadership();
+        calls.confirmLeadership();
       }
-      checkCatalogIsOwn(end);
-      archive.put(segment, termIdAt(gatheredThrough).orElseThrow(), gathered);
+      checkCatalogIsOwn(gathered, end);
+      archive.put(segment, calls.termIdAt(gatheredThrough).orElseThrow(), gathered);
       claim(end);
       tail = segment;
       logBytes += gatheredBytes;
@@ -408,7 +420,7 @@ final class Uploader {
   }
 
   private void markIdle(Point idle) {
-    confirmLeadership();
+    calls.confirmLeadership();
     archive.mark(idle);
     claim(idle);
     Point earlier = mark;
@@ -418,9 +430,17 @@ final class Uploader {
     }
   }
 
+  /** Asks whether the store still has the object that is the last one now, if there is any. */
+  private BooleanSupplier lastObject() {
+    Segment segment = tail;
+    Base from = base;
+    return () -> segment != null ? archive.has(segment) : from == null || archive.has(from.point());
+  }
+
   /** The object that says so is worth nothing in a store that lacks the one before it. */
   private void claim(Point written) {
-    if (tail != null ? !archive.has(tail) : base != null && !archive.has(base.point())) {
+    if (!lastObject().getAsBoolean()) {
+      fastLane.close();
       completeAsOfMillis = 0;
       throw Code.UNAVAILABLE.because("the store has lost objects of it");
     }
@@ -428,23 +448,6 @@ final class Uploader {
     if (base != null) {
       completeAsOfMillis = written.timeMillis();
     }
-  }
-
-  /**
-   * A leader that has been deposed, and does not know it yet, lacks what its successor has done.
-   */
-  private void confirmLeadership() {
-    BooleanSupplier confirmation = fromSource(source::confirmation);
-    while (!fromSource(confirmation::getAsBoolean)) {
-      Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL);
-    }
-  }
-
-  private BackedUpLog.Stretch readOn() {
-    if (!source.continues(gatheredThrough)) {
-      throw Code.UNAVAILABLE.because("the log has gone on without it");
-    }
-    return source.read(gatheredThrough);
   }
 
   private void tendSnapshot() {
@@ -469,7 +472,7 @@ final class Uploader {
     }
     long ageMillis = source.nowMillis() - base.point().timeMillis();
     return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
-        || (awaitedIndex > 0 && logSegments >= MAX_HURRIED_SEGMENTS)
+        || (wasHurried && logSegments >= MAX_HURRIED_SEGMENTS)
         || (logBytes > 0
             && ageMillis
                 >= retention.dividedBy(SNAPSHOTS_PER_RETENTION).minus(EXPIRY_SLACK).toMillis());
@@ -478,12 +481,12 @@ final class Uploader {
   private void takeSnapshot() {
     record Taken(Point point, BackedUpLog.Copy copy) {}
     Taken taken =
-        fromSource(() -> new Taken(new Point(source.last(), source.nowMillis()), source.copy()));
+        calls.get(() -> new Taken(new Point(source.last(), source.nowMillis()), source.copy()));
     try {
-      confirmLeadership();
+      calls.confirmLeadership();
       source.catalog().ifPresent(this::checkCatalogIsIn);
       Manifest.Builder manifest = taken.copy().manifest().toBuilder();
-      manifest.setTermId(termIdAt(taken.point().position()).orElseThrow());
+      manifest.setTermId(calls.termIdAt(taken.point().position()).orElseThrow());
       Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(MAX_OBJECT_BYTES));
       for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
         archive.put(taken.point(), manifest.getParts(), part.get());
@@ -521,15 +524,6 @@ final class Uploader {
     } catch (Failure failure) {
       LOG.warn("Old backups of {} stay for now: {}", archive.title(), failure.getMessage());
     }
-  }
-
-  private <T> T fromSource(Supplier<T> step) {
-    return onLoop.get(() -> {
-      if (!source.isCurrent()) {
-        throw Code.NOT_LEADER.because("this node no longer leads it");
-      }
-      return step.get();
-    });
   }
 
   private boolean isOver(Duration period, long sinceNanos) {

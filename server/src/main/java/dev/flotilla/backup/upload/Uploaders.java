@@ -6,6 +6,7 @@ import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.Host;
 import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.routing.RoutingClient;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -29,6 +31,7 @@ public final class Uploaders {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration SHARD_PATIENCE = Duration.ofSeconds(5);
   private static final int SNAPSHOTS_AT_ONCE = 2;
   private static final int CATALOG_WATCHERS = 3;
 
@@ -39,6 +42,7 @@ public final class Uploaders {
   private final ThreadFactory threads;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
+  private final Executor hurriedThreads;
   private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
   private final Map<BackedUpLog, Running> running = new ConcurrentHashMap<>();
 
@@ -48,10 +52,17 @@ public final class Uploaders {
     this.threads = threads;
     this.snapshotThreads = Executors.newFixedThreadPool(SNAPSHOTS_AT_ONCE, threads);
     this.expiryThread = Executors.newSingleThreadExecutor(threads);
+    this.hurriedThreads = Executors.newCachedThreadPool(threads);
   }
 
   /** Call it before any of the replicas can have led. */
-  public void addShards(Replicas replicas, CommitClock clock) {
+  public void addShards(Host host) {
+    Replicas replicas = host.replicas();
+    CommitClock clock = host.commitClock();
+    host.backUpWith(shard ->
+        backUp(
+            source -> source instanceof ShardSource it && it.log().shard() == shard,
+            SHARD_PATIENCE));
     replicas.keepLogsUntilReleased();
     RemoteCatalog catalog =
         new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
@@ -88,17 +99,18 @@ public final class Uploaders {
     suppliers.add(() ->
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
-    control.backUpRevocationsWith(this::backUpCatalog);
+    control.backUpRevocationsWith(patience -> backUp(CatalogSource.class::isInstance, patience));
   }
 
-  /** Says whether the store has what is published now, once it has, or fails, or time is up. */
-  private CompletableFuture<Boolean> backUpCatalog(Duration patience) {
+  /** Says whether the store has all that a log has now, once it has, or fails, or time is up. */
+  private CompletableFuture<Boolean> backUp(Predicate<BackedUpLog> log, Duration patience) {
     followLeadership();
     for (Running it : running.values()) {
-      if (it.source() instanceof CatalogSource catalog) {
-        long published = catalog.last().getIndex();
-        return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(published))
-            .thenApply(_ -> it.uploader().canRestore(published));
+      if (log.test(it.source())) {
+        long last = it.source().last().getIndex();
+        return Futures.poll(
+                context.loop(), POLL, patience, it.uploader().hurry(last, hurriedThreads))
+            .thenApply(_ -> it.uploader().canRestore(last));
       }
     }
     return CompletableFuture.completedFuture(false);

@@ -52,6 +52,7 @@ public final class DatabaseCommands {
   private final BirthClock births;
   private final KeptRefusals refusals;
   private final Suspensions suspensions;
+  private final YoungBranches youngBranches;
 
   /** By account. An account keeps its ledger shard, so only its deletion makes one stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
@@ -72,6 +73,12 @@ public final class DatabaseCommands {
     this.chooser = chooser;
     this.moves = moves;
     this.refusals = new KeptRefusals(map, sequencer);
+    this.youngBranches = new YoungBranches(epoch, sequencer.shardFeeder().client(), births);
+  }
+
+  /** See {@link YoungBranches}. */
+  public void awaitBackupOfBranches() {
+    youngBranches.watch();
   }
 
   public void create(AdmittedCall<Database> request, CreateDatabase create) {
@@ -146,6 +153,7 @@ public final class DatabaseCommands {
       Entry entry =
           request.append(
               Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key));
+      youngBranches.onCreated(database);
       answerOnceBorn(request, entry, database);
       if (create.getAwaitsShard() && !database.hasSeed()) {
         request.tellOncePublished(entry, database);
@@ -254,10 +262,17 @@ public final class DatabaseCommands {
     Entry latest = map.database(database.getAccount(), database.getName());
     if (latest != null && Changes.isLiveDatabase(latest) && isAbout(latest, database)) {
       sequencer.append(deleting(latest, createOf(latest).getRequestKey()).setUnborn(true));
+      youngBranches.onDeleted(database);
     }
   }
 
   public void delete(AdmittedCall<DeletedDatabase> request, DeleteDatabase delete) {
+    // An organization that is being deleted keeps no branch either.
+    delete(request, delete, /* awaitsBranches= */ !delete.getDespiteProtection());
+  }
+
+  private void delete(
+      AdmittedCall<DeletedDatabase> request, DeleteDatabase delete, boolean awaitsBranches) {
     String name = delete.getName();
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
@@ -291,10 +306,16 @@ public final class DatabaseCommands {
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()
         && !delete.getDespiteProtection()) {
       refuse.accept(Code.FORBIDDEN.because(name + " has delete protection on"));
+    } else if (awaitsBranches && youngBranches.areOf(Changes.database(latest))) {
+      epoch.after(
+          youngBranches.backUp(Changes.database(latest)),
+          _ -> request.decide(() -> delete(request, delete, /* awaitsBranches= */ false)),
+          request.answer()::completeExceptionally);
     } else if (MoveCommands.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
     } else {
       Entry entry = request.append(deleting(latest, key));
+      youngBranches.onDeleted(Changes.database(latest));
       DeletedDatabase deleted =
           DeletedDatabase.newBuilder().setDatabase(Changes.database(latest)).build();
       request.onceSettled(entry, () -> request.answer().complete(deleted));

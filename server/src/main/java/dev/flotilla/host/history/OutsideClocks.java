@@ -1,5 +1,6 @@
 package dev.flotilla.host.history;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -9,6 +10,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.AgreedClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,19 @@ final class OutsideClocks {
                     .network()
                     .call(host, FleetCalls.CLOCK, Empty.getDefaultInstance(), TIMEOUT)
                     .thenApply(answer -> bearsOut(alleged, answer.getWallMillis())))
-        .thenAccept(answers -> dispute = answers.containsValue(true) ? alleged : null);
+        .thenAccept(answers ->
+            dispute =
+                isSecondClockAmong(Maps.filterValues(answers, it -> it).keySet()) ? alleged : null);
+  }
+
+  /** A host on the sequencer's machine only reads the sequencer's clock again. */
+  private boolean isSecondClockAmong(Set<String> hosts) {
+    return hosts.size() > 1 || hosts.stream().anyMatch(host -> !isBesideControl(host));
+  }
+
+  private boolean isBesideControl(String host) {
+    return context.topology().with(Role.CONTROL).stream()
+        .anyMatch(control -> context.roster().shareMachine(control.name(), host));
   }
 
   /** How far off the members' time may be, or 0. For any thread. */

@@ -8,7 +8,6 @@ import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Digests;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.storage.ScratchStore;
@@ -16,7 +15,6 @@ import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.move.Depart;
 import dev.flotilla.wire.move.Departure;
@@ -65,19 +63,6 @@ class CatchUpTest {
     assertThatThrownBy(() -> shard.state.records.named(7, "app")).hasMessageContaining("lost");
     assertThat(shard.state.summary().getDigest())
         .isEqualTo(Digests.of(kept.getRoute()) ^ Digests.of(heir.getRoute()));
-  }
-
-  @Test
-  @ExpectedToFail("lost databases")
-  void branchKeepsTheDataOfASourceThatWasDeletedSince() {
-    Database source = database("old", 1);
-    Seed seed = Seed.newBuilder().setShard(SHARD).setLayer(1).build();
-    Database branch = database("new", 2).toBuilder().setSeed(seed).build();
-    backUp(created(source));
-
-    catchUp(created(source), created(branch), entry(3).setDatabaseDeleted(source).build());
-
-    assertThat(shard.state.summary().getLost()).as("lost databases").isZero();
   }
 
   @Test

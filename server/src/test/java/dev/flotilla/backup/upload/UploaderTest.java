@@ -87,43 +87,75 @@ class UploaderTest {
   }
 
   @Test
-  void anEntryThatIsAwaitedLeavesWithTheNextStep() {
+  void anEntryThatIsAwaitedLeavesWithoutAStep() {
     run(1);
     write(1);
     write(1);
-    assertThat(uploader.hasStored(2)).isFalse();
+    assertThat(uploader.canRestore(2)).isFalse();
 
-    var _ = uploader.hurry(2);
-    assertThat(uploader.step()).isTrue();
+    assertThat(uploader.hurry(2, Runnable::run).getAsBoolean()).isTrue();
 
-    assertThat(uploader.hasStored(2)).isTrue();
+    assertThat(uploader.canRestore(2)).isTrue();
+    assertRestoresAll();
+    write(10);
+    run(30);
     assertRestoresAll();
   }
 
   @Test
-  void aWaitForAnEntryEndsAtANewFailureButNotAtAnEarlierOne() {
+  void anAwaitedEntryDoesNotWaitForAnEarlierUpload() {
+    run(2);
+    List<Runnable> hung = new ArrayList<>();
+    source.append();
+    var first = uploader.hurry(1, hung::add);
+    assertThat(first.getAsBoolean()).isFalse();
+
+    clock.advance(100);
+    source.append();
+
+    assertThat(uploader.hurry(2, Runnable::run).getAsBoolean()).isTrue();
+    assertThat(first.getAsBoolean()).isTrue();
+    assertRestoresAll();
+  }
+
+  @Test
+  void anAwaitedEntryDoesNotCountBehindALostObjectOrInAForeignArchive() {
     run(1);
+    write(1);
+    source.append();
+    store.names("/log/").forEach(store.objects::remove);
+    assertThat(uploader.hurry(2, Runnable::run).getAsBoolean()).isTrue();
+    assertThat(uploader.canRestore(2)).isFalse();
+    run(30);
+    assertThat(uploader.canRestore(2)).isTrue();
+
+    source.append();
+    backup.catalog().noteFork(new Point(source.last(), 0), 0);
+    assertThat(uploader.hurry(3, Runnable::run).getAsBoolean()).isTrue();
+    assertThat(uploader.canRestore(3)).isFalse();
+    assertThat(archive.latest().end().index()).isEqualTo(2);
+  }
+
+  @Test
+  void aWaitForAnEntryEndsAtANewFailureButNotAtAnEarlierOne() {
+    run(2);
     store.isDown = true;
     write(1);
     run(6);
-    var first = uploader.hurry(1);
-    assertThat(first.getAsBoolean()).isFalse();
-    assertThat(uploader.step()).isFalse();
-    assertThat(first.getAsBoolean()).isTrue();
+    assertThat(uploader.hurry(1, Runnable::run).getAsBoolean()).isTrue();
+    assertThat(uploader.canRestore(1)).isFalse();
 
     store.isDown = false;
-    var second = uploader.hurry(1);
-    assertThat(second.getAsBoolean()).isFalse();
+    assertThat(uploader.hurry(1, Runnable::run).getAsBoolean()).isTrue();
+    assertThat(uploader.canRestore(1)).isTrue();
     assertTimeoutPreemptively(Duration.ofSeconds(30), () -> uploader.pause(Duration.ofHours(1)));
-    assertThat(uploader.step()).isTrue();
-    assertThat(second.getAsBoolean()).isTrue();
     assertRestoresAll();
   }
 
   @Test
   void aWaitForAnEntryOutlastsTheFirstSnapshot() {
     source.append();
-    var isDone = uploader.hurry(1);
+    var isDone = uploader.hurry(1, Runnable::run);
 
     assertThat(uploader.step()).isTrue();
     assertThat(isDone.getAsBoolean()).isFalse();

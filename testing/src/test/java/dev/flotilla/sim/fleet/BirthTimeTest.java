@@ -162,6 +162,31 @@ class BirthTimeTest {
         .hasMessageContaining("ms apart");
   }
 
+  @Test
+  void aWrongClockThatTheSequencerSharesWithOneHostRefusesNoPast() {
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    Database app = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+    List<String> together = List.of("control-1", "control-2", "site-3-a");
+    for (String node : together) {
+      var record = world.machine(node).node().toRecord().setHost("shared");
+      world
+          .machines()
+          .forEach(it ->
+              it.context()
+                  .roster()
+                  .adopt(record.setRevision(1_000).setSequence(1_000_000).build()));
+      world.machine(node).jumpWallClock(ofMinutes(10));
+    }
+    world.runFor(ofSeconds(12));
+    world.await(Demand.write(edge, app));
+    world.runFor(ofSeconds(5));
+
+    NewDatabase past =
+        NewDatabases.restore("past", "", "app", World.wallTime(world.nanos()).minusSeconds(2));
+    assertThat(world.await(NewDatabases.create(edge, account, past)).hasSeed()).isTrue();
+  }
+
   private void assertAJumpIsComparedWithout(String site) {
     fleet.close();
     fleet = new Globe(1, 4, 2).boot(1);
