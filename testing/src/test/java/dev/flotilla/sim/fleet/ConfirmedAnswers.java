@@ -37,7 +37,7 @@ final class ConfirmedAnswers {
 
   private final World world;
   private final Map<Term, String> leaders = new HashMap<>();
-  private final Map<Member, Long> lastVotes = new HashMap<>();
+  private final SetMultimap<Member, CastVote> votes = HashMultimap.create();
   private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
   private final SetMultimap<Ends, Summons> summonses = HashMultimap.create();
   private final Map<Integer, Long> lastWordNanos = new HashMap<>();
@@ -45,7 +45,7 @@ final class ConfirmedAnswers {
   private final SetMultimap<String, Integer> shardsByInquirer = HashMultimap.create();
   private final Map<Member, Long> lastHeardNanos = new HashMap<>();
 
-  private ConfirmedAnswers(World world) {
+  ConfirmedAnswers(World world) {
     this.world = world;
   }
 
@@ -75,7 +75,7 @@ final class ConfirmedAnswers {
   private void onMessage(Message message) {
     switch (message.body()) {
       case Envelope envelope ->
-          envelope.getMessagesList().forEach(it -> onRaft(message.from(), it));
+          envelope.getMessagesList().forEach(it -> onRaft(message.from(), message.to(), it));
       case TestimonyRequest request ->
           shardsByAsker.putAll(message.from(), request.getShardsList());
       case Testimonies answer -> {
@@ -105,11 +105,14 @@ final class ConfirmedAnswers {
     }
   }
 
-  private void onRaft(String from, RaftMessage message) {
+  void onRaft(String from, String to, RaftMessage message) {
     if (message.hasHeartbeat()) {
       leaders.put(new Term(message.getShard(), message.getTerm()), from);
     } else if (isVote(message)) {
-      lastVotes.merge(new Member(from, message.getShard()), message.getTerm(), Math::max);
+      String candidate = message.hasVoteRequest() ? from : to;
+      votes.put(
+          new Member(from, message.getShard()),
+          CastVote.now(world, from, candidate, message.getTerm()));
     } else if (message.getHeartbeatReply().getRound() != 0
         || message.hasConfirmed()
         || message.getAppendReply().hasMatched()) {
@@ -134,9 +137,11 @@ final class ConfirmedAnswers {
   }
 
   /** Whether the leader has led that term, and the witness has voted in no later one. */
-  private boolean isTrue(String witness, String leader, int shard, Testimony testimony) {
+  boolean isTrue(String witness, String leader, int shard, Testimony testimony) {
     return leader.equals(leaders.get(new Term(shard, testimony.getTerm())))
-        && testimony.getTerm() >= lastVotes.getOrDefault(new Member(witness, shard), 0L);
+        && votes.get(new Member(witness, shard)).stream()
+            .filter(vote -> vote.term() > testimony.getTerm())
+            .allMatch(vote -> vote.hasLapsed(world, leaders.get(new Term(shard, vote.term()))));
   }
 
   private void onWord(int shard) {

@@ -42,14 +42,12 @@ final class RaftInvariants {
 
   private record Ballot(Term term, String voter) {}
 
-  private record Vote(String candidate, long incarnation) {}
-
   private final Fleet fleet;
   private final World world;
   private final VoteHolds voteHolds;
   private final List<Machine> hosts;
   private final Map<Term, String> leaders = new HashMap<>();
-  private final Map<Ballot, Vote> votes = new HashMap<>();
+  private final Map<Ballot, CastVote> votes = new HashMap<>();
   private final Map<Applied, Integer> effects = new HashMap<>();
   private final Map<Integer, Membership> memberships = new HashMap<>();
 
@@ -163,18 +161,13 @@ final class RaftInvariants {
   }
 
   private void onVote(Term term, String voter, String candidate) {
-    Vote vote = new Vote(candidate, world.context(voter).store().incarnation());
-    Vote earlier = requireNonNullElse(votes.put(new Ballot(term, voter), vote), vote);
-    // A candidacy that nobody heard of can be lost with its disk, and then counts for no one.
-    boolean lapsed =
-        earlier.candidate.equals(voter)
-            && earlier.incarnation != vote.incarnation
-            && !voter.equals(leaders.get(term));
+    CastVote vote = CastVote.now(world, voter, candidate, term.term);
+    CastVote earlier = requireNonNullElse(votes.put(new Ballot(term, voter), vote), vote);
     DURABLE_PROMISES.require(
-        earlier.candidate.equals(candidate) || lapsed,
+        earlier.candidate().equals(candidate) || earlier.hasLapsed(world, leaders.get(term)),
         "%s voted for %s and %s in %s",
         voter,
-        earlier.candidate,
+        earlier.candidate(),
         candidate,
         term);
     ReplicaRecord record = synced(voter, term).record();
