@@ -92,9 +92,7 @@ final class LivenessRules {
 
   /** Whether no fault of the sites can have touched the call. */
   private static boolean isSpared(Operation operation, RecordedCall exchange, Evidence evidence) {
-    return evidence.timeline().sitesWell(exchange)
-        || (operation instanceof Transaction transaction
-            && evidence.reach().spares(transaction.name(), exchange));
+    return evidence.timeline().sitesWell(exchange) || evidence.reach().spares(operation, exchange);
   }
 
   /**

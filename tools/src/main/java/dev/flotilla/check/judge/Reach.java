@@ -2,10 +2,15 @@ package dev.flotilla.check.judge;
 
 import dev.flotilla.check.history.Fault;
 import dev.flotilla.check.history.Operation;
+import dev.flotilla.check.history.Operation.Edit;
+import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Location;
+import dev.flotilla.check.history.Operation.Lookup;
 import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.StatusReading;
+import dev.flotilla.check.history.Operation.Transaction;
+import dev.flotilla.check.history.Operation.View;
 import dev.flotilla.check.history.RecordedCall;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,12 +18,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Which queries the fault of one node can touch: those at its edge, and those to a database that it
- * has led. Where the record cannot tell, it can touch all.
+ * Which calls the fault of one node can touch: those at its edge, and those that may need a shard
+ * while it leads that. Where the record cannot tell, it can touch all.
  */
 final class Reach {
   /** Readings by their start. One client makes them, so each ends before the next. */
@@ -66,37 +72,51 @@ final class Reach {
     }
   }
 
-  /** Whether one node at most was unwell during the query, and had no part in serving it. */
-  boolean spares(Name database, RecordedCall query) {
+  /** Whether one node at most was unwell during the call, and had no part in serving it. */
+  boolean spares(Operation operation, RecordedCall call) {
     List<Fault> unwell =
         faults.stream()
-            .filter(it ->
-                it.start() <= query.end() && query.start() <= it.end() + FaultTimeline.RECOVERY)
+            .filter(
+                it -> it.start() <= call.end() && call.start() <= it.end() + FaultTimeline.RECOVERY)
             .toList();
     return unwell.stream().map(Fault::nodes).distinct().count() <= 1
-        && unwell.stream().allMatch(fault -> spares(fault, database, query));
+        && unwell.stream().allMatch(fault -> spares(fault, operation, call));
   }
 
-  private boolean spares(Fault fault, Name database, RecordedCall query) {
+  private boolean spares(Fault fault, Operation operation, RecordedCall call) {
     if (fault.scope() != Fault.Scope.NODE || fault.nodes().size() != 1) {
       return false;
     }
     Fault.Node node = fault.nodes().getFirst();
-    long from = Math.min(fault.start(), query.start());
-    Set<Integer> shards = shardsOf(database, from, query.end());
-    List<StatusReading> seen = statuses.around(from, query.end());
-    return !query.edge().equals(node.edge())
-        && !shards.isEmpty()
-        && !seen.isEmpty()
-        && seen.getFirst().whole()
-        && seen.getFirst().leaders().keySet().containsAll(shards)
-        && seen.stream()
-            .flatMap(status -> shards.stream().map(status.leaders()::get))
-            .noneMatch(node.name()::equals);
+    long from = Math.min(fault.start(), call.start());
+    List<StatusReading> seen = statuses.around(from, call.end());
+    if (call.edge().equals(node.edge()) || seen.isEmpty() || !seen.getFirst().whole()) {
+      return false;
+    }
+    Set<Integer> all = seen.getLast().leaders().keySet();
+    Set<Integer> needed =
+        switch (operation) {
+          case Transaction query -> shardsOf(query.name(), from, call.end()).orElse(all);
+          case Lookup lookup when lookup.way() != Lookup.Way.QUERY -> Set.of();
+          case Listing _, View _, Edit _, StatusReading _ -> Set.of();
+          default -> all;
+        };
+    return needed.stream().noneMatch(shard -> mayHaveLed(node.name(), shard, seen, call.start()));
   }
 
-  /** The shards that the database was on, or was moving to. It is empty if they are not known. */
-  private Set<Integer> shardsOf(Name database, long from, long to) {
+  /** A leader counts until a status has shown another. */
+  private static boolean mayHaveLed(String node, int shard, List<StatusReading> seen, long since) {
+    for (StatusReading status : seen.reversed()) {
+      String leader = status.leaders().getOrDefault(shard, "");
+      if (leader.equals(node) || (!leader.isEmpty() && status.exchange().end() < since)) {
+        return leader.equals(node);
+      }
+    }
+    return true;
+  }
+
+  /** The shards that the database was on, or was moving to. */
+  private Optional<Set<Integer>> shardsOf(Name database, long from, long to) {
     Series<Location> series = locations.get(database);
     List<Location> seen = series == null ? List.of() : series.around(from, to);
     Set<Integer> shards = new HashSet<>();
@@ -109,6 +129,6 @@ final class Reach {
               .values();
       meanwhile.forEach(move -> shards.add(move.shard()));
     }
-    return shards;
+    return seen.isEmpty() ? Optional.empty() : Optional.of(shards);
   }
 }

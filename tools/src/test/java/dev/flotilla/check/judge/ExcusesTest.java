@@ -9,6 +9,8 @@ import static dev.flotilla.check.judge.Story.put;
 import static dev.flotilla.check.judge.Story.status;
 
 import dev.flotilla.check.history.Fault.Node;
+import dev.flotilla.check.history.Operation.Chore;
+import dev.flotilla.check.history.Operation.Listing;
 import dev.flotilla.check.history.Operation.Location;
 import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.StatusReading;
@@ -35,6 +37,27 @@ class ExcusesTest {
   @Test
   void aNodeExcusesWhatItLeads() {
     refusedDuringFaultOf(A).isSound();
+  }
+
+  @Test
+  void aNodeExcusesNothingThatAnotherHasTakenOver() {
+    refusedDuringFaultOf(A).add(ledBy("", 5.2)).add(ledBy("c", 7)).isSound();
+
+    story.add(ledBy("c", 5.4)).breaks(Judge.AVAILABLE, "503");
+  }
+
+  @Test
+  void aNodeDoesNotExcuseAListAtAnotherEdge() {
+    refusedDuringFaultOf(A)
+        .add(new Listing(status(7, 503), Story.ACCOUNT, Map.of()))
+        .breaks(Judge.AVAILABLE, "Listing");
+  }
+
+  @Test
+  void aNodeExcusesACallToAnUnknownShardOnlyWhileItLeadsAny() {
+    refusedDuringFaultOf(A).add(new Chore(status(9, 503), "fill")).add(ledBy("c", 10)).isSound();
+
+    story.add(ledBy("c", 8)).breaks(Judge.AVAILABLE, "Chore");
   }
 
   @Test
@@ -87,6 +110,11 @@ class ExcusesTest {
   private static StatusReading statusAt(double time, List<Integer> shortShards) {
     return new StatusReading(
         ok(time), shortShards.isEmpty(), shortShards, Map.of(1000, "a", 1001, "b"));
+  }
+
+  private static StatusReading ledBy(String leader, double time) {
+    return new StatusReading(
+        ok(time), /* clean= */ false, List.of(1000, 1001), Map.of(1000, leader, 1001, "b"));
   }
 
   private static UsageReading nothingCounted(double time) {
