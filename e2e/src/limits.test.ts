@@ -51,12 +51,7 @@ describe("an operator's limits", () => {
 
   it("keep a history whole past history_bytes, while the disk has room", async () => {
     const database = await cluster.newDatabase("CREATE TABLE doc AS SELECT 0 AS body");
-    const historyFrom = async (): Promise<string> => {
-      const path = `/databases/${database.name}`;
-      const reply = await database.account.call<{ database: { history_from: string } }>(path);
-      return ok(reply).database.history_from;
-    };
-    const born = await historyFrom();
+    const born = await database.historyFrom();
     for (let i = 0; i < 40; i++) {
       await database.column("UPDATE doc SET body = randomblob(500000)");
     }
@@ -67,7 +62,7 @@ describe("an operator's limits", () => {
       assert.ok(history_bytes > 19_000_000, String(history_bytes));
     });
     await sleep(2500); // Two passes of the trimmer.
-    assert.equal(await historyFrom(), born);
+    assert.equal(await database.historyFrom(), born);
     assert.deepEqual(await database.column("SELECT length(body) FROM doc"), [500000]);
   });
 

@@ -2,10 +2,12 @@
 
 - **Promise:** U25
 - **State:** fixed
-- **Test:** `HistoryTest.theBoundFallsWithTheAccountsStorage`
+- **Test:** `e2e/src/history-cut.test.ts` and `HistoryBoundsTest`
 - **Cost:** None seen
 
 An independent test of usage and limits found it. `HistoryTrimmer` compared an account's history with the bound of its last pass, and nothing lowered that
 bound when a database was deleted. It now moves the remembered bound with the storage in the running total. The test failed without the fix, and the script holds.
 
-A move away does not change the running total, so the bound follows that only at the next pass.
+**Later.** [History is now cut only when the disk needs it](history-bound-in-bytes.md), and each pass computes the bounds afresh, so none is remembered.
+The tester's script demands a cut at the account's bound on an empty disk, which is that other bug, and so it fails now. `history-cut.test.ts` replaces it on real processes.
+It gives the host a disk of 1 GiB, and demands the cut at a quarter of that, with a neighbour's small history left whole.

@@ -113,6 +113,12 @@ export class Database {
     return new Stream(this.url(edge), this.token);
   }
 
+  async historyFrom(): Promise<string> {
+    const path = `/databases/${this.name}`;
+    return ok(await this.account.call<{ database: { history_from: string } }>(path)).database
+      .history_from;
+  }
+
   /** The first column of each row, through `@libsql/client`. */
   async column(sql: string, edge = 0, args: InArgs = []): Promise<(Value | undefined)[]> {
     return (await this.client(edge).execute({ sql, args })).rows.map((row) => row[0]);
