@@ -138,7 +138,7 @@ for (const signal of ["SIGKILL", "SIGSEGV"] as const) {
     const leader = await cluster.leaderOf(database);
     const { reply } = await keepBusy(database, leader);
 
-    process.kill(leader.pid, signal);
+    leader.signal(signal);
     assertError(await reply, 503, /leader was lost while it ran this long/);
     await restartOnlyVictim(leader);
 

@@ -37,7 +37,7 @@ it("a planned restart of each node in turn fails no query", async (test) => {
     }
   });
   for (const node of cluster.nodes) {
-    process.kill(node.pid, "SIGTERM");
+    node.signal("SIGTERM");
     await eventually(() => {
       assert.ok(!node.isRunning);
       return Promise.resolve();
@@ -89,7 +89,7 @@ it("a WebSocket's queries are answered until its edge refuses the next socket", 
     assert.ok(written > 100);
     return Promise.resolve();
   });
-  process.kill(node.pid, "SIGTERM");
+  node.signal("SIGTERM");
   await Promise.all(callers);
 
   const otherEdge = cluster.edgeAt(node) + 1;

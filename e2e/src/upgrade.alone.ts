@@ -12,7 +12,7 @@ import { run } from "./support/command.js";
 import { ok } from "./support/http.js";
 import type { Node } from "./support/node.js";
 import { skip } from "./support/sqlite.js";
-import { eventually } from "./support/wait.js";
+import { eventually, PATIENCE_MS } from "./support/wait.js";
 import { Build, OLD_SQLITE } from "./upgrade/builds.js";
 import { Checker } from "./upgrade/checker.js";
 import { NEW_ENTRY_APPLIED } from "./upgrade/next-release.js";
@@ -162,7 +162,8 @@ describe("a fleet with two releases", { skip }, () => {
     const files = await filesIn(node.entry.data_dir);
 
     const [program, ...args] = old.commandFor(node);
-    assert.equal((await run(args, { program })).status, 1);
+    const abort = AbortSignal.timeout(PATIENCE_MS);
+    assert.equal((await run(args, { program, abort })).status, 1);
 
     const log = await readFile(join(cluster.dir, `logs/${node.name}.log`), "utf8");
     assert.match(log, new RegExp(`newer release of Flotilla, at level ${next.level}`));

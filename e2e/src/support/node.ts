@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { closeSync, openSync, readFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { eventually } from "./wait.js";
@@ -30,6 +30,7 @@ function startOf(pid: number): string | undefined {
 export class Node {
   pid: number;
   private started: string | undefined;
+  private howItEnded = "";
 
   constructor(
     readonly entry: NodeEntry,
@@ -58,25 +59,38 @@ export class Node {
     return this.end("SIGKILL");
   }
 
-  async stop(): Promise<void> {
-    assert.ok(this.isRunning, `${this.name} has died`);
-    await this.end("SIGTERM");
+  stop(): Promise<void> {
+    return this.end("SIGTERM");
+  }
+
+  /** The id of a process that has died may be another's by now. */
+  signal(signal: NodeJS.Signals): void {
+    this.assertRunning();
+    process.kill(this.pid, signal);
+  }
+
+  private assertRunning(): void {
+    if (!this.isRunning) {
+      const logs = [this.logFile, this.logFile.replace(/\.out$/, ".log")];
+      const lastWords = spawnSync("tail", ["-n", "4", ...logs], { encoding: "utf8" }).stdout;
+      assert.fail(`${this.name} has died${this.howItEnded}\n${lastWords}`);
+    }
   }
 
   private async end(signal: NodeJS.Signals): Promise<void> {
-    process.kill(this.pid, signal);
+    this.signal(signal);
     await eventually(() => {
-      assert.ok(!this.isRunning);
+      assert.ok(!this.isRunning, `${this.name} has outlived ${signal}`);
       return Promise.resolve();
     });
   }
 
   pause(): void {
-    process.kill(this.pid, "SIGSTOP");
+    this.signal("SIGSTOP");
   }
 
   resume(): void {
-    process.kill(this.pid, "SIGCONT");
+    this.signal("SIGCONT");
   }
 
   /** Runs the node's command from another folder, and waits until it serves its metrics. */
@@ -86,6 +100,7 @@ export class Node {
     const child = spawn(program, args, { cwd: tmpdir(), stdio: ["ignore", log, log] });
     closeSync(log);
     child.unref();
+    child.on("exit", (status, signal) => (this.howItEnded = ` with ${status ?? signal}`));
     assert.ok(child.pid);
     this.pid = child.pid;
     this.started = startOf(this.pid);

@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 export { sleep };
 
 /** How long anything may take that has no promised time. A loaded machine starts a JVM slowly. */
-const PATIENCE_MS = 90_000;
+export const PATIENCE_MS = 90_000;
 
 /** Repeats `attempt` until it does not throw. The last attempt starts within `limitMs`. */
 export async function eventually<T>(attempt: () => Promise<T>, limitMs = PATIENCE_MS): Promise<T> {

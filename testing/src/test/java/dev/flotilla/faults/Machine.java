@@ -156,6 +156,10 @@ final class Machine {
   }
 
   void signal(String signal) throws IOException, InterruptedException {
+    // The id of a process that has ended may be another's by now.
+    if (!process.isAlive()) {
+      throw new IOException(name() + " has ended, and cannot take SIG" + signal);
+    }
     Shell.run("kill", "-" + signal, process.pid());
   }
 
