@@ -12,6 +12,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Pool;
 import dev.flotilla.wire.catalog.Route;
 import org.jspecify.annotations.Nullable;
@@ -148,8 +149,12 @@ public final class ClientQuery {
 
     @Override
     public void fail(Failure failure) {
-      routed.sendToLeaderOnly();
-      otherwise.run();
+      if (failure.code() == Code.OVERLOADED) {
+        refuse(failure);
+      } else {
+        routed.sendToLeaderOnly();
+        otherwise.run();
+      }
     }
   }
 

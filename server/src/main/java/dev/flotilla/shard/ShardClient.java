@@ -89,12 +89,17 @@ public final class ShardClient {
    */
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       int shard, Method<Q, A> method, Q request, Duration timeout) {
+    return call(shard, method, request, timeout, Duration.ZERO);
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      int shard, Method<Q, A> method, Q request, Duration timeout, Duration grace) {
     CompletableFuture<A> result = new CompletableFuture<>();
     long now = context.loop().nanoTime();
     new LeaderSearch(this, method) {
       @Override
       protected void send(String node, long leftNanos) {
-        caller.call(node, method, request, Duration.ofNanos(leftNanos)).whenComplete(this::onEnded);
+        caller.call(node, method, request, grace.plusNanos(leftNanos)).whenComplete(this::onEnded);
       }
 
       @Override
@@ -124,10 +129,16 @@ public final class ShardClient {
   /** For a request that changes nothing. It asks a second time if the leader is lost meanwhile. */
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
       int shard, Method<Q, A> method, Q request, Duration timeout) {
-    return call(shard, method, request, timeout)
+    return read(shard, method, request, timeout, Duration.ZERO);
+  }
+
+  /** The same, but a member that has the request may take {@code grace} longer to answer. */
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
+      int shard, Method<Q, A> method, Q request, Duration timeout, Duration grace) {
+    return call(shard, method, request, timeout, grace)
         .exceptionallyCompose(thrown ->
             Failure.of(thrown).code() == Code.OUTCOME_UNKNOWN
-                ? call(shard, method, request, timeout)
+                ? call(shard, method, request, timeout, grace)
                 : CompletableFuture.failedFuture(thrown));
   }
 }

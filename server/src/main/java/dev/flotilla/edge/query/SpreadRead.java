@@ -5,6 +5,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.QueryCodec;
 import dev.flotilla.transport.Call;
@@ -14,12 +15,12 @@ import java.time.Duration;
 
 /**
  * Sends a read to the host that its {@link ReadPlans plan} names. Such a host cannot write, so
- * after any trouble the read simply goes on to its leader. It is used again for one read after
- * another, on the node's loop.
+ * after any trouble but overload the read simply goes on to its leader. It is used again for one
+ * read after another, on the node's loop.
  */
 final class SpreadRead extends QueryCall implements Call {
   /** A copy gives a read up sooner, so only a host that is stuck uses this much. */
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Deliveries deliveries;
   private final Delivery toLeader;
@@ -78,7 +79,11 @@ final class SpreadRead extends QueryCall implements Call {
   @Override
   public void fail(Failure failure) {
     Loop loop = deliveries.context.loop();
-    loop.execute(() -> toLeader.send(route, loop.nanoTime()));
+    if (failure.code() == Code.OVERLOADED) {
+      loop.execute(() -> sender.onUndelivered(failure));
+    } else {
+      loop.execute(() -> toLeader.send(route, loop.nanoTime()));
+    }
   }
 
   // As a call to another node.

@@ -27,6 +27,9 @@ final class ReadCopy extends Copy {
   /** Reads are better off looking for a new leader by themselves. */
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** A leader that is only late would be later still if it were sent the reads. */
+  private static final Duration GRACE = Duration.ofSeconds(3);
+
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Each answer repeats the commits of those that were under way when it was asked for. */
@@ -135,7 +138,7 @@ final class ReadCopy extends Copy {
     isAskingPlainly = true;
     Futures.on(
         loop,
-        node.shards().call(route.getShard(), ReadCalls.ASK, question, TIMEOUT),
+        node.shards().read(route.getShard(), ReadCalls.ASK, question, TIMEOUT, GRACE),
         news -> {
           isAskingPlainly = false;
           onNews(number, news);

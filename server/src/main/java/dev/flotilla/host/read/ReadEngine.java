@@ -2,6 +2,8 @@ package dev.flotilla.host.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.read.ViewSession.Outcome;
 import dev.flotilla.limits.QueryScheduler;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The reads that reach a database in one turn wait together until its leader has been confirmed,
  * and then run on the version of that moment or a later one. So each runs once, and sees every
  * write that was acknowledged before it came. A read that cannot be answered from memory goes to
- * the leader's object, which also gives every refusal.
+ * the leader's object, which also gives every refusal but those for overload.
  */
 final class ReadEngine implements QueryCall.Reader {
   /** What a host's engines share. */
@@ -68,6 +70,9 @@ final class ReadEngine implements QueryCall.Reader {
 
   /** The reads that have come in this turn, by their database. */
   private final Map<Route, List<QueryCall>> arrivals = new LinkedHashMap<>();
+
+  /** By their database, the reads that wait for its leader. */
+  private final Multiset<Route> unconfirmed = HashMultiset.create();
 
   private int waiting;
 
@@ -111,8 +116,15 @@ final class ReadEngine implements QueryCall.Reader {
 
   @Override
   public boolean trySpread(QueryCall call) {
-    if (waiting >= MAX_WAITING || !peek.isLoneRead(call)) {
+    if (!peek.isLoneRead(call)) {
       return false;
+    }
+    if (waiting >= MAX_WAITING) {
+      boolean isLeaderLate = unconfirmed.count(call.route) >= MAX_WAITING / 2;
+      if (isLeaderLate) {
+        loop.execute(() -> call.fail(QueryScheduler.OVERLOADED));
+      }
+      return isLeaderLate;
     }
     List<QueryCall> batch = arrivals.get(call.route);
     if (batch == null) {
@@ -131,11 +143,17 @@ final class ReadEngine implements QueryCall.Reader {
     List<List<QueryCall>> batches = List.copyOf(arrivals.values());
     arrivals.clear();
     for (List<QueryCall> batch : batches) {
+      Route route = batch.getFirst().route;
+      unconfirmed.add(route, batch.size());
       toNodeLoop.execute(() ->
           node.sources.confirm(
-              batch.getFirst().route,
+              route,
               batch,
-              source -> fromNodeLoop.execute(() -> onConfirmed(batch, source))));
+              source ->
+                  fromNodeLoop.execute(() -> {
+                    unconfirmed.remove(route, batch.size());
+                    onConfirmed(batch, source);
+                  })));
     }
   }
 
@@ -255,7 +273,7 @@ final class ReadEngine implements QueryCall.Reader {
     @Override
     public void refuse(Failure overloaded) {
       waiting--;
-      passOn(call);
+      call.fail(overloaded);
     }
   }
 }

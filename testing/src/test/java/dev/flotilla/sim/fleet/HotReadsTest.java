@@ -9,7 +9,6 @@ import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.hrana.Typed;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -289,18 +288,40 @@ class HotReadsTest extends ReadRig {
   }
 
   @Test
-  @ExpectedToFail("reads passed on")
   void aCopyAddsNothingToTheLoadOfALeaderThatIsLate() {
     heat();
     var passedOn = near.context().metrics().counter("flotilla.reads.passed.on");
     double before = passedOn.count();
-    // The network draws a message's delay right after it has shown that message.
-    AtomicBoolean isLate = new AtomicBoolean();
-    world.network().observe(it -> isLate.set(it.method().equals(ReadCalls.ASK) && !it.isAnswer()));
-    world.network().setLatency((_, _) -> ofMillis(isLate.get() ? 1_100 : 1).toNanos());
+    delayQuestions();
     world.runFor(ofSeconds(5));
 
     assertThat(passedOn.count()).as("reads passed on").isEqualTo(before);
+    assertThat(background).allMatch(Reply::ok);
+  }
+
+  @Test
+  void andRefusesTheReadsThatItHasNoRoomToKeep() {
+    heat();
+    delayQuestions();
+    world.runFor(ofMillis(100));
+    for (int millis = 0; millis < 90; millis++) {
+      for (int i = 0; i < 100; i++) {
+        send(near, COUNT);
+      }
+      world.runFor(ofMillis(1));
+    }
+
+    assertThat(ask(near, COUNT).is(Code.OVERLOADED)).isTrue();
+    world.runFor(ofSeconds(3));
+    assertThat(fromCopy(COUNT)).isOne();
+  }
+
+  private void delayQuestions() {
+    // The network draws a message's delay right after it has shown that message.
+    AtomicBoolean isLate = new AtomicBoolean();
+    var questions = List.of(ReadCalls.ASK, ReadCalls.ASK_QUICKLY);
+    world.network().observe(it -> isLate.set(questions.contains(it.method()) && !it.isAnswer()));
+    world.network().setLatency((_, _) -> ofMillis(isLate.get() ? 1_100 : 1).toNanos());
   }
 
   private void surge() {
