@@ -139,8 +139,8 @@ public final class QueryScheduler {
   }
 
   /** Throws {@code OVERLOADED} if new databases must give way. See {@link WarmUp}. */
-  public void checkRoomForCreate() {
-    if (warmUp.isShortOfTime(loop.nanoTime())) {
+  public void checkRoomForCreate(long account) {
+    if (!warmUp.admitsCreate(account, loop.nanoTime())) {
       throw Code.OVERLOADED.because("the node has just started, and queries are waiting for it");
     }
   }

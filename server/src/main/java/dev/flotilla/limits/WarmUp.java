@@ -1,11 +1,16 @@
 package dev.flotilla.limits;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 
 /**
  * A node's first minute, in which its code is slow and its databases asleep. If it cannot keep up
- * then, it puts off new databases, since each costs as much as some thirty queries. Lasting
- * overload must not starve creates, so this ends with the minute. See journal/cold-start.md.
+ * then, it puts off an account's flood of new databases, since each costs as much as some thirty
+ * queries. Lasting overload must not starve creates, so this ends with the minute. See
+ * journal/cold-start.md.
  */
 final class WarmUp {
   private static final long LENGTH_NANOS = SECONDS.toNanos(60);
@@ -15,6 +20,12 @@ final class WarmUp {
 
   /** A crowd of fewer accounts is their own flood, for which the others must not pay. */
   private static final int MANY_ACCOUNTS = 16;
+
+  /** So many creates of each account are served in each second all the same. */
+  private static final int ASSURED_CREATES = 5;
+
+  private final Multiset<Long> createsInSecond = HashMultiset.create();
+  private long second;
 
   private final long endNanos;
   private long shortUntilNanos;
@@ -30,7 +41,14 @@ final class WarmUp {
     }
   }
 
-  boolean isShortOfTime(long nowNanos) {
-    return shortUntilNanos - nowNanos > 0;
+  boolean admitsCreate(long account, long nowNanos) {
+    if (shortUntilNanos - nowNanos <= 0) {
+      return true;
+    }
+    if (NANOSECONDS.toSeconds(nowNanos) != second) {
+      second = NANOSECONDS.toSeconds(nowNanos);
+      createsInSecond.clear();
+    }
+    return createsInSecond.add(account, 1) < ASSURED_CREATES;
   }
 }

@@ -267,25 +267,40 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
-  void aYoungLoopPutsOffCreatesWhileManyAccountsCrowdIt() {
+  void aYoungLoopPutsOffAFloodOfCreatesWhileManyAccountsCrowdIt() {
     crowd(100);
-    assertThatThrownBy(scheduler::checkRoomForCreate).hasMessageContaining("has just started");
+    assertThatThrownBy(this::floodWithCreates).hasMessageContaining("has just started");
 
     offer(1, Duration.ofSeconds(3));
-    assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+    assertThatCode(this::floodWithCreates).doesNotThrowAnyException();
+  }
+
+  @Test
+  void butStillServesEachAccountsFirstFew() {
+    crowd(100);
+    assertThatThrownBy(this::floodWithCreates).hasMessageContaining("has just started");
+
+    assertThatCode(() -> LongStream.range(2, 100).forEach(scheduler::checkRoomForCreate))
+        .doesNotThrowAnyException();
+  }
+
+  private void floodWithCreates() {
+    for (int i = 0; i < 6; i++) {
+      scheduler.checkRoomForCreate(/* account= */ 1);
+    }
   }
 
   @Test
   void aFloodOfFewAccountsPutsOffNoCreate() {
     crowd(10);
-    assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+    assertThatCode(this::floodWithCreates).doesNotThrowAnyException();
   }
 
   @Test
   void afterItsFirstMinuteALoopPutsOffNoCreate() {
     now += Duration.ofMinutes(1).toNanos();
     crowd(100);
-    assertThatCode(scheduler::checkRoomForCreate).doesNotThrowAnyException();
+    assertThatCode(this::floodWithCreates).doesNotThrowAnyException();
   }
 
   @Test

@@ -139,7 +139,7 @@ public final class DatabaseApi {
             firstConfiguration(body),
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
-    scheduler.checkRoomForCreate();
+    scheduler.checkRoomForCreate(account.account());
     return checkLocation(
             account, wanted.group().orElse(AccountMap.DEFAULT_GROUP), nullToEmpty(body.location()))
         .handle((_, thrown) ->
