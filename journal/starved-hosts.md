@@ -12,4 +12,5 @@ The options were reasoned about, and only the last was built.
 A quota throttles only a busy process, so followers under the same quota look better than they are. For that reason only the home member gives way, and it rests for longer each time.
 
 With one busy loop on its only core, a real host measured 50 to 58%. Its followers, on a machine that other tests were loading, measured between 16 and 89%.
-The thresholds of 70% and 80% were chosen beforehand, and were not lowered to suit those runs.
+We first demanded 80% of a follower, so no shard moved there. But a follower with 70% is still twice as good as a leader with 35%, so the rule is now a ratio.
+Its floor of 55% is for nodes that share the same cores. Each of them measures only its own use once those are full, so the busiest would otherwise look best.

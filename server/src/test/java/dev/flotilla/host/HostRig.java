@@ -401,6 +401,12 @@ public final class HostRig {
         .build();
   }
 
+  /** Has one host's queries wait, while it alone has lost half of its CPU. */
+  public void starve(String victim) {
+    hosts.forEach((name, host) -> host.replicas().watchCpu(() -> name.equals(victim) ? 50 : 100));
+    requireNonNull(hosts.get(victim)).replicas().watchStrain(Duration.ofSeconds(2)::toNanos);
+  }
+
   private CompletableFuture<Attempts> look(Attempts asked) {
     lookedFor.addAll(asked.getAttemptsList());
     if (asked.getAttemptsList().contains(silentlyGone)) {

@@ -66,9 +66,12 @@ public final class Handover {
     this.preparation = preparation;
   }
 
-  /** How long a preparation may yet take, which has an end only if this leader is being stopped. */
+  /**
+   * How long a preparation may yet take, which runs out only if this leader is being stopped. A
+   * starved one always has little left, since it would wait in vain for its queue to empty.
+   */
   public Duration timeLeft() {
-    return leavingTicks == 0
+    return leavingTicks == 0 && followers.stream().noneMatch(this::isRelief)
         ? ChronoUnit.FOREVER.getDuration()
         : Timing.TICK.multipliedBy(Timing.LEAVING_TICKS - leavingTicks);
   }

@@ -10,8 +10,8 @@ public final class Starvation {
   private static final int STARVED_PERCENT = 70;
   private static final int FED_PERCENT = 80;
 
-  /** Hosts that are slow alike differ by less than this. */
-  private static final int CLEAR_LEAD_PERCENT = 25;
+  /** Of several hosts that share the same busy cores, hardly any has this much. */
+  private static final int LEAST_RELIEF_PERCENT = 55;
 
   private static final long LONG_WAIT_MILLIS = 100;
 
@@ -21,21 +21,29 @@ public final class Starvation {
   /** For how much longer it may decline a shard that it has given up. */
   private int restTicks;
 
+  /** The share at which that rest ends early. */
+  private int recoveredPercent = FED_PERCENT;
+
   /** Call it before each tick. */
   public void noteCpu(int percent) {
     cpuPercent = percent;
-    restTicks = percent >= FED_PERCENT ? 0 : Math.max(0, restTicks - 1);
+    restTicks = percent >= recoveredPercent ? 0 : Math.max(0, restTicks - 1);
   }
 
   boolean isRelievedBy(HeartbeatReply follower, long ownStrainMillis) {
     return cpuPercent > 0
         && cpuPercent <= STARVED_PERCENT
-        && follower.getCpuPercent() >= Math.max(FED_PERCENT, cpuPercent + CLEAR_LEAD_PERCENT)
+        && follower.getCpuPercent() > clearlyMorePercent()
         && ownStrainMillis >= LONG_WAIT_MILLIS
         && follower.getStrainMillis() < LONG_WAIT_MILLIS;
   }
 
+  private int clearlyMorePercent() {
+    return Math.clamp(cpuPercent * 3L / 2, LEAST_RELIEF_PERCENT, 95);
+  }
+
   void onRelieved() {
+    recoveredPercent = Math.min(FED_PERCENT, clearlyMorePercent());
     restTicks = Timing.RELUCTANT_TICKS;
   }
 

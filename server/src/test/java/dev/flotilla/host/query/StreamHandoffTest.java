@@ -436,6 +436,19 @@ class StreamHandoffTest extends OneDatabase {
     world.runUntil(() -> rig.leads("b"));
   }
 
+  @Test
+  void butNotByAStarvedLeaderOnWhichAllAreSlow() {
+    world.runFor(Duration.ofSeconds(10));
+    rig.starve("a");
+    world.runFor(Duration.ofSeconds(2));
+    rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    var _ = sendStatementThatWaitsAfterLongWork();
+
+    world.runFor(Duration.ofSeconds(8));
+
+    assertThat(rig.leads("a")).isFalse();
+  }
+
   /** The first goes by a gap between the scripts, and the second by holding their database. */
   @ParameterizedTest
   @ValueSource(ints = {4, 40})

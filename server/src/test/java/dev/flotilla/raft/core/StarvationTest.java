@@ -37,10 +37,24 @@ final class StarvationTest {
     assertThat(rig.leader()).contains("a");
   }
 
+  @Test
+  void theFollowerNeedNotHaveItsCoresToItself() {
+    set("a", 35, 2_000);
+    set("b", 35, 0);
+    set("c", 70, 0);
+    rig.runSeconds(9);
+    assertThat(rig.leader()).contains("c");
+
+    set("a", 70, 0);
+    rig.runSeconds(21);
+    assertThat(rig.leader()).contains("a");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "all are slow alike,           40, 2000,  60,   0",
     "the shard has too much work, 100, 2000, 100,   0",
+    "all share the same cores,     10, 2000,  45,   0",
     "no query waits,               50,    0, 100,   0",
     "the others are full,          50, 2000, 100, 500",
     "the others do not say,        50, 2000,   0,   0"
