@@ -123,6 +123,7 @@ public final class Replicas {
   public Replicas(NodeContext context, StateMachine.Factory factory, Tuning tuning) {
     this.context = context;
     this.factory = factory;
+    this.driver = new RaftDriver(context, tuning);
     this.node =
         new Raft.Node(
             context.name(),
@@ -132,9 +133,9 @@ public final class Replicas {
             context.random(),
             new FleetHosts(context),
             new Healing(context::topology),
+            driver.pacing,
             (one, other) -> context.topology().sharesSite(one, other));
     this.cache = new Entries.Budget(tuning.cacheBytes());
-    this.driver = new RaftDriver(context, tuning);
     this.sender = new SnapshotSender(context, tuning);
     this.receiver = new SnapshotReceiver(context);
     this.hashes = new StateHashes(context, tuning);

@@ -48,9 +48,10 @@ public final class Progress {
   /** Room that is lacking for less than this may only have been taken by a compaction. */
   private static final int LONG_REFUSAL_TICKS = 150;
 
-  private record Flight(long lastIndex, int bytes) {}
+  private record Flight(long lastIndex, int bytes, LinkQueue.Place place) {}
 
   final RoundTrip roundTrip = new RoundTrip();
+  final LinkQueue link;
 
   private final Raft raft;
   private final Log log;
@@ -61,6 +62,9 @@ public final class Progress {
 
   /** The follower has the leader's entries up to here, on disk. */
   private long match;
+
+  /** It has said that it has entries up to here, if only in memory. */
+  private long received;
 
   private long next;
   private long round;
@@ -120,6 +124,7 @@ public final class Progress {
     this.raft = raft;
     this.log = raft.log;
     this.follower = follower;
+    this.link = raft.node.pacing().linkTo(follower);
     // A node can be removed and added again within one term.
     this.stream = raft.node.random().nextInt(Integer.MAX_VALUE);
     this.next = log.lastIndex() + 1;
@@ -324,8 +329,15 @@ public final class Progress {
       quietTicks = 0;
     }
     next += entries.size();
-    flights.add(new Flight(next - 1, bytes));
+    flights.add(new Flight(next - 1, bytes, link.onSent(bytes, raft.now())));
     flightBytes += bytes;
+  }
+
+  /** Whether it helps this follower if large entries wait for its link. */
+  boolean isTakingLog() {
+    boolean awaitsDisk =
+        flightBytes >= raft.node.tuning().windowBytes() && received >= flights.getLast().lastIndex;
+    return silentTicks <= Timing.ELECTION_TICKS && !awaitsDisk && !isBehindLog() && !isHeldBack();
   }
 
   boolean canSendMore() {
@@ -352,8 +364,19 @@ public final class Progress {
     if (isKnownSound && match == log.lastIndex()) {
       behindTicks = 0;
     }
+    onReceived(match);
     while (!flights.isEmpty() && flights.getFirst().lastIndex <= match) {
       flightBytes -= flights.removeFirst().bytes;
+    }
+  }
+
+  private void onReceived(long index) {
+    received = Math.max(received, Math.min(index, next - 1));
+    for (Flight flight : flights) {
+      if (flight.lastIndex > index) {
+        break;
+      }
+      link.onReceived(flight.place, raft.now(), roundTrip.latestNanos());
     }
   }
 
@@ -368,6 +391,7 @@ public final class Progress {
   void onHeartbeatReply(HeartbeatReply reply, long backupEnd) {
     silentTicks = 0;
     onConfirmed(reply.getRound());
+    onReceived(reply.getLastIndex());
     wantsSnapshot = reply.getWantsSnapshot();
     isKnownSound = !wantsSnapshot;
     sources = reply.getSourcesList();
@@ -427,6 +451,8 @@ public final class Progress {
     stream++;
     match = Math.min(match, index);
     next = index + 1;
+    received = match;
+    flights.forEach(flight -> link.forget(flight.place, raft.now()));
     flights.clear();
     flightBytes = 0;
   }

@@ -51,6 +51,7 @@ public final class Raft {
       RandomGenerator random,
       Supplier<Optional<List<String>>> hosts,
       Healing healing,
+      Pacing pacing,
       BiPredicate<String, String> sharesSite) {}
 
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}

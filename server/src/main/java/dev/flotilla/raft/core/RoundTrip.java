@@ -17,6 +17,7 @@ final class RoundTrip {
 
   private long sentNanos;
   private long nanos;
+  private long latestNanos;
 
   void onSent(long sent, long now) {
     if (round == 0) {
@@ -29,12 +30,18 @@ final class RoundTrip {
     if (round != 0 && answered >= round) {
       long took = Math.min(now - sentNanos, MAX_NANOS);
       nanos = nanos == 0 ? took : Math.min(took, nanos + (took - nanos) / RISE_STEPS);
+      latestNanos = took;
       round = 0;
     }
   }
 
   long nanos() {
     return nanos;
+  }
+
+  /** Unlike the estimate, it includes the waits at two busy loops. */
+  long latestNanos() {
+    return latestNanos;
   }
 
   /** It is 0 until the follower has answered. */

@@ -33,6 +33,7 @@ import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -186,6 +187,11 @@ public final class Member implements Replica {
       current.proposeUnhurried(command, outcome, driver.now());
       driver.joinRound(this);
     });
+  }
+
+  @Override
+  public CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
+    return driver.pacing.turnFor(raft, bytes, driver.now() + patience.toNanos(), driver.now());
   }
 
   /** The driver calls it when the round has come. */

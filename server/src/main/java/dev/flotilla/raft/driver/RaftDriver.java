@@ -3,6 +3,7 @@ package dev.flotilla.raft.driver;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.core.Follower;
 import dev.flotilla.raft.core.Leader;
+import dev.flotilla.raft.core.Pacing;
 import dev.flotilla.raft.core.Raft;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Futures;
@@ -32,6 +33,8 @@ public final class RaftDriver {
   private static final int MAX_SLICES = 200;
 
   private record Written(Member member, long term, long index) {}
+
+  public final Pacing pacing = new Pacing();
 
   final Rounds rounds = new Rounds();
   final TestimonyCalls testimonies;
@@ -170,6 +173,7 @@ public final class RaftDriver {
     writeAndSend(members);
     applySlice(members);
     members.clear();
+    pacing.giveTurns(now());
   }
 
   private void writeAndSend(List<Member> members) {

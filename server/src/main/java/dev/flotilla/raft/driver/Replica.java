@@ -6,6 +6,7 @@ import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.Testimony;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,15 @@ public interface Replica {
    */
   default CompletableFuture<Void> proposeUnhurried(ByteString command) {
     return propose(command);
+  }
+
+  /**
+   * Completes once the links to the followers have room for a large command, or the term has ended.
+   * After {@code patience}, a quorum's links suffice. It may be cancelled. Act on it in a later
+   * task.
+   */
+  default CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
+    return CompletableFuture.completedFuture(null);
   }
 
   /**

@@ -207,6 +207,7 @@ final class RaftTest {
             new SplittableRandom(1),
             () -> Optional.of(VOTERS),
             new Healing(() -> Topologies.of("a", "b", "c")),
+            new Pacing(),
             String::equals);
     raft = new Raft(1, node, record, log, now);
   }
