@@ -18,24 +18,24 @@ await repro(async () => {
   const placeOf = (replica) => readFileSync(`${work}/${replica}/local.db-info`, "utf8");
   const create = async () => {
     await org.create("app");
-    await org.must("app", "CREATE TABLE notes (age, filler)");
+    await org.must("app", "CREATE TABLE notes (age)");
   };
-  // So many pages take a replica to the start of its next generation.
-  const fill = (age) =>
-    org.must(
-      "app",
-      `INSERT INTO notes SELECT '${age}', randomblob(4000) FROM generate_series(1, 1200)`,
-    );
+  const write = (age) => org.must("app", `REPLACE INTO notes (rowid, age) VALUES (1, '${age}')`);
 
   await create();
   await sync("behind");
+  await write("old");
+  await sync("behind");
   if (CONTROL) await sync("ahead");
   else cpSync(`${work}/behind`, `${work}/ahead`, { recursive: true });
-  await fill("old");
-  await sync("ahead");
+  // At two frames each, these take it to the very place to which a forgotten replica is sent on.
+  for (let count = 0; count < 129; count++) {
+    await write(`old ${count}`);
+    await sync("ahead");
+  }
   await org.manage("DELETE", "/databases/app");
   await create();
-  await fill("new");
+  await write("new");
   const behind = await sync("behind");
   const requests = placeOf("behind") === placeOf("ahead") ? "the same" : "different";
   const ahead = await sync("ahead");

@@ -75,6 +75,17 @@ describe("changes", () => {
     }
   });
 
+  it("gives a token for tables ids that tell nothing, and from which it can go on", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const reader = await readerOf(database, "messages");
+    const [first, twin] = [await Listener.open(reader), await Listener.open(reader)];
+    assert.notEqual(first.lastId.slice(16, 32), twin.lastId.slice(16, 32));
+    const { lastId } = first;
+    await database.column(POST);
+    assert.equal(await (await Listener.open(reader, "changes", 1, lastId)).next(), MESSAGES);
+    assert.equal(await (await Listener.open(reader, "changes", 1, "0".repeat(48))).next(), RESET);
+  });
+
   it("goes on from Last-Event-ID at any edge, and else says to query again", async () => {
     const database = await cluster.newDatabase(SETUP);
     const first = await Listener.open(database);

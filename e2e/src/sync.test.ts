@@ -19,6 +19,9 @@ const BULK =
   "CREATE TABLE bulk (filler); INSERT INTO bulk SELECT randomblob(4000) FROM generate_series(1, 1200)";
 const BODIES = "SELECT body FROM notes ORDER BY id";
 const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
+const upsert = (id: number, body: string) =>
+  `INSERT INTO notes VALUES (${id}, '${body}') ON CONFLICT (id) DO UPDATE SET body = excluded.body`;
+const MANY_NOTES = "INSERT INTO notes SELECT -value, '' FROM generate_series(1, 3000)";
 
 /** A few pages, of a database that has over a thousand. */
 const SMALL_SYNC_BYTES = 5 * 4096;
@@ -111,12 +114,15 @@ for (const [name, open] of Object.entries({
       const sample = "SELECT hex(substr(filler, -4)) FROM bulk";
       for (const script of [
         BULK,
-        "DELETE FROM bulk WHERE rowid % 9; VACUUM",
+        "DELETE FROM bulk WHERE rowid % 9",
+        "INSERT INTO bulk VALUES (randomblob(9000))",
+        "VACUUM",
         "INSERT INTO bulk SELECT * FROM bulk",
       ]) {
         await database.client().executeMultiple(script);
         await assertSyncs(replica, "a");
         assert.deepEqual(await replica.column(sample), await database.column(sample));
+        assert.deepEqual(await replica.column("PRAGMA integrity_check"), ["ok"]);
       }
     });
 
@@ -251,6 +257,74 @@ describe("a push", () => {
     assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
   });
 
+  for (const pushesFirst of [true, false]) {
+    it(`gets past a conflict that a pull ${pushesFirst ? "after" : "before"} it has met`, async () => {
+      const database = await cluster.newDatabase(
+        `${SETUP}; CREATE UNIQUE INDEX once ON notes (body)`,
+      );
+      const replica = await openTurso(database, await newFile());
+      await replica.column("INSERT INTO notes VALUES (7, 'b'), (8, 'c')");
+      await database.column(add("b"));
+      if (pushesFirst) await assert.rejects(replica.write("SELECT 1"), /UNIQUE/);
+      await assert.rejects(replica.sync(), /UNIQUE/);
+      assert.deepEqual(await replica.column(BODIES), ["a", "b", "c"]);
+      assert.deepEqual(await database.column("SELECT name FROM sqlite_schema"), ["notes", "once"]);
+      await replica.write("DELETE FROM notes WHERE id = 7");
+      await assertSyncs(replica, "abc");
+      assert.deepEqual(await replica.column("PRAGMA integrity_check"), ["ok"]);
+    });
+  }
+
+  it("upserts the rows that its replica has pulled or pushed, also after a move", async () => {
+    const database = await cluster.newDatabase(`${SETUP}; ${MANY_NOTES}`);
+    const replica = await openTurso(database, await newFile());
+    await replica.write(`${upsert(1, "A")}; ${upsert(-1500, "-")}; ${add("b")}`);
+    await database.column(add("c"));
+    await replica.write(upsert(2, "B"));
+    await replica.sync();
+    await moveElsewhere(database);
+    await replica.write(upsert(3, "C"));
+    assert.deepEqual((await database.column(BODIES)).filter(Boolean), ["-", "A", "B", "C"]);
+  });
+
+  it("does not overwrite a row that only another replica has", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const first = await openTurso(database, await newFile());
+    const second = await openTurso(database, await newFile());
+    await second.write(upsert(1, "A"));
+    await first.write(add("b"));
+    await first.sync();
+    await openTurso(database, await newFile());
+    await assert.rejects(second.write(add("x")), /would overwrite/);
+    assert.deepEqual(await database.column(BODIES), ["A", "b"]);
+  });
+
+  it("needs one pull if it cannot be told from that of a replica without the row", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    await (await openTurso(database, await newFile())).write(add("b"));
+    const replica = await openTurso(database, await newFile());
+    await assert.rejects(replica.write(upsert(2, "B")), /pull and push again/);
+    await replica.sync();
+    await replica.write("SELECT 1");
+    assert.deepEqual(await database.column(BODIES), ["a", "B"]);
+  });
+
+  it("is applied once if its request is sent twice", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE log (body)");
+    const client = await connect({
+      path: await newFile(),
+      url: database.url(),
+      authToken: database.token,
+      fetch: async (url, request) => {
+        await (await fetch(url, request)).arrayBuffer();
+        return fetch(url, request);
+      },
+    });
+    await client.exec("INSERT INTO log VALUES ('a')");
+    await client.push();
+    assert.deepEqual(await database.column("SELECT body FROM log"), ["a"]);
+  });
+
   it("does not delete the children of a parent that it replaces", async () => {
     const database = await cluster.newDatabase(
       `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`,
@@ -281,12 +355,18 @@ describe("a libSQL replica's writes", () => {
     assert.deepEqual(await database.column("SELECT note FROM tags"), []);
   });
 
-  it("are refused a migration through an unknown proxy", async (test) => {
+  it("have them off behind an unknown proxy too, but only in a migration", async (test) => {
     const database = await cluster.newDatabase(FAMILY);
     const client = await open(await lossyProxy(test, database.url(), []), database.token);
-    await assert.rejects(client.migrate(REBUILD), /public_url/);
-    await client.execute(add("b"));
+    await client.migrate(REBUILD);
+    await assert.rejects(client.migrate([...REBUILD, "DROP TABLE absent"]), /no such table/);
+    await assert.rejects(client.execute("PRAGMA foreign_keys = OFF"), /public_url/);
+    await client.execute("PRAGMA foreign_keys=off");
+    await assert.rejects(client.execute("DELETE FROM notes"), /public_url/);
+    await client.migrate(REBUILD);
     assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
+    await client.execute("DELETE FROM notes");
+    assert.deepEqual(await database.column("SELECT note FROM tags"), []);
   });
 
   it("go on after a lost answer, and never split a transaction", async (test) => {
@@ -349,6 +429,24 @@ describe("libSQL's log", () => {
     await database.column(add("c"));
     await assertSyncs(await openLibsql(database, copy), "abc");
     await assertSyncs(replica, "abc");
+  });
+
+  it("brings two copies to the database that has taken their name", async () => {
+    const first = await cluster.newDatabase(SETUP);
+    const named = first.withToken(await first.account.groupToken());
+    const [path, copy] = [await newFile(), await newFile()];
+    const behind = await openLibsql(named, path);
+    await cp(join(path, ".."), join(copy, ".."), { recursive: true });
+    await first.client().executeMultiple(BULK);
+    const ahead = await openLibsql(named, copy);
+    await assertSyncs(ahead, "a");
+    ok(await first.account.tryDelete("app"));
+    const second = await first.account.create("app", `${SETUP}; ${add("x")}; ${BULK}`);
+    await assertSyncs(behind, "ax");
+    await assertSyncs(ahead, "ax");
+    await second.column(add("y"));
+    await assertSyncsLittle(behind, "axy");
+    await assertSyncsLittle(ahead, "axy");
   });
 
   it("comes to an end while others write without a pause", async (test) => {

@@ -9,7 +9,6 @@
 
 | Script | How it shows | Why the server does not mend it |
 |---|---|---|
-| `pull-breaks-replica` | A pull of `@tursodatabase/sync` 0.7 replays its unsent changes. If one fails, the client cannot open the file again. | A pull does not name its replica, so it cannot be refused to the one whose push failed. |
 | `pull-overwrites-anothers-row` | The same replay overwrites a row with the same key. | The push then has an ordinary update, such as an app's save of a whole row. |
 | `push-lands-in-another-column` | The client keeps changes by a column's position. | The push has an ordinary update of the wrong column. |
 | `push-drops-rename` | A rename is never pushed. | Nothing is sent. |
@@ -18,5 +17,4 @@
 | `failed-script-leaves-transaction` | The client goes on in the transaction that its failed script left open. | SQLite does the same, and another app may mean to commit it. |
 | `protobuf-cursor-doubles-rowid` | The client reads a `sint64` as a `uint64`. | Any other encoding would mislead the clients that follow the specification. |
 
-**The first has become easier to meet.** In 0.4.0 it took a pull before the push. A push that came first dropped the row in conflict and committed the rest of its transaction, so nothing was left to replay.
-Now that push is refused whole, and the app must leave the change out before it pulls. The only way found to spare the replica is to commit a part of its transaction, which is the bug that was fixed.
+One row of this table was wrong: [a pull that broke its replica](sync-pull-breaks-replica.md) could be mended by the server.

@@ -11,3 +11,7 @@
 
 **Why that fix was not built.** The first copy's request is the same as that of a replica which was never copied. So both would be refused.
 The manual of 0.4.0 promises the second that it need do nothing after a reused name or a restored shard, and tells apps not to copy the files.
+
+**What was built.** The first script needed no luck, since every large sync takes a replica to the start of its next generation. The server now marks the steps of a replica that has come from an unknown place.
+Such a replica never rests at a generation's start, and a second request from there gets every page. That case is "brings two copies to the database that has taken their name" in `e2e/src/sync.test.ts`.
+What is left takes a copy that rests at the very frame to which the other is sent. The script now arranges that with 129 counted syncs. The two requests are then the same, byte for byte.

@@ -3,7 +3,7 @@
 - **Promise:** both of Turso's clients work, and acknowledged writes survive
 - **State:** fixed
 - **Test:** "a libSQL replica's writes" in `e2e/src/sync.test.ts`
-- **Cost:** requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. The migration is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address.
+- **Cost:** requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. Outside `migrate()`, the `PRAGMA` is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address.
 
 **Found by** an independent test of replicas. A migration copied, dropped and renamed a parent table, and succeeded. Every row of its `ON DELETE CASCADE` child was gone.
 
@@ -14,6 +14,9 @@
 
 **A slip in the first fix.** It took any `Host` with a port and no proxy's header for a direct client. A tester of the fix put a bare TLS terminator on another port than 443, and the token crossed the wire in the clear.
 The edge now gives an `http` URL only if the `Host` is the very address that the request came to.
+
+**The refusal stopped apps that had started on 0.4.0,** if they migrate at each start behind a proxy, or during the upgrade. The client describes a statement first, and keeps its stream after one that has a column.
+So where the edge has no URL to give, it describes `migrate()`'s own `PRAGMA` as having one, and the migration runs on the stream that has the setting. A lone statement that would end that stream is refused.
 
 **Options that were reasoned through and dropped.**
 

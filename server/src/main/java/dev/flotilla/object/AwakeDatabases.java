@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.sql.pipeline.Session;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Revision;
@@ -40,9 +41,14 @@ public final class AwakeDatabases {
   /** That of the SQLite that they run on. */
   public final Supplier<WriterMark> writerMark;
 
+  public final Supplier<Sqlite> library;
+  public final TurnRunners workers;
+
   public AwakeDatabases(
       NodeContext context, Session.Factory sessions, TurnRunners workers, long memoryBytes) {
     this.writerMark = sessions::writerMark;
+    this.library = sessions::library;
+    this.workers = workers;
     RequestShares requests = new RequestShares(context.loop());
     StreamShares streams =
         new StreamShares(context.loop(), ObjectMemory.IDLE_STREAMS.of(memoryBytes));

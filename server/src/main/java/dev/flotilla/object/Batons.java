@@ -115,12 +115,6 @@ final class Batons {
     return Hashing.farmHashFingerprint64().hashUnencodedChars(text).asLong();
   }
 
-  static boolean hasKeysOff(String text) {
-    return BatonMarks.in(text).hasKeysOff()
-        || parse(text).getState().getForeignKeysOff()
-        || parse(text).getBesideStoredSql().getForeignKeysOff();
-  }
-
   /** The same of a transaction that has gone on with {@code requests}, or that they began. */
   static long contextAfter(String text, Buffer requests) {
     long hash =

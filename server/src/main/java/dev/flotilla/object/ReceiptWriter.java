@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
@@ -76,7 +77,7 @@ final class ReceiptWriter {
       if (!call.baton.isEmpty()) {
         WireWriter.fixed(out, Receipt.BATON_FIELD_NUMBER, Batons.hash(call.baton));
       }
-      if (Batons.hasKeysOff(call.baton)) {
+      if (BatonMarks.carriesKeysOff(call.baton)) {
         WireWriter.number(out, Receipt.FOREIGN_KEYS_OFF_FIELD_NUMBER, 1);
       }
     }

@@ -9,6 +9,7 @@ import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.connection.Past;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.resource.NeedsWorker;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -265,6 +267,11 @@ final class SessionView implements Backing {
     committedBytes += commit.version().weightBytes;
     latest = commit.version();
     beginRead();
+  }
+
+  @Override
+  public Optional<Past> past() {
+    return Optional.of(new StoredPast(database));
   }
 
   @Override

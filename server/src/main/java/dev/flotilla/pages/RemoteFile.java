@@ -1,9 +1,11 @@
 package dev.flotilla.pages;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.primitives.Bytes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +43,17 @@ public final class RemoteFile implements VfsFile {
     this.source = source;
     this.pageCount = pageCount;
     this.size = (long) pageCount * Page.BYTES;
+  }
+
+  /** A revision that this node stores. */
+  public static RemoteFile of(PageReader reader, Revision revision) {
+    return new RemoteFile(
+        revision.getPageCount(),
+        (first, count) ->
+            Bytes.concat(
+                Arrays.stream(reader.stream(first, count, revision.getVersion()))
+                    .map(Page::bytes)
+                    .toArray(byte[][]::new)));
   }
 
   @Override

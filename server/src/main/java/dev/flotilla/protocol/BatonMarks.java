@@ -142,6 +142,13 @@ public record BatonMarks(
         : "";
   }
 
+  /** Whether its stream has {@code foreign_keys} off, even if no mark says so. */
+  public static boolean carriesKeysOff(String baton) {
+    return in(baton).hasKeysOff()
+        || parse(baton).getState().getForeignKeysOff()
+        || parse(baton).getBesideStoredSql().getForeignKeysOff();
+  }
+
   /** Its host's part, which is empty if it is forged. */
   public static Baton parse(String baton) {
     try {

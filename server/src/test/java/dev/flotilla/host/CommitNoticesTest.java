@@ -113,7 +113,7 @@ class CommitNoticesTest extends OneDatabase {
   }
 
   @Test
-  void aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesIsUnknown() {
+  void aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesNamesItsTable() {
     database = rig.create();
     rig.run(database, "CREATE TABLE t(v)");
     cutLeaderFromFollowers();
@@ -125,7 +125,7 @@ class CommitNoticesTest extends OneDatabase {
     last = world.await(first);
     world.await(change);
 
-    assertThat(heard()).isEqualTo("unknown");
+    assertThat(heard()).isEqualTo("u+0~0-0");
   }
 
   @Test

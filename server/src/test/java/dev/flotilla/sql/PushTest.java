@@ -149,9 +149,62 @@ final class PushTest extends SessionFixture {
     String upsert =
         "(\"id\") VALUES (?) ON CONFLICT(\"id\") DO UPDATE SET \"id\" = excluded.\"id\"";
     assertRefused("no primary key", stmt("DELETE FROM \"child\" WHERE rowid = ?", 1));
-    assertRefused("would overwrite", stmt("INSERT INTO \"parent\"" + upsert, 1));
+    assertRefused("would overwrite", upsertParent(1, "b"));
+    assertApplied(upsertParent(1, "a"), upsertParent(3, "c"), upsertParent(3, "d"));
     assertApplied(
         stmt("INSERT INTO \"parent\"" + upsert, 2), stmt("INSERT INTO \"days\"" + upsert, 1));
+  }
+
+  @Test
+  void aColumnNamedRowidMayBeTheKey() {
+    connect("CREATE TABLE t (rowid INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 1)");
+    assertApplied(stmt("UPDATE \"t\" SET \"v\" = ? WHERE \"rowid\" = ?", 2, 1));
+  }
+
+  @Test
+  void aRowThatFailsMayBeDeletedOrWrittenAgain() {
+    Client reader = connect(SCHEMA);
+    assertRefused("UNIQUE", upsertParent(2, "a"), deleteParent(3));
+    assertRefused(
+        "UNIQUE", upsertParent(2, "a"), stmt("UPDATE parent SET name = ? WHERE id = ?", "b", 2));
+    assertApplied(
+        upsertParent(2, "a"),
+        upsertParent(3, new byte[limits.valueBytes() + 1]),
+        deleteParent(2),
+        upsertParent(3, "c"));
+    assertThat(reader.query("SELECT group_concat(id || name) FROM parent")).isEqualTo("1a,3c");
+    assertRefused("UNIQUE", upsertParent(3, "a"), deleteParent(3));
+  }
+
+  @Test
+  void aTriggerMayTidyAValueThatThePushGives() {
+    Client reader =
+        connect(
+            SCHEMA
+                + """
+                CREATE TRIGGER tidy AFTER INSERT ON parent BEGIN
+                  UPDATE parent SET name = lower(NEW.name) WHERE id = NEW.id;
+                END;
+                CREATE TRIGGER counts AFTER UPDATE ON child BEGIN UPDATE child SET name = NEW.name + 1; END
+                """);
+    assertApplied(stmt("UPDATE parent SET name = ? WHERE id = ?", "b", 2), addParent(2, "B"));
+    assertThat(reader.query("SELECT name FROM parent WHERE id = 2")).isEqualTo("b");
+    assertRefused(
+        "child.name",
+        stmt("UPDATE child SET name = ? WHERE parent = ?", 1, 1),
+        stmt("UPDATE child SET parent = ? WHERE name = ?", 1, 2));
+  }
+
+  @Test
+  void whatAnEarlierTryHasAppliedIsNotAppliedAgain() {
+    Client reader = connect(SCHEMA);
+    Stmt.Builder row = stmt("INSERT INTO \"log\"(\"id\") VALUES (?)", 1);
+    assertApplied(row, mark(0, 1));
+    assertThat(connect().send(push(row, mark(0, 1))).hasOk()).isTrue();
+    assertRefused("push again", row, row, mark(0, 2));
+    assertApplied(row, mark(0, 2));
+    assertApplied(row, mark(1, 1));
+    assertThat(reader.query("SELECT count(*) FROM log")).isEqualTo("3");
   }
 
   @Test
@@ -180,6 +233,23 @@ final class PushTest extends SessionFixture {
 
   private static Stmt.Builder addParent(int id, Object name) {
     return stmt("INSERT INTO \"parent\"(\"id\", \"name\") VALUES (?,?)", id, name);
+  }
+
+  private static Stmt.Builder upsertParent(int id, Object name) {
+    Stmt.Builder insert = addParent(id, name);
+    return insert.setSql(
+        insert.getSql() + " ON CONFLICT(id) DO UPDATE SET id = excluded.id, name = excluded.name");
+  }
+
+  private static Stmt.Builder mark(int pulls, int lastChange) {
+    return stmt(
+        "INSERT INTO "
+            + Push.MARKS
+            + "(client_id, pull_gen, change_id) VALUES (?, ?, ?) ON CONFLICT(client_id) DO UPDATE"
+            + " SET pull_gen=excluded.pull_gen, change_id=excluded.change_id",
+        "replica",
+        pulls,
+        lastChange);
   }
 
   private static Stmt.Builder deleteParent(int id) {

@@ -2,7 +2,6 @@ package dev.flotilla.edge.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.flotilla.change.ContentIds;
 import dev.flotilla.wire.change.CommitNotice;
 import dev.flotilla.wire.change.TableChange;
 import java.util.Map;
@@ -14,9 +13,11 @@ public final class ChangeEvents extends EventStream {
   private static final String RESET = event("reset", Map.of());
 
   private final TableFilter filter;
+  private final EventIds ids;
 
-  public ChangeEvents(CommitListener listener, TableFilter filter) {
+  public ChangeEvents(CommitListener listener, TableFilter filter, EventIds ids) {
     super(listener);
+    this.ids = ids;
     this.filter = filter;
   }
 
@@ -58,6 +59,6 @@ public final class ChangeEvents extends EventStream {
   }
 
   private String id() {
-    return "id: " + ContentIds.format(listener.place()) + "\n";
+    return "id: " + ids.format(listener.place(), listener.access.grant()) + "\n";
   }
 }

@@ -44,10 +44,7 @@ public abstract class PlannedPages implements Pieces {
     Buffer out = new Buffer();
     for (int at = 0; at < run.length; at += Page.BYTES) {
       int number = plan.getPagesCount() == 0 ? sent + 1 : plan.getPages(sent);
-      byte[] page = Arrays.copyOfRange(run, at, at + Page.BYTES);
-      if (number == 1) {
-        adaptHeader(page);
-      }
+      byte[] page = adapted(number, Arrays.copyOfRange(run, at, at + Page.BYTES));
       encode(number, page, ++sent == SyncCalls.pageCount(plan), out);
     }
     return Arrays.copyOf(out.array(), out.size());
@@ -57,9 +54,12 @@ public abstract class PlannedPages implements Pieces {
    * After a restore, another schema can have the cookie that an open connection of the replica
    * knows, which would then read the wrong tables. So each content gets a cookie of its own.
    */
-  private void adaptHeader(byte[] page) {
-    FileHeader.enterWalMode(page);
-    // It leaves room for a client that counts the cookie up.
-    Header.setSchemaCookie(page, (int) plan.getContent().getCheck() >>> 2);
+  byte[] adapted(int number, byte[] page) {
+    if (number == 1) {
+      FileHeader.enterWalMode(page);
+      // It leaves room for a client that counts the cookie up.
+      Header.setSchemaCookie(page, (int) plan.getContent().getCheck() >>> 2);
+    }
+    return page;
   }
 }

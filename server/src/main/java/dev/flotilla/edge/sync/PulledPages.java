@@ -2,7 +2,6 @@ package dev.flotilla.edge.sync;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.flotilla.change.ContentIds;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.sync.PulledHeader;
@@ -11,6 +10,7 @@ import dev.flotilla.wire.sync.SyncPlan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** The answer to Turso's sync engine: protobuf messages, each after its length. */
 public final class PulledPages extends PlannedPages {
@@ -24,8 +24,9 @@ public final class PulledPages extends PlannedPages {
   public static byte[] header(SyncPlan plan) {
     return delimited(
         PulledHeader.newBuilder()
-            .setRevision(ContentIds.format(plan.getContent()))
-            .setPageCount(plan.getPageCount())
+            .setRevision(new PulledRevision(plan.getContent(), plan.getPuller()).format())
+            .setPageCount(
+                plan.getPuller().getPatchedList().stream().reduce(plan.getPageCount(), Math::max))
             .setRaw(PulledHeader.Raw.getDefaultInstance())
             .setProtocol(PROTOCOL_OF_PAGES)
             .build());
@@ -33,6 +34,16 @@ public final class PulledPages extends PlannedPages {
 
   @Override
   void encode(int number, byte[] page, boolean isLast, Buffer out) {
+    List<Integer> patched = plan.getPuller().getPatchedList();
+    if (!patched.contains(number)) {
+      put(number, page, out);
+    }
+    for (int at = 0; isLast && at < patched.size(); at++) {
+      put(patched.get(at), adapted(patched.get(at), plan.getPatch(at).toByteArray()), out);
+    }
+  }
+
+  private static void put(int number, byte[] page, Buffer out) {
     out.put(
         delimited(
             PulledPage.newBuilder()

@@ -26,6 +26,8 @@ public final class Syncs {
   /** It outlasts a failover, and a look through a large database. */
   private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int PULLERS_LEVEL = 5;
+
   private final Edge edge;
   private final Transfers transfers;
 
@@ -50,12 +52,19 @@ public final class Syncs {
   }
 
   /**
-   * For a replica that has {@code content}. If that is the latest, it waits a while for a commit.
+   * For a replica that has {@code revision}. If that is the latest, it waits a while for a commit.
    */
-  public CompletableFuture<SyncPlan> planPull(Access access, ContentId content, Duration patience) {
+  public CompletableFuture<SyncPlan> planPull(
+      Access access, PulledRevision revision, Duration patience) {
+    PlanSync.Builder request = PlanSync.newBuilder().setContent(revision.content());
+    if (edge.context().level().get() >= PULLERS_LEVEL || revision.puller().hasPlace()) {
+      request.setPuller(revision.puller());
+    }
     CompletableFuture<Void> commit =
-        patience.isZero() ? completedFuture(null) : awaitCommit(access, content, patience);
-    return commit.thenCompose(_ -> plan(access, PlanSync.newBuilder().setContent(content)));
+        patience.isZero()
+            ? completedFuture(null)
+            : awaitCommit(access, revision.content(), patience);
+    return commit.thenCompose(_ -> plan(access, request));
   }
 
   /** The plan's pages, which break off soon after the access has ended. */

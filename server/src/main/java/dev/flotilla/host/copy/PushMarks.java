@@ -29,37 +29,35 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
- * Takes a database's {@link Push#MARKS} over into the content that is to replace it. A replica
- * whose mark went back would take what it has pushed for unsent, and undo the restore.
+ * Puts the table {@link Push#MARKS} into a content of a database.
  *
  * <p>It blocks, on a thread for SQL.
  */
-final class PushMarks {
+public final class PushMarks {
   /** For SQLite, and for the pages that it changes. That is room for half a million replicas. */
   private static final long MAX_BYTES = 64 << 20;
 
   private static final int STATEMENT_CHARS = 64 << 10;
 
   /** The pages of the content that change, and its size afterward. */
-  record Patch(Map<Integer, byte[]> pages, int pageCount, int pagesInUse) {}
+  public record Patch(Map<Integer, byte[]> pages, int pageCount, int pagesInUse) {}
 
   private final Sqlite library;
-  private final RemoteFile current;
   private final RemoteFile content;
   private final BooleanSupplier isOverdue;
   private long allocatedBytes;
 
-  PushMarks(Sqlite library, RemoteFile current, RemoteFile content, BooleanSupplier isOverdue) {
+  public PushMarks(Sqlite library, RemoteFile content, BooleanSupplier isOverdue) {
     this.library = library;
-    this.current = current;
     this.content = content;
     this.isOverdue = isOverdue;
   }
 
   /** A quick look at the schema, for any thread. */
-  static boolean mayBeIn(RemoteFile file) {
+  public static boolean mayBeIn(RemoteFile file) {
     if (file.size() == 0) {
       return false;
     }
@@ -78,46 +76,66 @@ final class PushMarks {
     return found.get();
   }
 
-  /** Empty if the content can stay as it is. */
-  Optional<Patch> carryOver() {
-    try (Connection from = library.open(new Bounds(current))) {
-      return copy(from);
+  /** Adds the table, with no rows. Empty if it is there, or if SQLite cannot use the schema. */
+  public Optional<Patch> addTable() {
+    try {
+      return change(_ -> {});
     } catch (SqliteException e) {
-      if (e.getCause() != null) {
-        throw Failure.of(e.getCause());
-      }
-      // The table is corrupt or has been changed, so no push works on it either.
-      return Optional.empty();
+      return unchanged(e);
     }
   }
 
-  private Optional<Patch> copy(Connection from) {
-    int writer =
-        content.size() == 0
-            ? WriterMark.of(library).value()
-            : Header.writerVersion(content.page(1));
-    try (Connection to = library.open(new Bounds(content));
+  /**
+   * For a content that is to replace {@code current}. A replica whose mark went back would take
+   * what it has pushed for unsent, and undo the restore. Empty if the content can stay as it is.
+   */
+  Optional<Patch> takeOver(RemoteFile current) {
+    try (Connection from = library.open(new Bounds(current));
         Statement marks =
             from.prepare(
                 "SELECT format('(%Q, %d, %d)', client_id, pull_gen, change_id) FROM "
                     + Push.MARKS)) {
+      return change(to -> copy(marks, to));
+    } catch (SqliteException e) {
+      // The table is corrupt or has been changed, so no push works on it either.
+      return unchanged(e);
+    }
+  }
+
+  private static Optional<Patch> unchanged(SqliteException error) {
+    if (error.getCause() != null) {
+      throw Failure.of(error.getCause());
+    }
+    return Optional.empty();
+  }
+
+  private static void copy(Statement marks, Connection to) {
+    for (boolean hasRow = marks.step() == Statement.Step.ROW; hasRow; ) {
+      StringJoiner rows = new StringJoiner(", ");
+      for (;
+          hasRow && rows.length() < STATEMENT_CHARS;
+          hasRow = marks.step() == Statement.Step.ROW) {
+        rows.add(new String(marks.getText(0), UTF_8));
+      }
+      to.updateUnchecked(
+          """
+          INSERT INTO %s (client_id, pull_gen, change_id) VALUES %s
+          ON CONFLICT DO UPDATE SET pull_gen = excluded.pull_gen, change_id = excluded.change_id
+          WHERE (pull_gen, change_id) IS NOT (excluded.pull_gen, excluded.change_id)
+          """
+              .formatted(Push.MARKS, rows));
+    }
+  }
+
+  private Optional<Patch> change(Consumer<Connection> fill) {
+    int writer =
+        content.size() == 0
+            ? WriterMark.of(library).value()
+            : Header.writerVersion(content.page(1));
+    try (Connection to = library.open(new Bounds(content))) {
       to.execute("BEGIN");
       to.execute(Push.CREATE_MARKS);
-      for (boolean hasRow = marks.step() == Statement.Step.ROW; hasRow; ) {
-        StringJoiner rows = new StringJoiner(", ");
-        for (;
-            hasRow && rows.length() < STATEMENT_CHARS;
-            hasRow = marks.step() == Statement.Step.ROW) {
-          rows.add(new String(marks.getText(0), UTF_8));
-        }
-        to.updateUnchecked(
-            """
-            INSERT INTO %s (client_id, pull_gen, change_id) VALUES %s
-            ON CONFLICT DO UPDATE SET pull_gen = excluded.pull_gen, change_id = excluded.change_id
-            WHERE (pull_gen, change_id) IS NOT (excluded.pull_gen, excluded.change_id)
-            """
-                .formatted(Push.MARKS, rows));
-      }
+      fill.accept(to);
       to.execute("COMMIT");
     }
     if (content.written().isEmpty()) {
@@ -180,6 +198,8 @@ final class PushMarks {
 
   private static Failure tooLarge() {
     return Code.TOO_LARGE.because(
-        "the restore cannot keep so large a table " + Push.MARKS + ", and changed nothing");
+        "the schema or the table "
+            + Push.MARKS
+            + " is too large for this, and nothing was changed");
   }
 }

@@ -3,7 +3,6 @@ package dev.flotilla.host.copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CutOverGate;
@@ -16,7 +15,6 @@ import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Divergence;
 import dev.flotilla.pages.Page;
-import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
@@ -35,7 +33,6 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -235,16 +232,8 @@ final class Restore {
   }
 
   private CompletableFuture<Void> keepPushMarks(RestoreSql sql, Volume volume) {
-    PageReader reader = leader.state().volumes.reader(sequence, volume);
-    Revision head = volume.getHead();
     RemoteFile current =
-        new RemoteFile(
-            head.getPageCount(),
-            (first, count) ->
-                Bytes.concat(
-                    Arrays.stream(reader.stream(first, count, head.getVersion()))
-                        .map(Page::bytes)
-                        .toArray(byte[][]::new)));
+        RemoteFile.of(leader.state().volumes.reader(sequence, volume), volume.getHead());
     RemoteFile content = new RemoteFile(pageCount, this::awaitContent);
     long endNanos = context.loop().nanoTime() + MARKS_TIME.toNanos();
     BooleanSupplier isOverdue = () -> context.loop().nanoTime() - endNanos > 0;
@@ -255,7 +244,7 @@ final class Restore {
                 ? completedFuture(null)
                 : sql.run(
                         request.getGrant().getAccount(),
-                        library -> new PushMarks(library, current, content, isOverdue).carryOver())
+                        library -> new PushMarks(library, content, isOverdue).takeOver(current))
                     .thenAccept(patch -> patch.ifPresent(this::apply)));
   }
 

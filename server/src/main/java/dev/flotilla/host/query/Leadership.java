@@ -35,6 +35,7 @@ import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.RequestShares;
 import dev.flotilla.object.ShardPort;
+import dev.flotilla.object.ShardPort.LargeCommit;
 import dev.flotilla.object.UsageGate;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
@@ -70,6 +71,7 @@ import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -155,7 +157,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     this.hot =
         new HotDatabases(services.context(), this, this::openObject, services.hotReadsPerSecond());
     this.feeds = new CommitFeeds(services.context().loop(), this);
-    this.syncs = new SyncPlanner(this, snapshots);
+    this.syncs = new SyncPlanner(services.context(), this, snapshots, services.awake());
     this.farReads =
         new FarReads(
             new RegionTerm(
@@ -218,6 +220,21 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public void countEgress(Database database, long bytes) {
     billing.countEgress(database, bytes);
+  }
+
+  @Override
+  public OptionalLong versionAfterPulls(long sequence, long pulls) {
+    return state.syncSteps.versionAfterPulls(sequence, pulls);
+  }
+
+  @Override
+  public long oldestVersion(long sequence) {
+    return state
+        .records
+        .stored
+        .get(sequence)
+        .map(it -> it.getVolume().getFloor().getVersion())
+        .orElse(Long.MAX_VALUE);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.change.ContentId;
@@ -47,6 +48,10 @@ final class PageDiffer {
 
   Revision head() {
     return volume.getHead();
+  }
+
+  RemoteFile fileOf(Revision revision) {
+    return RemoteFile.of(reader, revision);
   }
 
   ContentId idOf(Revision revision) {

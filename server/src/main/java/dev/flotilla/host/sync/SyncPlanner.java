@@ -2,13 +2,15 @@ package dev.flotilla.host.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.copy.RestoreSql;
 import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.wire.change.ContentId;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.SyncPlan;
@@ -18,12 +20,17 @@ import java.util.concurrent.CompletableFuture;
 public final class SyncPlanner {
   private final ShardLeader leader;
   private final Snapshots snapshots;
+  private final NodeContext context;
+  private final RestoreSql sql;
   private final WalPlanner wals;
 
-  public SyncPlanner(ShardLeader leader, Snapshots snapshots) {
+  public SyncPlanner(
+      NodeContext context, ShardLeader leader, Snapshots snapshots, AwakeDatabases awake) {
+    this.sql = new RestoreSql(context.loop(), awake.workers, awake.library);
+    this.context = context;
     this.leader = leader;
     this.snapshots = snapshots;
-    this.wals = new WalPlanner(leader);
+    this.wals = new WalPlanner(context, leader);
   }
 
   public CompletableFuture<SyncPlan> plan(PlanSync request) {
@@ -36,7 +43,7 @@ public final class SyncPlanner {
         })
         .thenCompose(source ->
             switch (request.getReplicaCase()) {
-              case CONTENT -> pull(source, request.getContent());
+              case CONTENT -> new PullPlanner(source, request, sql, context.random()).plan();
               case NEW_GENERATION -> wals.firstFile(source, request.getNewGeneration());
               case PLACE -> wals.frames(source, request.getPlace());
               case REPLICA_NOT_SET -> completedFuture(source.nothingToSend());
@@ -59,11 +66,5 @@ public final class SyncPlanner {
         throw refusal;
       }
     }
-  }
-
-  private static CompletableFuture<SyncPlan.Builder> pull(SyncSource source, ContentId content) {
-    return content.equals(source.latest())
-        ? completedFuture(source.nothingToSend())
-        : source.toLatest(content).thenApply(source::plan);
   }
 }

@@ -5,15 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.sync.PageDiffer.Difference;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.change.ContentId;
+import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.sync.AddSyncStep;
 import dev.flotilla.wire.sync.SyncPlan;
+import dev.flotilla.wire.sync.SyncStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /**
  * A database as it was when one replica's request came, on a leader that has been confirmed since.
@@ -55,6 +60,23 @@ final class SyncSource {
 
   ContentId idOf(Difference difference) {
     return differ.idOf(difference.target());
+  }
+
+  RemoteFile fileOf(Difference difference) {
+    return differ.fileOf(difference.target());
+  }
+
+  <T> CompletableFuture<T> read(Difference difference, Function<RemoteFile, T> look) {
+    return leader.readPages(
+        () -> look.apply(fileOf(difference)), () -> checkKept(difference.target()));
+  }
+
+  CompletableFuture<Void> log(SyncStep step) {
+    AddSyncStep.Builder command = AddSyncStep.newBuilder().setRoute(route).setStep(step);
+    return leader
+        .propose(DataCommand.newBuilder().setAddSyncStep(command))
+        // A delete or a move's freeze may have come first in the log.
+        .thenRun(() -> leader.state().records.require(route));
   }
 
   SyncPlan.Builder plan(Difference difference) {

@@ -3,14 +3,13 @@ package dev.flotilla.host.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.sync.PageDiffer.Difference;
 import dev.flotilla.protocol.SyncCalls;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.change.ContentId;
-import dev.flotilla.wire.host.DataCommand;
-import dev.flotilla.wire.sync.AddSyncStep;
 import dev.flotilla.wire.sync.SyncPlan;
 import dev.flotilla.wire.sync.SyncStep;
 import dev.flotilla.wire.sync.WalPlace;
@@ -38,6 +37,10 @@ final class WalPlanner {
    */
   private static final int SKIPPED_FRAMES = 256;
 
+  /** A recovered replica leaves a generation's start by a random number of frames below this. */
+  private static final int SCATTERED_FRAMES = 64;
+
+  private static final int RECOVERED_LEVEL = 5;
   private static final int MAX_CHASES = 4_096;
   private static final ContentId UNKNOWN = ContentId.getDefaultInstance();
 
@@ -46,15 +49,17 @@ final class WalPlanner {
   /** The steps that a replica has been sent since it was last told that there are none. */
   private record Chase(int frames, int steps, boolean isUncommitted) {}
 
+  private final NodeContext context;
   private final ShardLeader leader;
   private final Cache<Wal, Chase> chases = Caches.bounded(MAX_CHASES).build();
 
-  WalPlanner(ShardLeader leader) {
+  WalPlanner(NodeContext context, ShardLeader leader) {
+    this.context = context;
     this.leader = leader;
   }
 
   CompletableFuture<SyncPlan.Builder> firstFile(SyncSource source, int generation) {
-    return begin(source, generation, source.latest())
+    return begin(source, generation, source.latest(), /* isRecovered= */ false)
         .thenCompose(start ->
             source
                 .toKept(UNKNOWN, start)
@@ -103,16 +108,41 @@ final class WalPlanner {
             .filter(it -> it.getFromFrames() == place.getFrames() && !it.getEnd().equals(place))
             .findFirst();
     if (sentBefore.isPresent()) {
-      return repeat(source, place, base, sentBefore.get());
+      return mayBeForgottenCopy(source, sentBefore.get())
+          ? newStep(source, place, UNKNOWN)
+          : repeat(source, place, base, sentBefore.get());
     }
     if (place.getFrames() < GENERATION_FRAMES || contentAt(source, place).equals(UNKNOWN)) {
       return newStep(source, place, base);
     }
-    return begin(source, place.getGeneration() + 1, base)
+    return begin(source, place.getGeneration() + 1, base, isRecovered(source, place))
         .thenCompose(start ->
             start.equals(base)
                 ? completedFuture(source.nothingToSend().setGenerationHasEnded(true))
                 : newStep(source, place, base));
+  }
+
+  /**
+   * Whether a replica that asks for this step again may have come to its start before we forgot its
+   * name, and so hold anything. Most copies rest at the start of a generation.
+   */
+  private boolean mayBeForgottenCopy(SyncSource source, SyncStep step) {
+    WalPlace end = step.getEnd();
+    return step.getIsRecovered()
+        && (step.getFromFrames() == 0
+            || steps(source, end.getGeneration()).stream()
+                .anyMatch(next -> next.getFromFrames() == end.getFrames()));
+  }
+
+  private boolean isRecovered(SyncSource source, WalPlace place) {
+    return context.level().get() >= RECOVERED_LEVEL
+        && (baseAt(source, place).equals(UNKNOWN)
+            || steps(source, place.getGeneration()).stream().anyMatch(SyncStep::getIsRecovered));
+  }
+
+  /** A request from there could not be told from that of a forgotten copy. */
+  private boolean mustLeave(SyncSource source, WalPlace place) {
+    return place.getFrames() == 0 && isRecovered(source, place);
   }
 
   /**
@@ -131,15 +161,19 @@ final class WalPlanner {
 
   private CompletableFuture<SyncPlan.Builder> newStep(
       SyncSource source, WalPlace place, ContentId base) {
-    if (base.equals(source.latest())) {
+    if (base.equals(source.latest()) && !mustLeave(source, place)) {
       return completedFuture(source.nothingToSend());
     }
-    return source.toLatest(base).thenCompose(difference -> logStep(source, place, difference));
+    int skipped =
+        (base.equals(UNKNOWN) ? SKIPPED_FRAMES : 0)
+            + (mustLeave(source, place) ? context.random().nextInt(SCATTERED_FRAMES) : 0);
+    return source
+        .toLatest(base)
+        .thenCompose(difference -> logStep(source, place, skipped, difference));
   }
 
   private CompletableFuture<SyncPlan.Builder> logStep(
-      SyncSource source, WalPlace place, Difference difference) {
-    int skipped = baseAt(source, place).equals(UNKNOWN) ? SKIPPED_FRAMES : 0;
+      SyncSource source, WalPlace place, int skipped, Difference difference) {
     WalPlace.Builder end =
         place.toBuilder().setFrames(place.getFrames() + skipped + difference.pageCount());
     while (!contentAt(source, end.build()).equals(UNKNOWN)) {
@@ -150,6 +184,7 @@ final class WalPlanner {
             .setFromFrames(place.getFrames())
             .setEnd(end)
             .setContent(source.idOf(difference))
+            .setIsRecovered(isRecovered(source, place))
             .build();
     return log(source, step)
         .thenCompose(logged ->
@@ -157,25 +192,27 @@ final class WalPlanner {
             logged.equals(step.getContent())
                 ? completedFuture(
                     source.plan(difference).setPaddingFrames(padding(difference, step)))
-                : logStep(source, place, difference));
+                : logStep(source, place, skipped, difference));
   }
 
   /** Gives what a generation starts with, which is {@code content} unless it has begun before. */
-  private CompletableFuture<ContentId> begin(SyncSource source, int generation, ContentId content) {
+  private CompletableFuture<ContentId> begin(
+      SyncSource source, int generation, ContentId content, boolean isRecovered) {
     WalPlace start = WalPlace.newBuilder().setGeneration(generation).build();
     return steps(source, generation).isEmpty()
-        ? log(source, SyncStep.newBuilder().setEnd(start).setContent(content).build())
+        ? log(
+            source,
+            SyncStep.newBuilder()
+                .setEnd(start)
+                .setContent(content)
+                .setIsRecovered(isRecovered)
+                .build())
         : completedFuture(contentAt(source, start));
   }
 
   /** Gives what the step's end then stands for. */
   private CompletableFuture<ContentId> log(SyncSource source, SyncStep step) {
-    AddSyncStep.Builder command = AddSyncStep.newBuilder().setRoute(source.route).setStep(step);
-    return leader
-        .propose(DataCommand.newBuilder().setAddSyncStep(command))
-        // A delete or a move's freeze may have come first in the log.
-        .thenRun(() -> leader.state().records.require(source.route))
-        .thenApply(_ -> contentAt(source, step.getEnd()));
+    return source.log(step).thenApply(_ -> contentAt(source, step.getEnd()));
   }
 
   /**

@@ -33,7 +33,7 @@ public final class OwnStatements implements SchemaEditor {
   }
 
   /** False if the write lock is busy, and nothing was done. */
-  boolean tryRun(String sql) {
+  public boolean tryRun(String sql) {
     return attempt(sql) != null;
   }
 

@@ -8,6 +8,7 @@ import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,11 @@ public interface Backing extends DiskUser {
    * @param schemaChanged it changed something that a connection remembers
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
+
+  /** Only a database's leader has it. */
+  default Optional<Past> past() {
+    return Optional.empty();
+  }
 
   /** Whether somebody is to be told which rows each commit changes. */
   default boolean hasListeners() {

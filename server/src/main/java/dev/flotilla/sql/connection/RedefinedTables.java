@@ -16,10 +16,13 @@ final class RedefinedTables {
   private final Backing backing;
   private final @Nullable Set<Definition> before;
 
-  /** Make it before the commit. It reads nothing unless somebody listens to the database. */
+  /**
+   * Make it before the commit. Nobody need listen yet, since the first listener may come before it
+   * is applied.
+   */
   RedefinedTables(Backing backing) {
     this.backing = backing;
-    this.before = backing.hasListeners() ? read(backing) : null;
+    this.before = read(backing);
   }
 
   TableChanges afterCommit() {

@@ -86,13 +86,12 @@ final class SchemaReader {
     if (backing.pageCount() > 0) {
       byte[] header = backing.header();
       hasher.putBytes(Header.settings(header).asReadOnlyByteBuffer());
-      Charset charset =
-          switch (Header.textEncoding(header)) {
-            case 2 -> UTF_16LE;
-            case 3 -> UTF_16BE;
-            default -> UTF_8;
-          };
-      walk(1, row -> definitions.accept(readSchemaRow(row, charset)));
+      walk(
+          1,
+          row -> {
+            hasher.putInt(row.remaining()).putBytes(row.duplicate());
+            definitions.accept(readSchemaRow(row, header));
+          });
     }
   }
 
@@ -133,8 +132,13 @@ final class SchemaReader {
   }
 
   /** A row starts with its type, name, table and root page, and ends with its SQL. */
-  private Definition readSchemaRow(ByteBuffer row, Charset charset) {
-    hasher.putInt(row.remaining()).putBytes(row.duplicate());
+  static Definition readSchemaRow(ByteBuffer row, byte[] header) {
+    Charset charset =
+        switch (Header.textEncoding(header)) {
+          case 2 -> UTF_16LE;
+          case 3 -> UTF_16BE;
+          default -> UTF_8;
+        };
     int type = (int) varint(row);
     int name = type + lengthOf(varint(row));
     int table = name + lengthOf(varint(row));

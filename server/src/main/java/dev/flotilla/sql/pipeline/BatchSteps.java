@@ -10,6 +10,7 @@ import dev.flotilla.wire.hrana.StepList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** How far a batch has come, and which of its steps are to run. */
 final class BatchSteps {
@@ -25,6 +26,7 @@ final class BatchSteps {
   private final BitSet failed = new BitSet();
   private boolean open;
   private boolean isPush;
+  private int count;
   private int index;
 
   /** Starts on the steps in a field. Refuses the whole batch if a condition makes no sense. */
@@ -43,6 +45,7 @@ final class BatchSteps {
       isPush |= index == 1 && Push.isSecondStep(step.enter(steps));
     }
     steps.rewind();
+    count = index;
     index = -1;
   }
 
@@ -59,6 +62,16 @@ final class BatchSteps {
 
   boolean isPush() {
     return isPush;
+  }
+
+  /** A push's mark, which is the step before its COMMIT. Call it before the first step. */
+  Optional<PushMark> mark() {
+    for (int at = 0; at < count - 1; at++) {
+      var _ = steps.next(StepList.STEPS_FIELD_NUMBER);
+    }
+    Optional<PushMark> mark = PushMark.in(step.enter(steps), count - 2);
+    steps.rewind();
+    return mark;
   }
 
   WireReader step() {

@@ -26,10 +26,27 @@ final class DoubledWrites {
     }
   }
 
+  /** A kind of change that sets these columns of a table, and the triggers that it fires. */
+  private record Firing(
+      PushedChange.Kind kind, String table, List<String> columns, Set<String> triggers) {
+    /**
+     * Whether the trigger's {@code NEW} has this column from the push, as it had in the replica.
+     */
+    boolean gives(String column, Definition trigger) {
+      SqlTokens tokens = new SqlTokens(trigger.sql());
+      while (!tokens.isAtAny("", "INSERT", "UPDATE", "DELETE")) {
+        tokens.next();
+      }
+      return tokens.isAt(kind.name())
+          && Ascii.equalsIgnoreCase(table, trigger.table())
+          && columns.contains(column);
+    }
+  }
+
   private final Supplier<List<Definition>> definitions;
   private final Set<Write> pushed = new HashSet<>();
   private final Map<Write, String> triggers = new LinkedHashMap<>();
-  private final Set<String> noted = new HashSet<>();
+  private final Set<Firing> noted = new HashSet<>();
 
   DoubledWrites(Supplier<List<Definition>> definitions) {
     this.definitions = definitions;
@@ -42,10 +59,11 @@ final class DoubledWrites {
       case UPDATE -> change.columns().forEach(it -> pushed.add(new Write(change.table(), it)));
       default -> {}
     }
+    Firing firing = new Firing(change.kind(), change.table(), change.columns(), fired);
     if (!change.changesRow()) {
       noted.clear();
-    } else if (noted.addAll(fired)) {
-      noteTriggers(fired);
+    } else if (!fired.isEmpty() && noted.add(firing)) {
+      noteTriggers(firing);
     }
   }
 
@@ -60,15 +78,15 @@ final class DoubledWrites {
     });
   }
 
-  private void noteTriggers(Set<String> names) {
+  private void noteTriggers(Firing firing) {
     for (Definition each : definitions.get()) {
-      if (each.type().equals("trigger") && names.contains(each.name())) {
-        writesOf(each).forEach(write -> triggers.putIfAbsent(write, each.name()));
+      if (each.type().equals("trigger") && firing.triggers().contains(each.name())) {
+        writesOf(each, firing).forEach(write -> triggers.putIfAbsent(write, each.name()));
       }
     }
   }
 
-  private static List<Write> writesOf(Definition trigger) {
+  private static List<Write> writesOf(Definition trigger, Firing firing) {
     List<Write> writes = new ArrayList<>();
     for (SqlTokens tokens = new SqlTokens(trigger.sql()); !tokens.isAt(""); ) {
       if (Ascii.equalsIgnoreCase(tokens.next(), "INTO")) {
@@ -79,7 +97,7 @@ final class DoubledWrites {
       boolean isOwnTable = Ascii.equalsIgnoreCase(set.table(), trigger.table());
       set.values()
           .forEach((column, value) -> {
-            if (reads(value, set.table(), column, isOwnTable)) {
+            if (reads(value, set.table(), column, isOwnTable, firing.gives(column, trigger))) {
               writes.add(new Write(set.table(), column));
             }
           });
@@ -88,16 +106,18 @@ final class DoubledWrites {
   }
 
   /** {@code NEW} and {@code OLD} have the columns of the trigger's own table. */
-  private static boolean reads(String value, String table, String column, boolean isOwnTable) {
+  private static boolean reads(
+      String value, String table, String column, boolean isOwnTable, boolean isGiven) {
     // It may then have given the table any alias.
     boolean namesTable = SqlTokens.words(value).contains(table);
     for (SqlTokens tokens = new SqlTokens(value); !tokens.isAt(""); ) {
       boolean isOfRow = tokens.isAtAny("NEW", "OLD");
+      boolean isFromPush = isGiven && tokens.isAt("NEW");
       String name = tokens.nextName();
       boolean mayBeOfTable = true;
       if (tokens.skip(".")) {
         name = tokens.nextName();
-        mayBeOfTable = isOfRow ? isOwnTable : namesTable;
+        mayBeOfTable = isOfRow ? isOwnTable && !isFromPush : namesTable;
       }
       if (mayBeOfTable && name.equals(column) && !tokens.isAt("(")) {
         return true;

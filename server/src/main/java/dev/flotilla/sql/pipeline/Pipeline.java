@@ -268,7 +268,7 @@ final class Pipeline {
       batchAt = WireWriter.begin(out, BatchRan.RESULT_FIELD_NUMBER);
       if (batch.isPush()) {
         terms.beforeLongWork();
-        push = new Push(session.runner(), terms);
+        push = new Push(session.runner(), terms, batch.mark());
         hasPushed = true;
       }
     }

@@ -9,14 +9,11 @@ import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.resource.SqlFailure;
-import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -43,7 +40,9 @@ public final class Push {
   private final OwnStatements sql;
   private final DoubledWrites doubled;
   private final ReplacedParents parents = new ReplacedParents();
-  private final Map<String, Boolean> hasRowidAsKey = new HashMap<>();
+  private final FailedRows failed = new FailedRows();
+  private final PushedRowids rowids;
+  private final Optional<PushMark> mark;
 
   /** The tables whose rows could not be read. They must be dropped before the commit. */
   private final Set<String> unfilled = new LinkedHashSet<>();
@@ -51,12 +50,15 @@ public final class Push {
   private PushedChange change = PushedChange.NONE;
   private Set<String> triggers = Set.of();
   private long changesBefore;
+  private int stepsRun;
 
-  Push(Runner runner, PipelineTerms terms) {
+  Push(Runner runner, PipelineTerms terms, Optional<PushMark> mark) {
+    this.mark = mark;
     this.runner = runner;
     this.terms = terms;
     this.sql = new OwnStatements(runner, terms);
     this.doubled = new DoubledWrites(runner::definitions);
+    this.rowids = new PushedRowids(sql, terms, mark);
   }
 
   static boolean isSecondStep(WireReader step) {
@@ -69,6 +71,7 @@ public final class Push {
   void beforeStep(WireReader step) {
     change = PushedChange.in(step);
     if (change.kind() == Kind.COMMIT) {
+      failed.check();
       if (!unfilled.isEmpty()) {
         throw SQLITE_CONSTRAINT.because(
             "the replica cannot send the rows of a table that it has renamed: " + unfilled);
@@ -76,11 +79,7 @@ public final class Push {
       doubled.check();
       parents.check(sql);
     }
-    if (change.changesRow()) {
-      checkRowIsItsOwn();
-    } else {
-      hasRowidAsKey.clear();
-    }
+    rowids.before(change);
     changesBefore = runner.numbers().getTotalChanges();
   }
 
@@ -98,6 +97,8 @@ public final class Push {
     if (change.kind() == Kind.DROP_TABLE) {
       unfilled.remove(change.table());
     }
+    rowids.after(change);
+    failed.onApplied(change);
     parents.add(change, hadSideEffect);
     doubled.add(change, hadSideEffect ? triggers : Set.of());
     if (ownRows == 0 && change.setsKey()) {
@@ -108,6 +109,22 @@ public final class Push {
     // A replica checks no foreign keys by default, so a child may come before its parent.
     if (change.kind() == Kind.BEGIN && terms.tableRules() == null) {
       sql.run("PRAGMA defer_foreign_keys = ON");
+    }
+    if (++stepsRun == PushMark.OPENING_STEPS) {
+      mark.ifPresent(this::applyOnlyOnce);
+    }
+  }
+
+  /**
+   * The client asks for its mark before it sends a push, and an earlier try may commit after that.
+   */
+  private void applyOnlyOnce(PushMark sent) {
+    if (sent.isReached(sql)) {
+      // The other steps are then skipped, which the client takes for success.
+      runner.rollBack();
+    } else if (sent.repeatsChanges(sql)) {
+      throw SQLITE_CONSTRAINT.because(
+          "an earlier push has just applied some of these changes; push again");
     }
   }
 
@@ -123,13 +140,19 @@ public final class Push {
   }
 
   /**
-   * Whether the step fills a table that is to be dropped, or drops what another client has dropped.
-   * The client leaves out IF EXISTS.
+   * Whether the step fills a table that is to be dropped, drops what another client has dropped, or
+   * writes a row that a later step may yet replace. The client leaves out IF EXISTS.
    */
   boolean isDoneDespite(SqlFailure failure) {
     if (change.lacksColumns()) {
       unfilled.add(change.table());
       return true;
+    }
+    if (change.changesRow()) {
+      return runner.inTransaction()
+          && runner.numbers().getTotalChanges() == changesBefore
+          && !rowids.isAtUnseenRow()
+          && failed.add(change, failure);
     }
     return (change.kind() == Kind.DROP || change.kind() == Kind.DROP_TABLE)
         && failure.getMessage().startsWith("no such ");
@@ -138,40 +161,12 @@ public final class Push {
   /** Gives the error for the whole batch, since the client ignores those of some steps. */
   SqlFailure giveUp(SqlFailure cause) {
     runner.rollBack();
-    return cause.during("applying a push, of which nothing was kept");
-  }
-
-  /** A replica numbers its rows by itself, so here the same number may be another's row. */
-  private void checkRowIsItsOwn() {
-    if (change.key().equals(List.of("rowid"))) {
-      throw SQLITE_CONSTRAINT.because(
-          "%s has no primary key, so the replica cannot say which row it has changed"
-              .formatted(change.table()));
+    SqlFailure refusal = cause;
+    try {
+      mark.filter(_ -> rowids.hasRefusedOverwrite()).ifPresent(it -> it.noteTry(sql));
+    } catch (SqlFailure failure) {
+      refusal = failure;
     }
-    change
-        .newRowid()
-        .filter(_ -> hasRowidAsKey.computeIfAbsent(change.table(), this::isKeyedByRowid))
-        .filter(this::exists)
-        .ifPresent(rowid -> {
-          throw SQLITE_CONSTRAINT.because(
-              ("the replica's new row %s of %s would overwrite one that another client has"
-                      + " inserted; give rows keys that no other client can choose, such as UUIDs")
-                  .formatted(rowid, change.table()));
-        });
-  }
-
-  /** Any other primary key has an index. */
-  private boolean isKeyedByRowid(String table) {
-    return sql.column(
-            "SELECT name FROM temp.pragma_index_list(%s, 'main') WHERE origin = 'pk'"
-                .formatted(Quote.text(table)))
-        .isEmpty();
-  }
-
-  private boolean exists(long rowid) {
-    return !sql.column(
-            "SELECT '' FROM main.%s WHERE %s = %s"
-                .formatted(Quote.name(change.table()), Quote.name(change.key().getFirst()), rowid))
-        .isEmpty();
+    return refusal.during("applying a push, of which nothing was kept");
   }
 }

@@ -100,29 +100,31 @@ record PushedChange(
     return kind == Kind.INSERT && columns.equals(List.of(")"));
   }
 
-  /** The values by which a delete finds its row. */
-  Map<String, Value> deletedKey() {
-    return valuesOf(key);
+  /** The values by which it finds its row. */
+  Map<String, Value> keyValues() {
+    return kind == Kind.INSERT
+        ? inserted(Set.copyOf(key))
+        : valuesOf(key, Math.max(0, arguments.size() - key.size()));
   }
 
   /** The values that an insert gives to these columns. */
   Map<String, Value> inserted(Set<String> names) {
-    return Maps.filterKeys(valuesOf(columns), names::contains);
+    return Maps.filterKeys(valuesOf(columns, 0), names::contains);
   }
 
   /** The key of a new row, if that is one integer. */
   Optional<Long> newRowid() {
     return kind == Kind.INSERT && key.size() == 1
-        ? Optional.ofNullable(valuesOf(columns).get(key.getFirst()))
+        ? Optional.ofNullable(keyValues().get(key.getFirst()))
             .filter(Value::hasInteger)
             .map(Value::getInteger)
         : Optional.empty();
   }
 
-  private Map<String, Value> valuesOf(List<String> names) {
+  private Map<String, Value> valuesOf(List<String> names, int first) {
     Map<String, Value> values = new HashMap<>();
-    for (int at = 0; at < Math.min(names.size(), arguments.size()); at++) {
-      values.put(names.get(at), arguments.get(at));
+    for (int at = 0; at < Math.min(names.size(), arguments.size() - first); at++) {
+      values.put(names.get(at), arguments.get(first + at));
     }
     return values;
   }

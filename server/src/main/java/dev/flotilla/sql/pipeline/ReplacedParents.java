@@ -29,7 +29,7 @@ final class ReplacedParents {
     if (change.kind() == Kind.DROP_TABLE && hadSideEffect) {
       replaced.add(table);
     } else if (change.kind() == Kind.DELETE && hadSideEffect) {
-      deleted.put(table, change.deletedKey());
+      deleted.put(table, change.keyValues());
     } else if (change.kind() == Kind.INSERT && deleted.containsKey(table)) {
       Set<String> key = deleted.get(table).iterator().next().keySet();
       (deleted.containsEntry(table, change.inserted(key)) ? replaced : refilled).add(table);

@@ -123,6 +123,11 @@ public final class SqlFailure extends RuntimeException {
     return code.equals(Code.SQLITE_ERROR.name()) || code.equals(Code.SQLITE_CONSTRAINT.name());
   }
 
+  /** Whether a row breaks a constraint, or is too large. */
+  public boolean isAboutValues() {
+    return code.equals(Code.SQLITE_CONSTRAINT.name()) || code.equals(Code.SQLITE_TOOBIG.name());
+  }
+
   public boolean isCorruption() {
     return code.equals(ResultCode.name(ResultCode.CORRUPT));
   }

@@ -12,6 +12,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.text.ForeignKeysPragma;
+import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
@@ -27,13 +28,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It closes its stream after each statement outside a transaction, so a migration would lose its
  * {@code PRAGMA foreign_keys = off} at once. All that the client keeps from one stream to the next
- * is a {@code base_url}, so that carries the setting.
+ * is a {@code base_url}, so that carries the setting. Where we cannot give a URL, the client is led
+ * to keep its stream until the migration has ended.
  */
 final class LibsqlClient {
   static final String HEADER = "x-libsql-client-version";
 
   private static final Pattern VERSION = Pattern.compile("libsql-remote-(?!go-).*");
   private static final String KEYS = "foreign_keys";
+
+  /** How {@code migrate()} begins. Its one transaction follows, and then the opposite. */
+  private static final String MIGRATION = "PRAGMA foreign_keys=off";
+
   private static final int MAX_PRAGMA_BYTES = 64;
   private static final int NAME_BYTES = 18;
 
@@ -73,11 +79,25 @@ final class LibsqlClient {
         .baton(Baton.newBuilder().setSecret(ByteString.copyFrom(name)).build());
   }
 
+  /** What to run in place of its requests. It closes no stream after a statement with a column. */
+  Buffer adapt(Buffer requests) {
+    WireReader field = new WireReader().open(requests);
+    return !canTakeUrl()
+            && onlyDescribes(requests)
+            && field.next()
+            && field.enter(field).next()
+            && field.enter(field).next(Stmt.SQL_FIELD_NUMBER)
+            && field.until() - field.from() == MIGRATION.length()
+            && field.string().equals(MIGRATION)
+        ? describing("PRAGMA foreign_keys")
+        : requests;
+  }
+
   /**
    * The URL to which it must turn once these requests have run, or an empty one. Throws if they
    * would turn foreign keys off to no effect.
    */
-  String urlAfter(Buffer requests) {
+  String urlAfter(String baton, Buffer requests) {
     WireReader steps = new WireReader().open(requests);
     if (!new PipelinePeek().closesStream(requests)
         || !steps.next()
@@ -90,8 +110,11 @@ final class LibsqlClient {
     for (steps.enter(steps); steps.next(); count++) {
       isOn = turnsKeysOn(new WireReader().enter(steps)).orElse(isOn);
     }
-    if (isOn == null || isOn) {
-      return hasKeysOff && isOn != null ? url.orElse("") : "";
+    if (isOn == null) {
+      return keepsSettingIn(baton) && !isInTransaction(baton) ? urlWithKeysOff() : "";
+    }
+    if (isOn) {
+      return hasKeysOff ? url.orElse("") : "";
     }
     // A script has its setting for itself, as with any client.
     return count == 1 ? urlWithKeysOff() : "";
@@ -116,12 +139,27 @@ final class LibsqlClient {
     return BatonMarks.parse(baton).getContext() != 0;
   }
 
+  /** Whether foreign keys would be on again without that baton's stream. */
+  boolean keepsSettingIn(String baton) {
+    return !hasKeysOff && BatonMarks.carriesKeysOff(baton);
+  }
+
+  private boolean canTakeUrl() {
+    return url.isPresent() && context.level().get() >= KEYS_IN_URL_LEVEL;
+  }
+
+  private static Buffer describing(String sql) {
+    StreamRequest.Builder request = StreamRequest.newBuilder();
+    request.getDescribeBuilder().setSql(sql);
+    return Buffer.of(PipelineRequest.newBuilder().addRequests(request).build());
+  }
+
   private String urlWithKeysOff() {
-    if (url.isPresent() && context.level().get() >= KEYS_IN_URL_LEVEL) {
-      return url.get() + "?" + KEYS + "=off";
+    if (canTakeUrl()) {
+      return url.orElseThrow() + "?" + KEYS + "=off";
     }
     throw Code.BAD_REQUEST.because(
-        "this client cannot keep foreign_keys off %s; migrate through @libsql/client with no local file"
+        "this client cannot keep foreign_keys off %s; use migrate(), or a client with no local file"
             .formatted(
                 url.isPresent()
                     ? "until the fleet's upgrade is finalized"

@@ -73,12 +73,13 @@ final class QueryBodies {
       Buffer requests) {
     String own = QueryShortcut.takes(endpoint.format()) ? BatonMarks.original(baton) : baton;
     String sent = libsql != null && baton.isEmpty() ? libsql.firstBaton() : own;
-    String nextUrl = libsql == null ? "" : libsql.urlAfter(requests);
+    String nextUrl = libsql == null ? "" : libsql.urlAfter(own, requests);
+    Buffer adapted = libsql == null ? requests : libsql.adapt(requests);
     return budget
         .holding(
             endpoint.tenant(),
             requests.array().length,
-            () -> clientLoop.run(endpoint.access().checkCurrent(), sent, requests, caller))
+            () -> clientLoop.run(endpoint.access().checkCurrent(), sent, adapted, caller))
         .thenCompose(result -> {
           LibsqlClient.redirect(result.answer(), nextUrl);
           return respond(endpoint, requests, result);
@@ -109,7 +110,7 @@ final class QueryBodies {
     if (LibsqlClient.isInTransaction(baton)) {
       return refuse(endpoint, BatonMarks.lost(baton), requests, expired);
     }
-    return LibsqlClient.onlyDescribes(requests)
+    return LibsqlClient.onlyDescribes(requests) && !libsql.keepsSettingIn(baton)
         ? run(endpoint, caller, libsql, "", requests)
         : refuse(endpoint, "", requests, expired);
   }

@@ -3,7 +3,6 @@ package dev.flotilla.edge.api.live;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.base.Splitter;
-import dev.flotilla.change.ContentIds;
 import dev.flotilla.edge.api.live.DatabaseRoutes.Asked;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.http.Bridged;
@@ -15,6 +14,7 @@ import dev.flotilla.edge.live.ChangeEvents;
 import dev.flotilla.edge.live.CommitListener;
 import dev.flotilla.edge.live.CountEvents;
 import dev.flotilla.edge.live.CountEvents.RowAction;
+import dev.flotilla.edge.live.EventIds;
 import dev.flotilla.edge.live.EventStream;
 import dev.flotilla.edge.live.Subscriptions;
 import dev.flotilla.edge.live.TableFilter;
@@ -41,9 +41,11 @@ final class ChangesApi {
           .takingMany("action");
 
   private final Subscriptions subscriptions;
+  private final EventIds ids;
   private final Bridge bridge;
 
-  ChangesApi(Subscriptions subscriptions, Bridge bridge) {
+  ChangesApi(Subscriptions subscriptions, EventIds ids, Bridge bridge) {
+    this.ids = ids;
     this.subscriptions = subscriptions;
     this.bridge = bridge;
   }
@@ -66,8 +68,8 @@ final class ChangesApi {
     }
     TableFilter filter = new TableFilter(asked.access().grant(), tables);
     String lastId = asked.request().header("Last-Event-ID");
-    ContentId after = lastId.isEmpty() ? null : ContentIds.parse(lastId);
-    return stream(asked, filter, after, listener -> new ChangeEvents(listener, filter));
+    ContentId after = lastId.isEmpty() ? null : ids.parse(lastId);
+    return stream(asked, filter, after, listener -> new ChangeEvents(listener, filter, ids));
   }
 
   private Handler listen(Asked asked) {

@@ -8,6 +8,7 @@ import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.edge.live.EventIds;
 import dev.flotilla.edge.query.InsightReports;
 import dev.flotilla.edge.sync.Syncs;
 import dev.flotilla.transfer.Transfers;
@@ -21,7 +22,8 @@ public final class LiveApi implements Service {
   public LiveApi(Service rest, Edge edge, ClientLoop clientLoop, Transfers transfers) {
     this.rest = rest;
     this.routes = new DatabaseRoutes(edge);
-    new ChangesApi(edge.subscriptions(), clientLoop.bridge()).addTo(routes);
+    EventIds ids = new EventIds(edge.context(), edge.settings().tokenSecrets().getFirst());
+    new ChangesApi(edge.subscriptions(), ids, clientLoop.bridge()).addTo(routes);
     new SyncApi(edge.context(), new Syncs(edge, transfers), clientLoop).addTo(routes);
     new InsightsApi(new InsightReports(edge.queries()), edge.budget(), clientLoop.bridge())
         .addTo(routes);

@@ -6,7 +6,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.flotilla.change.ContentIds;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.api.live.DatabaseRoutes.Asked;
 import dev.flotilla.edge.api.route.Endpoint;
@@ -17,6 +16,7 @@ import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.sync.FirstFile;
 import dev.flotilla.edge.sync.PulledPages;
+import dev.flotilla.edge.sync.PulledRevision;
 import dev.flotilla.edge.sync.Syncs;
 import dev.flotilla.edge.sync.WalFrames;
 import dev.flotilla.fleet.NodeContext;
@@ -144,7 +144,7 @@ final class SyncApi {
     return syncs
         .planPull(
             access,
-            ContentIds.parse(request.getClientRevision()),
+            PulledRevision.parse(request.getClientRevision()),
             Comparators.min(asked, MAX_LONG_POLL))
         .thenApply(plan ->
             plan.hasSnapshot()

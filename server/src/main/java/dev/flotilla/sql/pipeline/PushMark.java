@@ -1,0 +1,70 @@
+package dev.flotilla.sql.pipeline;
+
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.wire.hrana.Value;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a {@link Push} writes to {@link Push#MARKS} before it commits.
+ *
+ * @param pulls how many pulls have changed the replica; each numbers its unsent changes anew
+ * @param lastChange the number of the push's last change
+ * @param changes how many changes the push has
+ */
+record PushMark(String client, long pulls, long lastChange, int changes) {
+  /** The BEGIN, and the statement that makes the table. */
+  static final int OPENING_STEPS = 2;
+
+  /** Empty unless the step, which has this index in its batch, writes a mark. */
+  static Optional<PushMark> in(WireReader step, int index) {
+    PushedChange change = PushedChange.in(step);
+    List<Value> values = change.arguments();
+    return change.table().equals(Push.MARKS) && values.size() == 3
+        ? Optional.of(
+            new PushMark(
+                values.get(0).getText().toStringUtf8(),
+                values.get(1).getInteger(),
+                values.get(2).getInteger(),
+                index - OPENING_STEPS))
+        : Optional.empty();
+  }
+
+  /** Whether an earlier try has applied the whole push. */
+  boolean isReached(OwnStatements sql) {
+    return rowid(sql, "(pull_gen, change_id) >= (%s, %s)".formatted(pulls, lastChange)).isPresent();
+  }
+
+  /** Whether it has more changes than there are numbers after the last one that was applied. */
+  boolean repeatsChanges(OwnStatements sql) {
+    return rowid(sql, "pull_gen = %s AND change_id > %s".formatted(pulls, lastChange - changes))
+        .isPresent();
+  }
+
+  Optional<Long> rowid(OwnStatements sql) {
+    return rowid(sql, "TRUE");
+  }
+
+  /**
+   * Notes that nothing has been applied since the replica's last pull, unless something has. Either
+   * way, its next pull then has a commit to bring.
+   */
+  void noteTry(OwnStatements sql) {
+    String note =
+        """
+        INSERT INTO main.%s VALUES (%s, %s, 0) ON CONFLICT
+        DO UPDATE SET pull_gen = excluded.pull_gen, change_id = 0 WHERE pull_gen < excluded.pull_gen
+        """
+            .formatted(Push.MARKS, Quote.text(client), pulls);
+    var _ = sql.tryRun(Push.CREATE_MARKS) && sql.tryRun(note);
+  }
+
+  private Optional<Long> rowid(OwnStatements sql, String condition) {
+    String query =
+        "SELECT rowid || '' FROM main.%s WHERE client_id = %s AND %s"
+            .formatted(Push.MARKS, Quote.text(client), condition);
+    return sql.column(query).stream().map(Long::valueOf).findAny();
+  }
+}
