@@ -157,7 +157,7 @@ public final class DatabaseRestore {
         throw startsAt(snapshot.archive(), snapshot.point());
       }
       if (record.isPresent()
-          || layer > shard.state.summary().getLostThrough()
+          || layer > Math.max(shard.cursor(), shard.state.summary().getLostThrough())
           || shard.state.records.get(layer).filter(ObjectRecord::hasArrival).isPresent()) {
         return Optional.empty();
       }

@@ -3,6 +3,7 @@ package dev.flotilla.backup.restore;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.ShardReplay;
+import dev.flotilla.catalog.Changes;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.raft.recovery.CopyFile;
 import dev.flotilla.raft.recovery.Restoration;
@@ -12,17 +13,22 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.ScratchStore;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.raft.CopyPart;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a SQLite file of each database in a copy of a shard that a node has set aside. */
@@ -30,29 +36,37 @@ public final class Salvage {
   public record Salvaged(long account, String name, Instant lastWrite, Path file) {}
 
   private final ScratchStore store;
+  private final Path folder;
+  private final Map<String, Salvaged> byId = new LinkedHashMap<>();
   private int shard;
   private @Nullable ShardReplay replay;
 
-  private Salvage(ScratchStore store) {
+  private Salvage(ScratchStore store, Path folder) {
     this.store = store;
+    this.folder = folder;
   }
 
   /** The database that was written last comes first. */
   public static List<Salvaged> toFolder(Path copy, Path folder) throws IOException {
-    try (InputStream file = Files.newInputStream(copy);
-        ScratchStore store = ScratchStore.in(emptyFolder(folder))) {
-      Salvage salvage = new Salvage(store);
-      try {
-        CopyFile.read(file, salvage::load);
-      } catch (IOException e) {
-        throw new IOException(copy + " is not a whole copy of a shard: " + e.getMessage(), e);
-      }
-      List<Salvaged> salvaged = new ArrayList<>();
-      for (ObjectRecord record : salvage.databases()) {
-        salvaged.add(salvage.write(record, folder));
-      }
-      salvaged.sort(Comparator.comparing(Salvaged::lastWrite).reversed());
-      return salvaged;
+    read(copy, _ -> {}); // No file is written from a damaged copy.
+    try (ScratchStore store = ScratchStore.in(emptyFolder(folder))) {
+      Salvage salvage = new Salvage(store, folder);
+      read(copy, salvage::load);
+      salvage.lastRecords().forEach(salvage::write);
+      return salvage.byId.values().stream()
+          .sorted(Comparator.comparing(Salvaged::lastWrite).reversed())
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static void read(Path copy, Consumer<CopyPart> sink) throws IOException {
+    InputStream file = Files.newInputStream(copy);
+    try (file) {
+      CopyFile.read(file, sink);
+    } catch (IOException e) {
+      throw new IOException(copy + " is not a whole copy of a shard: " + e.getMessage(), e);
     }
   }
 
@@ -75,6 +89,11 @@ public final class Salvage {
     for (int i = 0; i < part.getEntriesCount(); i++) {
       ByteString command = Restoration.commandOf(part.getEntries(i));
       if (!command.isEmpty()) {
+        // This may be the last copy of a database that the entry deletes, or moves away.
+        Route ending = Changes.ending(ShardReplay.feedEntryOf(command));
+        if (ending.getShard() == shard) {
+          replay().state.records.find(ending).ifPresent(this::write);
+        }
         replay().apply(part.getFirstIndex() + i, command);
       }
     }
@@ -87,29 +106,32 @@ public final class Salvage {
     return replay;
   }
 
-  private List<ObjectRecord> databases() {
+  private List<ObjectRecord> lastRecords() {
     Batch unstored = new Batch();
     replay().state.checkpoint(unstored);
     store.write(unstored);
     List<ObjectRecord> records = new ArrayList<>();
     replay().state.records.stored.forEach(records::add);
-    records.removeIf(record -> !record.hasVolume() || ObjectRecords.isTemplate(record));
     return records;
   }
 
-  private Salvaged write(ObjectRecord record, Path folder) throws IOException {
+  private void write(ObjectRecord record) {
+    if (!record.hasVolume() || ObjectRecords.isTemplate(record)) {
+      return;
+    }
     Database database = record.getDatabase();
     String id = database.getRoute().getId();
     Path file = folder.resolve(database.getName() + "." + id + ".db");
     Revision head = record.getVolume().getHead();
-    RevisionFile.write(
-        replay().state.volumes.reader(ObjectRecords.sequenceOf(record), record.getVolume()),
-        head,
-        file);
-    return new Salvaged(
-        database.getAccount(),
-        database.getName(),
-        Instant.ofEpochMilli(head.getTimeMillis()),
-        file);
+    try {
+      RevisionFile.write(
+          replay().state.volumes.reader(ObjectRecords.sequenceOf(record), record.getVolume()),
+          head,
+          file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Instant lastWrite = Instant.ofEpochMilli(head.getTimeMillis());
+    byId.put(id, new Salvaged(database.getAccount(), database.getName(), lastWrite, file));
   }
 }

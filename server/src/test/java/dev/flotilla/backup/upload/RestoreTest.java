@@ -273,6 +273,17 @@ class RestoreTest {
   }
 
   @Test
+  void databaseThatAnOverrideLostHasItsLastStateFromTheEraBefore() throws IOException {
+    shard.add(5_000, commit(2, 4_000));
+    shard.term = NEXT_ERA;
+    shard.index += 1_000;
+    shard.snapshot(60_000);
+    shard.add(61_000, follow(created(APP).toBuilder().setObjectRestored(APP).build()));
+
+    assertThat(lastState()).isEqualTo(4_000);
+  }
+
+  @Test
   void earlierStayNeverStandsInForOneThatWasLost() {
     Route there = APP.getRoute().toBuilder().setShard(1001).setSequence(3).build();
     Entry started =

@@ -1,0 +1,14 @@
+# A database that an override lost is restored with an older state
+
+- **Promise:** a restore from a backup gives the last state, or says what is missing
+- **State:** fixed
+- **Test:** `backup.upload.RestoreTest.databaseThatAnOverrideLostHasItsLastStateFromTheEraBefore`
+- **Cost:** none
+
+The tester of the operator's tools restored a database that an override had lost, and got an older state with no warning.
+
+**Cause.** The restore took a database for lost only if its shard had been founded with nothing. An override from a copy that is older than the database loses it too.
+The restore then concluded that the database had not yet come to the shard, and went on to an earlier stay of that name.
+
+**Fix.** A database is lost whenever the shard has followed the feed past its arrival and has no record of it. Its last state then comes from the era before.
+The test failed without the fix.
