@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.edge.live.ChangeEvents;
+import dev.flotilla.edge.live.EventIds;
 import dev.flotilla.edge.live.TableFilter;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.query.Access;
@@ -45,7 +46,8 @@ class FollowersOfOverrideTest extends ReadRig implements ModelReplica.Leaders {
     ChangeEvents events =
         new ChangeEvents(
             world.await(fleet.edge(edge).subscriptions().listen(access, null)),
-            new TableFilter(grant, List.of()));
+            new TableFilter(grant, List.of()),
+            new EventIds(edge.context(), "secret"));
     behind.crash();
     ask(home, "UPDATE t SET x = 20");
     assertThat(replica.sync(database)).isEqualTo(2);
