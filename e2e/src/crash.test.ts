@@ -3,6 +3,7 @@ import { execFile } from "node:child_process";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
@@ -146,3 +147,17 @@ for (const signal of ["SIGKILL", "SIGSEGV"] as const) {
     assert.doesNotMatch(await status(), /quarantine/);
   });
 }
+
+it("a long request is sent again after a leader that was only paused", async () => {
+  const database = await cluster.newDatabase(SCHEMA);
+  const leader = await cluster.leaderOf(database);
+  const slow = `UPDATE t SET x = x + (${LONG.replace("1000000", "10000000")})`;
+  const { reply } = await keepBusy(database, leader, slow);
+
+  leader.pause();
+  await sleep(1500);
+  leader.resume();
+
+  ok(await reply);
+  assert.deepEqual(await database.column("SELECT x FROM t"), [10_000_001]);
+});

@@ -29,6 +29,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
   public final QueryPort port;
   final ReadPlans plans;
   final HostLinks links;
+  final SilentHosts silentHosts;
   final PipelinePeek peek = new PipelinePeek();
   final Counter settlements;
   final long edge;
@@ -48,6 +49,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
     this.port = port;
     this.plans = new ReadPlans(context);
     this.links = new HostLinks(context);
+    this.silentHosts = new SilentHosts(context);
     this.timeoutNanos = SLACK.plusMillis(context.limits().requestMillis()).toNanos();
     this.settlements = context.metrics().counter("flotilla.edge.settlements");
     this.edge = context.random().nextLong();

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.query;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt whose outcome is unknown is never just repeated. The shard's leader is asked to
  * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
  * first answer comes back. If it did not, it never will, and a new attempt is safe. Even so, none
- * follows an attempt that was heavy if its leader fell silent: it may be what killed that one, and
- * would kill the next.
+ * follows an attempt that was heavy if its leader died or stays silent: it may be what killed that
+ * one, and would kill the next.
  */
 final class Delivery extends QueryCall implements Call {
   /** Whoever the pipeline is sent for. */
@@ -90,6 +91,10 @@ final class Delivery extends QueryCall implements Call {
   private long deadlineNanos;
   private long sentNanos;
   private int calls;
+
+  /** The member that the attempt was last sent to, and whether it was heavy there. */
+  private String host = "";
+
   private boolean heavy;
 
   Delivery(Deliveries deliveries, Sender sender) {
@@ -126,7 +131,6 @@ final class Delivery extends QueryCall implements Call {
   void send(Route destination, long nowNanos) {
     route = destination;
     calls = 0;
-    heavy = false;
     if (mayCall(nowNanos)) {
       attempt(nowNanos);
     } else {
@@ -172,7 +176,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   /** It may have waited in line, for its route or for a leader. False if that has ended it. */
-  private boolean getReady(long leftNanos) {
+  private boolean getReady(String member, long leftNanos) {
     if (!sender.isAwaited() && (baton.isEmpty() || !Queries.isClose(requests))) {
       // A repeat with the same key may still want the stream.
       if (!baton.isEmpty() && idempotencyKey.isEmpty()) {
@@ -188,6 +192,8 @@ final class Delivery extends QueryCall implements Call {
       return false;
     }
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
+    host = member;
+    heavy = false;
     era = knownEra();
     isClientInDoubt = hasWaited && hangUpCheck().isNeeded();
     testimony = Testimony.getDefaultInstance();
@@ -199,7 +205,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   private void sendTo(String node, long leftNanos) {
-    if (!getReady(leftNanos)) {
+    if (!getReady(node, leftNanos)) {
       return;
     }
     if (node.equals(edgeNode)) {
@@ -219,7 +225,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {
-    if (!getReady(leftNanos)) {
+    if (!getReady(detour.getLeader(), leftNanos)) {
       return;
     }
     holder = Holder.NETWORK;
@@ -294,7 +300,6 @@ final class Delivery extends QueryCall implements Call {
 
   private void onAttemptFailed(Failure failure) {
     long now = loop.nanoTime();
-    heavy &= failure.redirect() != Advice.LEADER_LIVES;
     if (failure.code() == Code.OUTCOME_UNKNOWN && mayCall(now)) {
       settle(failure);
     } else if (failure.code() == Code.FENCED && mayCall(now)) {
@@ -307,6 +312,11 @@ final class Delivery extends QueryCall implements Call {
   }
 
   private void settle(Failure unknown) {
+    boolean isSuspect = heavy && unknown.redirect() != Advice.LEADER_LIVES;
+    settle(unknown, isSuspect ? deliveries.silentHosts.lives(host) : completedFuture(true));
+  }
+
+  private void settle(Failure unknown, CompletableFuture<Boolean> wasHarmless) {
     calls++;
     // It may still be running, and its host asks about its token.
     deliveries.add(attempt, this);
@@ -315,12 +325,12 @@ final class Delivery extends QueryCall implements Call {
         callSettle(),
         settlement -> {
           deliveries.remove(attempt);
-          onSettled(settlement, unknown);
+          onSettled(settlement, unknown, wasHarmless);
         },
         failure -> {
           deliveries.remove(attempt);
-          if (failure.code() == Code.OUTCOME_UNKNOWN) {
-            onAttemptFailed(unknown);
+          if (failure.code() == Code.OUTCOME_UNKNOWN && mayCall(loop.nanoTime())) {
+            settle(unknown, wasHarmless);
           } else {
             sender.onUndelivered(unknown);
           }
@@ -340,14 +350,21 @@ final class Delivery extends QueryCall implements Call {
     return deliveries.shards.call(route.getShard(), ShardCalls.SETTLE, settle, left);
   }
 
-  private void onSettled(Settlement settlement, Failure unknown) {
-    long now = loop.nanoTime();
-    long elapsed = now - sentNanos;
+  private void onSettled(
+      Settlement settlement, Failure unknown, CompletableFuture<Boolean> wasHarmless) {
+    long elapsed = loop.nanoTime() - sentNanos;
     if (settlement.getApplied().hasAnswer()) {
       sender.onDelivered(leader(), Buffer.wrap(settlement.getApplied().getAnswer().toByteArray()));
     } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
       sender.onUndelivered(unknown);
-    } else if (heavy && !settlement.getQuarantined()) {
+    } else {
+      Futures.on(loop, wasHarmless, it -> onNotApplied(it || settlement.getQuarantined()));
+    }
+  }
+
+  private void onNotApplied(boolean isSafeToRepeat) {
+    long now = loop.nanoTime();
+    if (!isSafeToRepeat) {
       sender.onUndelivered(
           Forwarding.notAgain(
               "the database's leader was lost while it ran this long request, which changed"

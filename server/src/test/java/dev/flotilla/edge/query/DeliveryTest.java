@@ -7,6 +7,7 @@ import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -16,6 +17,7 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Settlement;
+import dev.flotilla.wire.status.NodeStatus;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +65,18 @@ class DeliveryTest {
   void butNotIfItsLeaderMayHaveDiedOfIt() {
     assertThat(statusOfHeavyRequest(Advice.NONE)).isEqualTo(503);
     assertThat(peers.queries).hasSize(1);
+  }
+
+  @Test
+  void aLeaderThatWasOnlySilentForAWhileHasOutlivedIt() {
+    host.serve(
+        NodeCalls.STATUS,
+        (_, _) ->
+            Futures.delay(rig.world.context("host").loop(), Duration.ofSeconds(2))
+                .thenApply(_ -> NodeStatus.getDefaultInstance()));
+
+    assertThat(statusOfHeavyRequest(Advice.NONE)).isEqualTo(200);
+    assertThat(peers.queries).hasSize(2);
   }
 
   @Test
