@@ -258,6 +258,7 @@ describe("a fleet that is lost", () => {
 
     const refused = await run([...third.upArguments, "--restore", successor.dir, "--detach"]);
     assert.match(refused.stderr, /--accept-older/);
+    assert.match(refused.stderr, new RegExp(`were not restored: ${shard}$`, "m"));
     await upDespite(third, /--accept-older/, () =>
       flotilla("shard", "restore", "--accept-data-loss", "--accept-older", "--dir", third.dir),
     );

@@ -189,12 +189,18 @@ describe("an organization", { concurrency: true }, () => {
       }),
     );
     assert.deepEqual(await database.account.names(), ["app"]);
+    const job = {
+      body: { select: {}, sql: "DROP TABLE t" },
+      headers: { "Idempotency-Key": "refused" },
+    };
     assertError(await database.account.tryDelete("app", "refused"), 403, /suspended/);
+    assertError(await database.account.call("/jobs", job), 403, /suspended/);
     ok(await set({ suspended: false }));
     await soon(async () => {
       assert.deepEqual(await database.column(SCAN), [500_500]);
     });
     assertError(await database.account.tryDelete("app", "refused"), 403, /suspended/);
+    assertError(await database.account.call("/jobs", job), 403, /suspended/);
   });
 
   it("that is deleted frees its name, and its tokens open nothing of the next", async () => {

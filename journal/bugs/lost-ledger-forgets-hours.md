@@ -9,3 +9,6 @@ A reading of the manual found that two pages disagreed (X4). The totals come bac
 
 **No fix is possible** for the exact hours. They go by when the ledger counted a write, which only its three lost disks and its backup knew. The data shards' hours go by commit, so
 taking those would change hours that are over. `shard restore` in place of the override keeps them.
+
+**Monthly quotas are fixed.** They started from zero, since a new ledger hears all past usage at once and cannot tell this month's part. From level 5 it puts such an account's month in doubt,
+and `MonthAudit` counts it again from the data shards' hours. The test is `LostLedgerTest.aQuotaCoversTheWholeMonth`.

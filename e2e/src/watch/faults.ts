@@ -31,7 +31,9 @@ describe("as nodes fail", () => {
       await page.getByText(`${third.name}: does not answer`).waitFor();
       await page.keyboard.press("3");
       await page.getByText("2 of 3 copies").first().waitFor();
-      assert.deepEqual(ok(await cluster.admin<AuditPage>("/audit")).unreachable, []);
+      const { unreachable, unreported } = ok(await cluster.admin<AuditPage>("/audit"));
+      assert.deepEqual(unreachable, []);
+      assert.ok(unreported.includes(third.name));
       assert.equal((await audited(query)).length, 1);
 
       await third.start();

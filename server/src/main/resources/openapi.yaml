@@ -2730,7 +2730,7 @@ components:
               databases: { type: integer }
     AuditPage:
       type: object
-      required: [entries, unreachable, next_cursor]
+      required: [entries, unreachable, unreported, next_cursor]
       properties:
         entries:
           type: array
@@ -2767,6 +2767,9 @@ components:
         unreachable:
           type: array
           items: { type: string, description: A ledger shard whose entries are missing. }
+        unreported:
+          type: array
+          items: { type: string, description: A node whose last entries may be missing. }
         next_cursor:
           type: [string, "null"]
           description: Null at the end. A page may be short, or empty, before that.

@@ -67,11 +67,9 @@ export function audit(_: URLSearchParams, signal: AbortSignal) {
       caller: caller.value,
     };
     const page: AuditPage = await admin(["audit"], { ...filters, cursor });
-    gaps.hidden = page.unreachable.length === 0;
-    patch(
-      gaps,
-      `Some calls may be missing, as these ledger shards do not answer: ${page.unreachable.join(", ")}`,
-    );
+    const silent = [...page.unreachable, ...page.unreported];
+    gaps.hidden = silent.length === 0;
+    patch(gaps, `Some calls may be missing, as these have not reported: ${silent.join(", ")}`);
     return { rows: page.entries, cursor: page.next_cursor };
   }
 

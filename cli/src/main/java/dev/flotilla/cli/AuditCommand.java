@@ -61,12 +61,17 @@ final class AuditCommand implements Callable<Integer> {
       query.put("caller", caller);
     }
     JsonNode all = target.admin().at("audit").getPages("entries", query, limit);
-    JsonNode unreachable = all.path("unreachable");
-    String missing =
-        "\n\nSome calls may be missing, as these ledger shards do not answer: "
-            + Table.list(unreachable);
-    target.print(all, table(all.path("entries")) + (unreachable.isEmpty() ? "" : missing));
+    String gaps =
+        gap("these ledger shards do not answer", all.path("unreachable"))
+            + gap("these nodes have not reported all of theirs", all.path("unreported"));
+    target.print(all, table(all.path("entries")) + gaps);
     return 0;
+  }
+
+  private static String gap(String reason, JsonNode names) {
+    return names.isEmpty()
+        ? ""
+        : "\n\nSome calls may be missing, as " + reason + ": " + Table.list(names);
   }
 
   private static String caller(JsonNode entry) {

@@ -1,6 +1,7 @@
 package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Joiner;
 import dev.flotilla.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +25,7 @@ final class ShardRestores {
   private final Map<Integer, JsonNode> answers = new TreeMap<>();
   private final Set<String> obstacles = new HashSet<>();
   private final Set<Integer> refused = new HashSet<>();
+  private final Map<Integer, Reply.FailedException> failed = new TreeMap<>();
   private long progressNanos = System.nanoTime();
 
   ShardRestores(ManagementClient admin, boolean acceptOlder) {
@@ -31,13 +33,11 @@ final class ShardRestores {
     this.admin = admin;
   }
 
-  /** Gives the last answer for each shard. */
+  /** Gives the last answer for each shard. One that fails is reported once the others are done. */
   Collection<JsonNode> restore(List<Integer> shards) throws InterruptedException {
     try (ProgressBar progress = new ProgressBar("Restoring")) {
-      while (!restored.keySet().containsAll(shards)) {
-        shards.stream()
-            .filter(shard -> !restored.containsKey(shard))
-            .forEach(shard -> step(shard, progress));
+      while (shards.stream().anyMatch(this::isOpen)) {
+        shards.stream().filter(this::isOpen).forEach(shard -> step(shard, progress));
         progress.describe(
             "Restored %s of %s shards, and loaded %s of %s"
                 .formatted(
@@ -47,8 +47,16 @@ final class ShardRestores {
                     loaded("total_bytes")));
         Thread.sleep(POLL);
       }
+      if (!failed.isEmpty()) {
+        progress.say("These shards were not restored: " + Joiner.on(", ").join(failed.keySet()));
+        throw failed.values().iterator().next();
+      }
     }
     return restored.values();
+  }
+
+  private boolean isOpen(int shard) {
+    return !restored.containsKey(shard) && !failed.containsKey(shard);
   }
 
   private String loaded(String field) {
@@ -89,9 +97,8 @@ final class ShardRestores {
               || e.reply().status() == 503
               || (e.reply().status() == 409 && refused.add(shard));
       if (!mayPass || isOutOfPatience()) {
-        throw e;
-      }
-      if (e.reply().status() == 503 && obstacles.add(e.getMessage())) {
+        failed.put(shard, e);
+      } else if (e.reply().status() == 503 && obstacles.add(e.getMessage())) {
         progress.say("Trying again for up to a minute: " + e.getMessage());
       }
     }

@@ -1,5 +1,7 @@
 package dev.flotilla.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
@@ -83,15 +85,14 @@ public final class AccountMap {
         .toList();
   }
 
-  /** Every account that has a region, and is not deleted. */
+  /**
+   * Every account that has a region, and is not deleted. Each is read again, since release 0.4.0
+   * does not keep this index up to date.
+   */
   public List<Account> pinnedAccounts() {
-    return subjects
-        .range(
-            CatalogKeys.PINNED_ACCOUNTS,
-            it -> it.getAccount().getState() != AccountState.DELETED,
-            Integer.MAX_VALUE)
-        .stream()
-        .map(Entry::getAccount)
+    return subjects.range(CatalogKeys.PINNED_ACCOUNTS, _ -> true, Integer.MAX_VALUE).stream()
+        .map(indexed -> requireNonNull(account(indexed.getAccount().getId())).getAccount())
+        .filter(it -> it.getState() != AccountState.DELETED)
         .toList();
   }
 

@@ -126,7 +126,7 @@ public final class Host {
             routing,
             shardClient,
             quotas,
-            new HostUsageGate(context, shardClient, quotas),
+            new HostUsageGate(context, shardClient, quotas, commitClock.agreed()),
             meter,
             new Retention(context.loop(), routing),
             new HourClock(context),
@@ -308,7 +308,13 @@ public final class Host {
                 leader -> completedFuture(leader.onReadsOfCopy(from, report))));
     network.serve(
         ChangeCalls.AWAIT,
-        (_, asked) -> leader(asked.getRoute().getShard(), asked.getEra()).feeds.await(asked));
+        (_, asked) -> {
+          services
+              .quotas()
+              .checkNotSuspended(
+                  asked.hasKnown() ? asked.getKnown().getAccount() : asked.getGrant().getAccount());
+          return leader(asked.getRoute().getShard(), asked.getEra()).feeds.await(asked);
+        });
     network.serve(
         SyncCalls.PLAN,
         (_, asked) -> {
@@ -335,6 +341,7 @@ public final class Host {
     network.serve(
         CopyCalls.SNAPSHOT,
         (_, take) -> {
+          services.quotas().checkNotSuspended(take.getGrant());
           if (take.getRunsSql()) {
             services.quarantine().check(take.getRoute().getId());
           }

@@ -13,6 +13,7 @@ import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.Marked;
+import dev.flotilla.wire.job.RefusedKeys;
 import dev.flotilla.wire.job.TargetPage;
 import dev.flotilla.wire.job.TargetState;
 import java.util.List;
@@ -27,12 +28,18 @@ public record JobChanges(StoredJobs jobs) {
   private static final List<Character> OF_TARGETS =
       List.of(StoredJobs.TARGET, StoredJobs.STATES, StoredJobs.NOTE);
 
+  private static final int KEPT_REFUSALS = 1_000;
+
   public void apply(JobCommand command, Batch batch) {
     JobRef ref = command.getRef();
     if (command.hasDraft()) {
       byte[] script = command.getDraft().getScript().toByteArray();
       batch.put(STATE, jobs.key(StoredJobs.SCRIPT, ref).bytes(), script);
       store(command.getDraft().getJob().toBuilder(), batch);
+      return;
+    }
+    if (command.hasRefuseKey()) {
+      refuse(ref.getAccount(), command.getRefuseKey(), batch);
       return;
     }
     JobRecord job = jobs.find(ref).orElse(null);
@@ -66,7 +73,7 @@ public record JobChanges(StoredJobs jobs) {
           after.clearFailed().setDoneBeforeRound(job.getDone());
         }
       }
-      case DRAFT, ADD, OPEN, DROP_DRAFT -> {}
+      case DRAFT, ADD, OPEN, DROP_DRAFT, REFUSE_KEY -> {}
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
     states.store(batch);
@@ -75,9 +82,19 @@ public record JobChanges(StoredJobs jobs) {
 
   /** Drops every job of a deleted account, even those that are under way. */
   public void forget(long account, Batch batch) {
-    for (char kind : Iterables.concat(OF_JOB, OF_TARGETS)) {
+    for (char kind : Iterables.concat(OF_JOB, OF_TARGETS, List.of(StoredJobs.REFUSED))) {
       Records.deleteAll(jobs.store(), STATE, jobs.prefix(kind).int64(account).bytes(), batch);
     }
+  }
+
+  private void refuse(long account, String idempotencyKey, Batch batch) {
+    List<Long> earlier = jobs.refusedKeys(account);
+    RefusedKeys keys =
+        RefusedKeys.newBuilder()
+            .addAllHashes(Iterables.skip(earlier, earlier.size() < KEPT_REFUSALS ? 0 : 1))
+            .addHashes(StoredJobs.hashOf(idempotencyKey))
+            .build();
+    batch.put(STATE, jobs.prefix(StoredJobs.REFUSED).int64(account).bytes(), keys.toByteArray());
   }
 
   private void applyToDraft(JobRecord draft, JobCommand command, Batch batch) {
@@ -97,6 +114,7 @@ public record JobChanges(StoredJobs jobs) {
     long account = draft.getRef().getAccount();
     List<JobRecord> earlier = jobs.ofAccount(account);
     if (jobs.withKey(account, draft.getIdempotencyKey()).isPresent()
+        || jobs.wasRefused(account, draft.getIdempotencyKey())
         || JobRules.refusalOfNew(draft.getTerms(), earlier).isPresent()) {
       drop(draft.getRef(), batch);
       return;

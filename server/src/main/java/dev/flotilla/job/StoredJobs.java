@@ -1,8 +1,10 @@
 package dev.flotilla.job;
 
 import static dev.flotilla.storage.Space.STATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.Parser;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -13,6 +15,7 @@ import dev.flotilla.wire.job.JobScript;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.RefusedKeys;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.TargetState;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ import java.util.function.Predicate;
  * j account id        JobRecord
  * n account id index  a target's note; see {@link TargetStates}
  * p account id block  the states of a block of targets
+ * r account           RefusedKeys
  * s account id        JobScript
  * t account id name   JobTargets as they were listed, of which the last has this name
  * </pre>
@@ -41,6 +45,7 @@ public record StoredJobs(View store, int shard) {
   static final char JOB = 'j';
   static final char NOTE = 'n';
   static final char STATES = 'p';
+  static final char REFUSED = 'r';
   static final char SCRIPT = 's';
   static final char TARGET = 't';
 
@@ -83,6 +88,20 @@ public record StoredJobs(View store, int shard) {
         : ofAccount(account).stream()
             .filter(it -> it.getIdempotencyKey().equals(idempotencyKey))
             .findFirst();
+  }
+
+  public boolean wasRefused(long account, String idempotencyKey) {
+    return !idempotencyKey.isEmpty() && refusedKeys(account).contains(hashOf(idempotencyKey));
+  }
+
+  List<Long> refusedKeys(long account) {
+    RefusedKeys keys =
+        Records.get(store, STATE, prefix(REFUSED).int64(account).bytes(), RefusedKeys.parser());
+    return keys == null ? List.of() : keys.getHashesList();
+  }
+
+  static long hashOf(String idempotencyKey) {
+    return Hashing.sha256().hashString(idempotencyKey, UTF_8).asLong();
   }
 
   /** The drafts, and the jobs that are under way. */

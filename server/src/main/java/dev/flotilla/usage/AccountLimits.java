@@ -32,12 +32,10 @@ record AccountLimits(Hours hours) {
   }
 
   /**
-   * Call it once the change from {@code before} to the balance's usage has been filed in its hour.
+   * For an account with a quota, once the change from {@code before} to the balance's usage has
+   * been filed in its hour.
    */
   void onCounted(long account, long timeMillis, Usage before, Balance.Builder balance) {
-    if (!balance.hasInMonth() || !hours.isWhole(Hours.of(timeMillis))) {
-      return;
-    }
     if (Months.ofHour(Hours.of(timeMillis)) == balance.getMonth()) {
       balance.setInMonth(Usages.replace(balance.getInMonth(), before, balance.getUsage()));
     } else {

@@ -45,9 +45,11 @@ import dev.flotilla.wire.usage.Sources;
 import dev.flotilla.wire.usage.Total;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -67,6 +69,13 @@ public final class LedgerShard extends Shard {
 
   /** Then a sequence number. The value is the last feed entry about an account or a live group. */
   private static final char ENTRY = 'e';
+
+  /** The tags of the two kinds of {@link Audits}. */
+  private static final char DOUBTED_SIZES = 'd';
+
+  private static final char DOUBTED_MONTH = 'm';
+
+  private static final int MONTH_AUDIT_LEVEL = 5;
 
   /** The value is the shard's level. At the first level there is none. */
   private static final char LEVEL = 'V';
@@ -95,7 +104,8 @@ public final class LedgerShard extends Shard {
   private final Hours hours;
   private final AccountLimits limits;
   private final DemandBook demands;
-  private final SizeAudit audit;
+  private final Audits sizeAudits;
+  private final Audits monthAudits;
   private final DeletedAccounts deletedAccounts;
   private final AuditBlocks auditBlocks;
   private final JobChanges jobChanges;
@@ -131,12 +141,18 @@ public final class LedgerShard extends Shard {
             context.store(),
             replica.shard(),
             done -> proposeUnhurried(Report.newBuilder().addAllForgotten(done).build()));
-    this.audit =
-        new SizeAudit(
-            context.store(),
-            replica.shard(),
-            this::sourcesOf,
-            corrections -> log(Report.newBuilder().addAllCorrections(corrections)));
+    this.sizeAudits = audits(DOUBTED_SIZES, new SizeAudit(this::sourcesOf));
+    this.monthAudits =
+        audits(DOUBTED_MONTH, new MonthAudit(this::sourcesOf, it -> balance(it).getMonth()));
+  }
+
+  private Audits audits(char tag, Audits.Inquiry inquiry) {
+    return new Audits(
+        context.store(),
+        replica.shard(),
+        tag,
+        inquiry,
+        corrections -> log(Report.newBuilder().addAllCorrections(corrections)));
   }
 
   @Override
@@ -153,6 +169,10 @@ public final class LedgerShard extends Shard {
     return jobChanges.jobs();
   }
 
+  public boolean isSuspended(long account) {
+    return balance(account).getSuspended();
+  }
+
   /** How often this replica has begun to lead. */
   public long leaderships() {
     return leaderships;
@@ -161,7 +181,8 @@ public final class LedgerShard extends Shard {
   /** Call it about once a second. */
   public void tick(ShardClient shards) {
     if (replica.isLeading()) {
-      audit.run(shards);
+      sizeAudits.run(shards);
+      monthAudits.run(shards);
       deletedAccounts.step(shards);
     }
   }
@@ -368,7 +389,11 @@ public final class LedgerShard extends Shard {
       if (account.hasStorageLimitBytes()) {
         balance.setStorageLimitBytes(account.getStorageLimitBytes());
       }
+      boolean hadQuota = balance.hasInMonth();
       limits.onChanged(account, balance);
+      if (!hadQuota) {
+        doubtMonthUnlessWhole(index, account.getId(), balance, batch);
+      }
       settle(index, account.getId(), balance.build(), batch);
     }
   }
@@ -379,7 +404,8 @@ public final class LedgerShard extends Shard {
       deletedAccounts.note(index, account, source, batch);
     }
     hours.forget(account, batch);
-    audit.forget(account, batch);
+    sizeAudits.forget(account, batch);
+    monthAudits.forget(account, batch);
     jobChanges.forget(account, batch);
     settle(index, account, Balance.newBuilder().setDeleted(true).build(), batch);
   }
@@ -417,6 +443,7 @@ public final class LedgerShard extends Shard {
       hours.open(timeMillis, batch);
     }
     Map<Long, Balance.Builder> changed = new LinkedHashMap<>();
+    Set<Long> withNewSource = new HashSet<>();
     for (Total total : report.getTotalsList()) {
       Total counted = counted(total);
       if (counted.getVersion() == 0 && balance(total.getAccount()).getDeleted()) {
@@ -426,17 +453,23 @@ public final class LedgerShard extends Shard {
         Balance.Builder balance =
             changed.computeIfAbsent(total.getAccount(), account -> balance(account).toBuilder());
         balance.setUsage(Usages.replace(balance.getUsage(), counted.getUsage(), total.getUsage()));
+        if (counted.getVersion() == 0) {
+          withNewSource.add(total.getAccount());
+        }
         // An audit may have missed a shard that had not reported yet.
         if (total.getEra() > counted.getEra()
             || (counted.getVersion() == 0 && balance.getHadLoss())) {
           balance.setHadLoss(true);
-          audit.doubt(index, total.getAccount(), batch);
+          sizeAudits.doubt(index, total.getAccount(), batch);
         }
       }
     }
     for (Correction correction : report.getCorrectionsList()) {
       Balance before = balance(correction.getAccount());
-      if (audit.tryClear(correction, batch) && !before.getExcess().equals(correction.getExcess())) {
+      if (correction.hasInMonth()) {
+        correctMonth(index, correction, batch);
+      } else if (sizeAudits.tryClear(correction, batch)
+          && !before.getExcess().equals(correction.getExcess())) {
         Usage usage = Usages.replace(before.getUsage(), correction.getExcess(), before.getExcess());
         changed.put(
             correction.getAccount(),
@@ -446,10 +479,42 @@ public final class LedgerShard extends Shard {
     changed.forEach((account, balance) -> {
       if (timeMillis != 0) {
         hours.file(account, timeMillis, balance(account).getUsage(), balance, batch);
-        limits.onCounted(account, timeMillis, balance(account).getUsage(), balance);
+        // In an hour that is not whole, a source's first total has all of its past in it.
+        boolean hasNewSource = withNewSource.contains(account);
+        int month = balance.getMonth();
+        if (balance.hasInMonth()
+            && ((level >= MONTH_AUDIT_LEVEL && !hasNewSource)
+                || hours.isWhole(Hours.of(timeMillis)))) {
+          limits.onCounted(account, timeMillis, balance(account).getUsage(), balance);
+        }
+        if (hasNewSource || month != balance.getMonth()) {
+          doubtMonthUnlessWhole(index, account, balance, batch);
+        }
       }
       settle(index, account, balance.build(), batch);
     });
+  }
+
+  private void doubtMonthUnlessWhole(
+      long index, long account, Balance.Builder balance, Batch batch) {
+    if (level >= MONTH_AUDIT_LEVEL
+        && balance.hasInMonth()
+        && !hours.isWhole(Months.firstHour(balance.getMonth()))) {
+      monthAudits.doubt(index, account, batch);
+    }
+  }
+
+  /** No count falls, since a data shard may have lost what the ledger has counted. */
+  private void correctMonth(long index, Correction correction, Batch batch) {
+    Balance before = balance(correction.getAccount());
+    if (monthAudits.tryClear(correction, batch)
+        && before.hasInMonth()
+        && before.getMonth() == correction.getMonth()) {
+      Usage missed = Usages.countsBeyond(correction.getInMonth(), before.getInMonth());
+      Balance after =
+          before.toBuilder().setInMonth(Usages.sum(before.getInMonth(), missed)).build();
+      settle(index, correction.getAccount(), after, batch);
+    }
   }
 
   /** Hosts hear of a new era with their quotas, and then report everything. */

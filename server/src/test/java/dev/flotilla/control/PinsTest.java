@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group that is pinned to west-1, in a fleet of two regions of three hosts and one of one. */
 class PinsTest {
@@ -112,9 +114,12 @@ class PinsTest {
     assertThatThrownBy(() -> pin("lone-1")).hasMessageContaining("need 3 hosts in the region lone");
   }
 
-  @Test
-  void anAccountsRegionHoldsItsLedgerThroughDrainsAndLossesUntilItIsDeleted() {
-    rig.reachNewestLevel();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAccountsRegionHoldsItsLedgerThroughDrainsAndLossesUntilItIsDeleted(boolean isFinalized) {
+    if (isFinalized) {
+      rig.reachNewestLevel();
+    }
     Account account =
         rig.manage(
             ControlCalls.CREATE_ACCOUNT,

@@ -10,12 +10,15 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.control.CreateGroup;
+import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.feed.LogHeader;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Segment;
@@ -63,6 +66,35 @@ class TrimmingTest {
     Database again = rig.create("doomed");
     rig.runSeconds(10);
     assertThat(rig.shards.objects()).containsExactly(again);
+    assertThat(rig.stuck()).isEmpty();
+  }
+
+  @Test
+  void norDoesALedgerShardThatHasMissedTheDeleteOfAGroup() {
+    CatalogRig rig = CatalogRig.started();
+    long account = rig.account.getId();
+    rig.manage(
+        ControlCalls.CREATE_GROUP,
+        CreateGroup.newBuilder().setAccount(account).setName("g").build());
+    FakeShards.Shard ledger = rig.shards.shards.get(rig.account.getLedgerShard());
+    long created = ledger.cursor;
+    ledger.leaderless = true;
+    DeleteGroup delete = DeleteGroup.newBuilder().setAccount(account).setName("g").build();
+    rig.world.awaitFailure(rig.call(rig.sequencer(), ControlCalls.DELETE_GROUP, delete));
+    for (int i = 0; i < 4; i++) {
+      rig.churn(150);
+      rig.runSeconds(45);
+    }
+    assertThat(rig.store.copy().rows()).doesNotContainKey(created);
+
+    ledger.leaderless = false;
+    for (int i = 0; i < 4; i++) {
+      rig.churn(150);
+      rig.runSeconds(45);
+    }
+
+    assertThat(rig.store.copy().rows().size()).isLessThan(500);
+    assertThat(ledger.cursor).isGreaterThan(created);
     assertThat(rig.stuck()).isEmpty();
   }
 

@@ -86,6 +86,11 @@ interface BackedUpLog extends TermHistory {
     return Optional.empty();
   }
 
+  /** See {@link CatalogWatch#ownEpoch}. For any thread. */
+  default long vouchedEpoch() {
+    return 0;
+  }
+
   /** The backup no longer needs the entries up to here. */
   void release(Position through);
 

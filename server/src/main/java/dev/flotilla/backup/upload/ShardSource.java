@@ -27,7 +27,11 @@ import java.util.function.BooleanSupplier;
 
 /** A shard that this node leads. */
 record ShardSource(
-    NodeContext context, LeaderLog log, AgreedClock clock, RemoteCatalog remoteCatalog)
+    NodeContext context,
+    LeaderLog log,
+    AgreedClock clock,
+    RemoteCatalog remoteCatalog,
+    CatalogWatch watch)
     implements BackedUpLog.Agreed {
   /** Entries that have left memory are read from the disk, on the loop. */
   private static final int READ_BYTES = 256 << 10;
@@ -80,6 +84,11 @@ record ShardSource(
   @Override
   public Optional<TermHistory> catalog() {
     return Optional.of(remoteCatalog);
+  }
+
+  @Override
+  public long vouchedEpoch() {
+    return watch.ownEpoch();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.flotilla.backup.upload;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -70,6 +71,7 @@ final class Uploader {
   /** How often it lists the archive again, which notices a loss. A long list is made less often. */
   private static final Duration REVIEW = Duration.ofSeconds(20);
 
+  private static final Duration NOTE_RETRY = Duration.ofSeconds(2);
   private static final Duration REVIEW_FOR_EACH_SEGMENT = Duration.ofMillis(20);
 
   /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
@@ -90,6 +92,7 @@ final class Uploader {
   private final FastLane fastLane;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
+  private final Executor noteThreads;
   private final long startedNanos;
 
   /** The last entry in the store, or null if the store must be asked. */
@@ -128,6 +131,10 @@ final class Uploader {
   private volatile boolean isPlaceNoted;
 
   private @Nullable Position noteDueAt;
+  private boolean isNoteTried;
+  private long notedNanos;
+  private CompletableFuture<Void> noting = completedFuture(null);
+  private volatile String noteProblem = "";
 
   private volatile String problem = "";
 
@@ -142,7 +149,9 @@ final class Uploader {
       Backup backup,
       Loop loop,
       Executor snapshotThreads,
-      Executor expiryThread) {
+      Executor expiryThread,
+      Executor noteThreads) {
+    this.noteThreads = noteThreads;
 
     this.source = source;
     this.backup = backup;
@@ -222,7 +231,7 @@ final class Uploader {
       }
       notePlaceIfDue();
       expireIfDue();
-      problem = base == null ? "its first snapshot is still being taken" : "";
+      problem = base == null ? "its first snapshot is still being taken" : noteProblem;
       return true;
     } catch (Failure failure) {
       if (failure.code() != Code.NOT_LEADER && !failure.getMessage().equals(problem)) {
@@ -269,6 +278,7 @@ final class Uploader {
       goOnFrom(last);
     }
     noteDueAt = last;
+    isNoteTried = false;
     expiryMillis = nextExpiryMillis(snapshots);
     reviewPeriod =
         REVIEW.plus(
@@ -299,7 +309,7 @@ final class Uploader {
   private void checkIsOwn(ArchiveEnd end) {
     long era = calls.get(source::wholeSinceEra);
     List<Point> forks = archive.forks().stream().filter(fork -> fork.era() >= era).toList();
-    if ((!archive.equals(catalog) && !catalog.forks().isEmpty())
+    if ((!archive.equals(catalog) && hasCatalogForked())
         || forks.stream().anyMatch(fork -> archive.mayBeForkOf(calls::termIdAt, fork))) {
       throw foreign();
     }
@@ -331,13 +341,19 @@ final class Uploader {
 
   /** The sequencer may have started, or left its note, since the last review. */
   private void checkCatalogIsOwn(List<ByteString> entries, Point end) {
-    if (!catalog.forks().isEmpty()) {
+    if (hasCatalogForked()) {
       throw foreign();
     }
-    if (feedCheck.contradicts(source.feedEntriesIn(entries))) {
+    long vouched = source.vouchedEpoch();
+    if (feedCheck.contradicts(
+        source.feedEntriesIn(entries).stream().filter(it -> it.getEpoch() > vouched).toList())) {
       catalog.noteFork(end, 0);
       throw foreign();
     }
+  }
+
+  private boolean hasCatalogForked() {
+    return source.vouchedEpoch() == 0 && !catalog.forks().isEmpty();
   }
 
   private Failure foreign() {
@@ -499,14 +515,32 @@ final class Uploader {
     }
   }
 
-  /** Restores are sent here only once this archive has all that an earlier leader's can have. */
+  /**
+   * Restores are sent here only once this archive has all that an earlier leader's can have. The
+   * note is in the main place, whose outage must not hold up the uploads to a region's.
+   */
   private void notePlaceIfDue() {
     Base from = base;
-    if (noteDueAt != null && from != null && hasStored(noteDueAt.getIndex())) {
-      source.notePlace(backup, new Point(noteDueAt, from.point().timeMillis()));
-      noteDueAt = null;
+    Position due = noteDueAt;
+    if (due == null || from == null || !hasStored(due.getIndex()) || !noting.isDone()) {
+      return;
+    }
+    if (!isNoteTried || (!noteProblem.isEmpty() && isOver(NOTE_RETRY, notedNanos))) {
+      isNoteTried = true;
+      notedNanos = loop.nanoTime();
+      Point point = new Point(due, from.point().timeMillis());
+      noting = CompletableFuture.runAsync(() -> notePlace(point), noteThreads);
+    }
+  }
+
+  private void notePlace(Point point) {
+    try {
+      source.notePlace(backup, point);
       isPlaceNoted = true;
+      noteProblem = "";
       expiryThread.execute(() -> expire(() -> source.expireOtherPlaces(backup)));
+    } catch (Failure failure) {
+      noteProblem = failure.getMessage();
     }
   }
 

@@ -42,7 +42,7 @@ public final class Uploaders {
   private final ThreadFactory threads;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
-  private final Executor hurriedThreads;
+  private final Executor sideThreads;
   private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
   private final Map<BackedUpLog, Running> running = new ConcurrentHashMap<>();
 
@@ -52,7 +52,7 @@ public final class Uploaders {
     this.threads = threads;
     this.snapshotThreads = Executors.newFixedThreadPool(SNAPSHOTS_AT_ONCE, threads);
     this.expiryThread = Executors.newSingleThreadExecutor(threads);
-    this.hurriedThreads = Executors.newCachedThreadPool(threads);
+    this.sideThreads = Executors.newCachedThreadPool(threads);
   }
 
   /** Call it before any of the replicas can have led. */
@@ -66,17 +66,29 @@ public final class Uploaders {
     replicas.keepLogsUntilReleased();
     RemoteCatalog catalog =
         new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
+    CatalogWatch watch = new CatalogWatch(backup.catalog(), catalog);
+    if (backup.regions().containsKey(context.self().region())) {
+      repeat(CatalogWatch.PERIOD, watch::step);
+    }
     suppliers.add(() ->
         replicas.leaderLogs().stream()
-            .map(log -> new ShardSource(context, log, clock.agreed(), catalog)));
+            .map(log -> new ShardSource(context, log, clock.agreed(), catalog, watch)));
     CatalogTail tail = new CatalogTail(backup.catalog(), catalog, catalog::read);
+    repeat(
+        CatalogTail.PERIOD,
+        () -> {
+          if (running.keySet().stream().anyMatch(Uploaders::watchesCatalog)) {
+            tail.step();
+          }
+        });
+  }
+
+  private void repeat(Duration pause, Runnable step) {
     threads
         .newThread(() -> {
           while (true) {
-            Uninterruptibles.sleepUninterruptibly(CatalogTail.PERIOD);
-            if (running.keySet().stream().anyMatch(Uploaders::watchesCatalog)) {
-              tail.step();
-            }
+            Uninterruptibles.sleepUninterruptibly(pause);
+            step.run();
           }
         })
         .start();
@@ -108,8 +120,7 @@ public final class Uploaders {
     for (Running it : running.values()) {
       if (log.test(it.source())) {
         long last = it.source().last().getIndex();
-        return Futures.poll(
-                context.loop(), POLL, patience, it.uploader().hurry(last, hurriedThreads))
+        return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(last, sideThreads))
             .thenApply(_ -> it.uploader().canRestore(last));
       }
     }
@@ -155,7 +166,8 @@ public final class Uploaders {
         .filter(source -> !running.containsKey(source))
         .forEach(source -> {
           Uploader uploader =
-              new Uploader(source, backup, context.loop(), snapshotThreads, expiryThread);
+              new Uploader(
+                  source, backup, context.loop(), snapshotThreads, expiryThread, sideThreads);
           running.put(source, new Running(source, uploader, context.loop().nanoTime()));
           threads.newThread(() -> run(source, uploader)).start();
         });

@@ -36,7 +36,6 @@ public final class AccountCommands {
   private static final int MAX_GROUPS = 1_000;
   private static final int MAX_API_TOKENS = 100;
 
-  private static final int PINNED_ACCOUNT_LEVEL = 5;
   private static final int PREDECESSOR_LEVEL = 5;
 
   private final Epoch epoch;
@@ -82,7 +81,8 @@ public final class AccountCommands {
     if (create.hasHistorySeconds()) {
       account.setHistorySeconds(create.getHistorySeconds());
     }
-    if (!create.getRegion().isEmpty() && epoch.context.level().get() >= PINNED_ACCOUNT_LEVEL) {
+    // It needs no level: release 0.4.0 passes the field on, and only fails to heed it.
+    if (!create.getRegion().isEmpty()) {
       pins.check(create.getRegion());
       account.setRegion(create.getRegion());
     }

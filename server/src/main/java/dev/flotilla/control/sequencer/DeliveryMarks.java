@@ -6,6 +6,7 @@ import dev.flotilla.catalog.Tallies;
 import dev.flotilla.wire.catalog.Checkpoint;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.LastEntries;
 import dev.flotilla.wire.feed.ShardTally;
 import java.time.Duration;
@@ -117,6 +118,13 @@ public final class DeliveryMarks {
         Entry latest = log.map().database(deleted.getAccount(), deleted.getName());
         yield latest != null && latest.getSequence() == entry.getSequence()
             ? Optional.of(repeat.setDatabaseDeleted(deleted))
+            : Optional.empty();
+      }
+      case GROUP_DELETED -> {
+        Group deleted = entry.getGroupDeleted();
+        Entry latest = log.map().accounts().groupEntry(deleted.getAccount(), deleted.getName());
+        yield latest != null && latest.getSequence() == entry.getSequence()
+            ? Optional.of(repeat.setGroupDeleted(deleted).addAllReplaces(entry.getReplacesList()))
             : Optional.empty();
       }
       case MOVE_ENDED ->

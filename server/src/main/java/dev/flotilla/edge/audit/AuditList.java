@@ -21,8 +21,10 @@ import java.util.function.Function;
  *
  * @param more there are older entries
  * @param unreachable the ledger shards whose entries are missing
+ * @param unreported the nodes whose last entries may be missing
  */
-public record AuditList(List<AuditEntry> entries, boolean more, List<Integer> unreachable) {
+public record AuditList(
+    List<AuditEntry> entries, boolean more, List<Integer> unreachable, List<String> unreported) {
   /** A shard may have to read its whole part to find one account's calls. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -30,7 +32,8 @@ public record AuditList(List<AuditEntry> entries, boolean more, List<Integer> un
   private static final Duration ARRIVAL = AuditLog.FLUSH_DELAY.multipliedBy(3);
 
   /** Asks every ledger shard for its part. */
-  public static CompletableFuture<AuditList> read(Loop loop, ShardClient shards, AuditQuery query) {
+  public static CompletableFuture<AuditList> read(
+      Loop loop, ShardClient shards, Backlogs backlogs, AuditQuery query) {
     List<Integer> ledger = shards.directory().ledgerShards();
     if (ledger.isEmpty()) {
       throw Code.UNAVAILABLE.because("this edge knows of no ledger shard yet");
@@ -48,15 +51,18 @@ public record AuditList(List<AuditEntry> entries, boolean more, List<Integer> un
                 .thenAccept(page -> pages.put(shard, page))
                 .exceptionally(_ -> null);
     return Futures.delay(loop, isFirstPage ? ARRIVAL : Duration.ZERO)
-        .thenCompose(_ -> Futures.all(ledger.stream().map(ask).toList()))
-        .thenApply(_ -> merge(ledger, pages, query.getLimit()));
+        .thenCombine(backlogs.find(), (_, unreported) -> unreported)
+        .thenCompose(unreported ->
+            Futures.all(ledger.stream().map(ask).toList())
+                .thenApply(_ -> merge(ledger, pages, query.getLimit(), unreported)));
   }
 
   /**
    * The list ends where the first shard's page gives out, since that shard's next entry could come
    * before any later one. Entries of one time stay on one page, so that a time can be the cursor.
    */
-  static AuditList merge(List<Integer> ledger, Map<Integer, AuditPage> pages, int limit) {
+  static AuditList merge(
+      List<Integer> ledger, Map<Integer, AuditPage> pages, int limit, List<String> unreported) {
     List<AuditEntry> all =
         pages.values().stream()
             .flatMap(page -> page.getEntriesList().stream())
@@ -76,6 +82,7 @@ public record AuditList(List<AuditEntry> entries, boolean more, List<Integer> un
     return new AuditList(
         entries,
         knownMicros > 0 || entries.size() < all.size(),
-        ledger.stream().filter(shard -> !pages.containsKey(shard)).toList());
+        ledger.stream().filter(shard -> !pages.containsKey(shard)).toList(),
+        unreported);
   }
 }

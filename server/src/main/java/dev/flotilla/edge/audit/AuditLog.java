@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -12,6 +13,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.transport.Method;
 import dev.flotilla.wire.audit.AuditEntry;
 import dev.flotilla.wire.audit.Caller;
 import dev.flotilla.wire.catalog.Database;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Where one role of a node puts its entries of the audit list. They wait on its disk until a ledger
@@ -36,6 +39,8 @@ public final class AuditLog {
   private static final int ORIGIN = 101;
 
   static final Duration FLUSH_DELAY = Duration.ofMillis(100);
+
+  private static final Duration SENT_POLL = Duration.ofMillis(20);
 
   /** A stalled disk must not cost a change its deadline. */
   private static final Duration SYNC_PATIENCE = Duration.ofMillis(100);
@@ -64,11 +69,11 @@ public final class AuditLog {
         CALLERS_AT_EDGE.forEach(caller -> log.open(new Key().int32(COPY).text(edge + "/"), caller));
       }
     }
-    return log.started();
+    return log.started(Backlogs.OF_CALLS);
   }
 
   public static AuditLog ofExpiries(NodeContext context, ShardClient shards) {
-    return new AuditLog(context, shards, List.of(Caller.EXPIRY)).started();
+    return new AuditLog(context, shards, List.of(Caller.EXPIRY)).started(Backlogs.OF_EXPIRIES);
   }
 
   public void add(AuditEntry.Builder entry) {
@@ -104,7 +109,23 @@ public final class AuditLog {
     return ring;
   }
 
-  private AuditLog started() {
+  private CompletableFuture<Empty> awaitSent() {
+    List<BooleanSupplier> sent = rings.values().stream().map(Ring::hasSentThese).toList();
+    return Futures.poll(
+            context.loop(),
+            SENT_POLL,
+            Backlogs.PATIENCE,
+            () -> sent.stream().allMatch(BooleanSupplier::getAsBoolean))
+        .thenApply(isSent -> {
+          if (!isSent) {
+            throw Code.UNAVAILABLE.because("entries of the audit list wait for the ledger");
+          }
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  private AuditLog started(Method<Empty, Empty> backlog) {
+    context.network().serve(backlog, (_, _) -> awaitSent());
     context.loop().execute(() -> senders.forEach(RingSender::wake));
     return this;
   }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -85,6 +86,12 @@ final class Ring {
   /** Whether the store has none that wait. */
   boolean isEmpty() {
     return sent == stored;
+  }
+
+  /** Comes true once the ledger has the entries so far. */
+  BooleanSupplier hasSentThese() {
+    long through = last;
+    return () -> sent >= through;
   }
 
   /** All that wait in the store, if memory has them too. */

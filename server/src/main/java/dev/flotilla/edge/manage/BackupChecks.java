@@ -2,6 +2,7 @@ package dev.flotilla.edge.manage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.flotilla.control.placement.Copies;
 import dev.flotilla.fleet.NodeContext;
@@ -22,7 +23,6 @@ import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Stamp;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +32,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class BackupChecks {
   private static final int LAST_STAMPS_LEVEL = 5;
+
+  /** A host of an older release only lists the objects. */
+  private static final int WHOLE_READ_LEVEL = 5;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(20);
@@ -54,7 +57,7 @@ final class BackupChecks {
       return completedFuture(null);
     }
     EndsQuery query = queryFor(shards).setFresh(true).setWhole(true).build();
-    return readerAmong(hosts)
+    return readerAmong(hosts, WHOLE_READ_LEVEL)
         .thenApply(reader ->
             reader.orElseThrow(
                 () -> Code.CONFLICT.because("no host of the new region has a backup")))
@@ -88,7 +91,7 @@ final class BackupChecks {
     }
     Placement shard = copies.placement();
     List<String> nodes = List.copyOf(copies.byNode().keySet());
-    return readerAmong(nodes)
+    return readerAmong(nodes, LAST_STAMPS_LEVEL)
         .thenCompose(reader ->
             reader
                 .map(it -> lastStamp(shard, it))
@@ -131,17 +134,23 @@ final class BackupChecks {
   }
 
   /** Empty if those that answer have no backup. */
-  private CompletableFuture<Optional<String>> readerAmong(List<String> hosts) {
+  private CompletableFuture<Optional<String>> readerAmong(List<String> hosts, int level) {
     return nodePoll
         .ask(hosts, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
         .thenApply(answers -> {
           if (answers.isEmpty()) {
             throw Code.UNAVAILABLE.because("none of " + String.join(", ", hosts) + " answers");
           }
-          return answers.entrySet().stream()
-              .filter(it -> !it.getValue().getBackupPlace().isEmpty())
-              .map(Map.Entry::getKey)
-              .min(String::compareTo);
+          var readers = Maps.filterValues(answers, it -> !it.getBackupPlace().isEmpty());
+          Optional<String> able =
+              Maps.filterValues(readers, it -> it.getNewestLevel() >= level).keySet().stream()
+                  .min(String::compareTo);
+          if (able.isEmpty() && !readers.isEmpty()) {
+            throw Code.CONFLICT.because(
+                "an older release cannot check the backup; first upgrade one of "
+                    + String.join(", ", readers.keySet()));
+          }
+          return able;
         });
   }
 

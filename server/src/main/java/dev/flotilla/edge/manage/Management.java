@@ -7,7 +7,6 @@ import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.usage.Quotas;
@@ -82,16 +81,14 @@ public final class Management {
         "this call needs the organization's API token, not a database or group token");
   }
 
-  public boolean sequencerJudgesSuspensions() {
+  /** Whether the sequencer and the ledger refuse a suspended account's keyed calls themselves. */
+  public boolean keyKeepersJudgeSuspensions() {
     return level.get() >= JUDGED_SUSPENSION_LEVEL;
   }
 
   /** By what this edge last heard. */
   public void checkNotSuspended(Claims.Api account) {
-    Failure suspension = quotas.suspension(account.account());
-    if (suspension != null) {
-      throw suspension;
-    }
+    quotas.checkNotSuspended(account.account());
   }
 
   /** The same, but an edge that has just started or been paused first asks the ledger. */

@@ -19,6 +19,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Network;
 import dev.flotilla.usage.LedgerShard;
+import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobList;
@@ -56,6 +57,7 @@ public final class JobDesk {
   private static final Duration CANCEL_POLL = Duration.ofMillis(20);
 
   private static final int ERA_LEVEL = 5;
+  private static final int REFUSED_KEY_LEVEL = 5;
   private static final int BILLED_REDUCE_LEVEL = 5;
   private static final Duration BILL_TIMEOUT = Duration.ofSeconds(10);
 
@@ -139,6 +141,9 @@ public final class JobDesk {
           if (first.isPresent()) {
             return completedFuture(first.get());
           }
+          if (wanted.getByTenant() && log.ledger().isSuspended(account)) {
+            return refuseForGood(log, wanted);
+          }
           List<JobRecord> earlier = log.jobs().ofAccount(account);
           throwIf(JobRules.refusalOfNew(wanted.getTerms(), earlier));
           // Later migrations will displace the marks by which earlier ones are checked.
@@ -151,12 +156,31 @@ public final class JobDesk {
         });
   }
 
-  /** The job that an earlier call with the same idempotency key has made. */
+  /** A rival with the same key may yet make its job first. */
+  private CompletableFuture<JobRecord> refuseForGood(JobLog log, NewJob wanted) {
+    if (wanted.getIdempotencyKey().isEmpty()) {
+      throw Quotas.suspended();
+    }
+    if (log.ledger().level() < REFUSED_KEY_LEVEL) {
+      throw Code.UNAVAILABLE.because(
+          "the upgrade has yet to reach the organization's ledger shard");
+    }
+    return log.append(
+            wanted.getRef(), JobCommand.newBuilder().setRefuseKey(wanted.getIdempotencyKey()))
+        .thenApplyAsync(_ -> firstOf(log, wanted).orElseThrow(Quotas::suspended), context.loop());
+  }
+
+  /** The job that an earlier call with the same idempotency key has made, unless it was refused. */
   private static Optional<JobRecord> firstOf(JobLog log, NewJob wanted) {
     Optional<JobRecord> first =
         log.jobs().withKey(wanted.getRef().getAccount(), wanted.getIdempotencyKey());
     if (first.isPresent() && !first.get().getFingerprint().equals(fingerprint(wanted))) {
       throw Code.BAD_REQUEST.because("this Idempotency-Key has been used for another job");
+    }
+    if (first.isEmpty()
+        && log.jobs().wasRefused(wanted.getRef().getAccount(), wanted.getIdempotencyKey())) {
+      throw Code.FORBIDDEN.because(
+          "the organization was suspended when this Idempotency-Key was first used");
     }
     return first;
   }
@@ -202,7 +226,10 @@ public final class JobDesk {
   }
 
   private static ByteString fingerprint(NewJob wanted) {
-    return ByteString.copyFrom(Hashing.sha256().hashBytes(wanted.toByteArray()).asBytes());
+    return ByteString.copyFrom(
+        Hashing.sha256()
+            .hashBytes(wanted.toBuilder().clearByTenant().build().toByteArray())
+            .asBytes());
   }
 
   private CompletableFuture<JobList> list(JobRef ref) {

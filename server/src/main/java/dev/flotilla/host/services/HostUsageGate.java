@@ -9,6 +9,7 @@ import dev.flotilla.object.UsageGate;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.usage.RateLimits;
@@ -29,11 +30,14 @@ public final class HostUsageGate implements UsageGate {
   private static final String ORGANIZATION = "organization";
 
   private final Loop clock;
+  private final AgreedClock calendar;
   private final long fleetMillis;
   private final Quotas quotas;
   private final RateLimits rates;
 
-  public HostUsageGate(NodeContext context, ShardClient shards, Quotas quotas) {
+  public HostUsageGate(
+      NodeContext context, ShardClient shards, Quotas quotas, AgreedClock calendar) {
+    this.calendar = calendar;
     this.clock = context.loop();
     this.fleetMillis = context.limits().requestMillis();
     this.quotas = quotas;
@@ -131,7 +135,7 @@ public final class HostUsageGate implements UsageGate {
    * A tenant who is refused uses nothing, so no news would come to end an excess with its month.
    */
   private boolean holds(Excess excess) {
-    return clock.wallMillis() < excess.getUntilMillis();
+    return calendar.now().earliestMillis() < excess.getUntilMillis();
   }
 
   private static Failure usedUp(String whose, String quota, Excess excess) {

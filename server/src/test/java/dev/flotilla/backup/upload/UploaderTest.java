@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -161,6 +162,48 @@ class UploaderTest {
     assertThat(isDone.getAsBoolean()).isFalse();
     run(1);
     assertThat(isDone.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void aRegionsUploadsOutlastAnOutageOfTheMainPlace() {
+    Archive regional = leadInRegionAfterCatalogOf(source.catalogId);
+    store.isDown = true;
+    source.watch.step();
+    source.feed = List.of(Entry.newBuilder().setEpoch(1).setSequence(6).build());
+
+    write(60);
+    run(5);
+
+    assertThat(regional.latest().end().index()).isEqualTo(60);
+    assertThat(uploader.completeAsOfMillis()).isGreaterThan(clock.wallMillis() - 10_000);
+  }
+
+  @Test
+  void theyStillStopAtANoteOfAFork() {
+    Archive regional = leadInRegionAfterCatalogOf(source.catalogId);
+    backup.catalog().noteFork(new Point(source.last(), 0), 0);
+    source.watch.step();
+
+    write(10);
+
+    assertThat(regional.latest().end().index()).isZero();
+  }
+
+  @Test
+  void norDoTheyBeginBesideAnotherHistorysCatalog() {
+    assertThat(leadInRegionAfterCatalogOf(source.catalogId + 1).isBegun()).isFalse();
+    assertThat(source.vouchedEpoch()).isZero();
+  }
+
+  private Archive leadInRegionAfterCatalogOf(long epochId) {
+    backup
+        .catalog()
+        .put(new Point(Point.position(1, 5), 0), Manifest.newBuilder().setTermId(epochId).build());
+    Backup places = new Backup(store, Map.of("region", new MemoryBlobs()), "fleet", RETENTION);
+    uploader = new Uploader(source, places, clock, Runnable::run, Runnable::run, Runnable::run);
+    source.watch.step();
+    run(5);
+    return uploader.archive;
   }
 
   @Test
@@ -332,7 +375,7 @@ class UploaderTest {
   @Test
   void theLogIsNotReleasedBeforeTheFirstSnapshot() {
     List<Runnable> snapshots = new ArrayList<>();
-    uploader = new Uploader(source, backup, clock, snapshots::add, Runnable::run);
+    uploader = new Uploader(source, backup, clock, snapshots::add, Runnable::run, Runnable::run);
     write(10);
     assertThat(source.released).isZero();
 
@@ -572,7 +615,12 @@ class UploaderTest {
     Duration retention = Duration.ofMinutes(1);
     uploader =
         new Uploader(
-            source, new Backup(store, "fleet", retention), clock, Runnable::run, Runnable::run);
+            source,
+            new Backup(store, "fleet", retention),
+            clock,
+            Runnable::run,
+            Runnable::run,
+            Runnable::run);
     run(1);
     write(1);
     run(60);
@@ -597,7 +645,7 @@ class UploaderTest {
   }
 
   private Uploader newLeader() {
-    return new Uploader(source, backup, clock, Runnable::run, Runnable::run);
+    return new Uploader(source, backup, clock, Runnable::run, Runnable::run, Runnable::run);
   }
 
   private void write(int seconds) {
@@ -670,6 +718,17 @@ class UploaderTest {
     boolean isDeposed;
 
     long catalogId;
+    final CatalogWatch watch = new CatalogWatch(backup.catalog(), _ -> OptionalLong.of(catalogId));
+
+    @Override
+    public long vouchedEpoch() {
+      return watch.ownEpoch();
+    }
+
+    @Override
+    public void notePlace(Backup backup, Point point) {
+      backup.placesOf(1000).note("region", point);
+    }
 
     private boolean hasAsked;
 

@@ -14,7 +14,8 @@ class AuditListTest {
 
   @Test
   void listEndsWhereBusyShardsPageDoes() {
-    AuditList list = AuditList.merge(LEDGER, Map.of(1, page(true, 9, 7), 2, page(false, 8, 2)), 10);
+    AuditList list =
+        AuditList.merge(LEDGER, Map.of(1, page(true, 9, 7), 2, page(false, 8, 2)), 10, List.of());
 
     assertThat(list.entries()).extracting(AuditEntry::getTimeMicros).containsExactly(9L, 8L, 7L);
     assertThat(list.more()).isTrue();
@@ -22,7 +23,8 @@ class AuditListTest {
 
   @Test
   void entriesOfOneTimeShareTheirPage() {
-    AuditList list = AuditList.merge(LEDGER, Map.of(1, page(false, 9, 7), 2, page(false, 7, 2)), 2);
+    AuditList list =
+        AuditList.merge(LEDGER, Map.of(1, page(false, 9, 7), 2, page(false, 7, 2)), 2, List.of());
 
     assertThat(list.entries()).extracting(AuditEntry::getTimeMicros).containsExactly(9L, 7L, 7L);
     assertThat(list.more()).isTrue();

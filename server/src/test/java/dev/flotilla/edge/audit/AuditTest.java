@@ -7,7 +7,6 @@ import com.google.common.primitives.Bytes;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.node.Roles;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.PlainServices;
@@ -87,14 +86,23 @@ class AuditTest {
   }
 
   @Test
-  @ExpectedToFail("a list that lacks a call")
   void theListShowsThatACutOffEdgesCallsAreMissing() {
-    AuditList whole = read(query(Caller.OPERATOR));
+    assertThat(read(query(Caller.OPERATOR)).unreported()).isEmpty();
     world.network().isolate("a");
+    HOSTS.forEach(host -> world.network().cut("b", host));
+    add("b", Caller.OPERATOR, "/second");
     add("a", Caller.OPERATOR, "/first");
     runSeconds(5);
 
-    assertThat(read(query(Caller.OPERATOR))).as("a list that lacks a call").isNotEqualTo(whole);
+    AuditList partial = read(query(Caller.OPERATOR));
+    assertThat(partial.entries()).isEmpty();
+    assertThat(partial.unreported()).containsExactly("a", "b");
+
+    world.network().heal();
+    runSeconds(10);
+    AuditList whole = read(query(Caller.OPERATOR));
+    assertThat(whole.entries()).hasSize(2);
+    assertThat(whole.unreported()).isEmpty();
   }
 
   @Test
@@ -227,7 +235,12 @@ class AuditTest {
   }
 
   private AuditList read(AuditQuery.Builder query) {
-    return world.await(AuditList.read(world.context("c").loop(), clients.get("c"), query.build()));
+    return world.await(
+        AuditList.read(
+            world.context("c").loop(),
+            clients.get("c"),
+            new Backlogs(world.context("c")),
+            query.build()));
   }
 
   private static AuditQuery.Builder query(Caller caller) {

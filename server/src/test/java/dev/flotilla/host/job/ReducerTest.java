@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.services.HostUsageGate;
+import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -34,7 +35,11 @@ class ReducerTest {
     Reducer reducer =
         new Reducer(
             context,
-            new HostUsageGate(context, new ShardClient(context, new NoShards()), _ -> false),
+            new HostUsageGate(
+                context,
+                new ShardClient(context, new NoShards()),
+                _ -> false,
+                new AgreedClock(context, 0)),
             new Sessions(Sqlite.load(), Limits.DEFAULT, () -> 0, disk),
             tenant -> tenant.account() == NEIGHBOUR ? context.background() : _ -> {},
             new AtomicLong()::incrementAndGet);

@@ -75,6 +75,17 @@ class DatabaseQuotasTest extends OneDatabase {
     assertThat(rig.number(database, COUNT)).isOne();
   }
 
+  @Test
+  void oneFastClockDoesNotEndTheMonth() {
+    useUpWrites();
+
+    world.machine("a").jumpWallClock(Duration.ofDays(32));
+
+    assertRefused(INSERT, Code.QUOTA_EXCEEDED);
+    pass(Duration.ofSeconds(5));
+    assertRefused(INSERT, Code.QUOTA_EXCEEDED);
+  }
+
   private void useUpWrites() {
     limit(UsageLimits.newBuilder().setRowsWritten(1));
     rig.run(database, INSERT, INSERT);

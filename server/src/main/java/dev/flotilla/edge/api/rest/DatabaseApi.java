@@ -114,15 +114,14 @@ public final class DatabaseApi {
   }
 
   public void addTo(Routes routes) {
-    routes.forAccount(
-        Endpoint.post(DATABASES).with(Trait.KEYED, Trait.SEQUENCED), Create.class, this::create);
+    routes.forAccount(Endpoint.post(DATABASES).with(Trait.KEYED), Create.class, this::create);
     routes.forAccount(
         Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
         (account, call) -> list(account, call, parentId(call)));
     routes.forAccount(
         Endpoint.get(DATABASE + "/branches").taking("group", "limit", "cursor"), this::branches);
     routes.forAccount(Endpoint.get(DATABASE), this::get);
-    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.KEYED, Trait.SEQUENCED), this::delete);
+    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.KEYED), this::delete);
     routes.forAccount(
         Endpoint.post(DATABASE + "/restore").with(Trait.SLOW), Restore.class, this::restore);
     routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);

@@ -70,6 +70,7 @@ public final class JobApi {
   private final NodeContext context;
   private final ShardClient shards;
   private final Budget budget;
+  private final Management management;
   private final Groups groups;
   private final Accounts accounts;
 
@@ -77,6 +78,7 @@ public final class JobApi {
     this.budget = budget;
     this.context = context;
     this.shards = shards;
+    this.management = management;
     this.groups = management.groups();
     this.accounts = management.accounts();
   }
@@ -118,6 +120,7 @@ public final class JobApi {
             .setTerms(terms(body))
             .setScript(JobScripts.parse(body.sql()))
             .setIdempotencyKey(Databases.checkKey(call.request().idempotencyKey()))
+            .setByTenant(account.isTenant() && management.keyKeepersJudgeSuspensions())
             .build();
     String group = body.select().group();
     CompletableFuture<?> checked =

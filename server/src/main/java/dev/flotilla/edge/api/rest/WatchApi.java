@@ -11,6 +11,7 @@ import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.audit.AuditList;
+import dev.flotilla.edge.audit.Backlogs;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.manage.Management;
@@ -30,11 +31,13 @@ public final class WatchApi {
   private final NodeContext context;
   private final Management management;
   private final ShardClient shards;
+  private final Backlogs backlogs;
   private final QueryPort port;
 
   public WatchApi(NodeContext context, Management management, ShardClient shards, QueryPort port) {
     this.port = port;
     this.shards = shards;
+    this.backlogs = new Backlogs(context);
     this.context = context;
     this.management = management;
   }
@@ -83,7 +86,8 @@ public final class WatchApi {
             .setBeforeMicros(before)
             .setLimit(call.limit());
     call.parameter("caller").map(WatchApi::caller).ifPresent(query::addCallers);
-    return AuditList.read(context.loop(), shards, query.build()).thenApply(WatchApi::view);
+    return AuditList.read(context.loop(), shards, backlogs, query.build())
+        .thenApply(WatchApi::view);
   }
 
   private static String method(String name) {
@@ -107,6 +111,7 @@ public final class WatchApi {
   private static ObjectNode view(AuditList list) {
     return ApiJson.object("entries", list.entries().stream().map(WatchApi::view).toList())
         .putPOJO("unreachable", list.unreachable().stream().map(it -> "shard " + it).toList())
+        .putPOJO("unreported", list.unreported())
         .put(
             "next_cursor",
             list.more() ? Long.toString(list.entries().getLast().getTimeMicros()) : null);

@@ -59,17 +59,18 @@ public final class Callers {
             });
   }
 
-  /** The sequencer has the last word on a change of the catalog. No slow change passes it. */
+  /** Whoever keeps a call's idempotency key has the last word on it, since it may be a repeat. */
   private CompletableFuture<Void> checkNotSuspended(Claims.Api account, ApiCall call) {
     Endpoint endpoint = call.endpoint();
+    if (endpoint.is(Trait.KEYED)
+        && !call.request().idempotencyKey().isEmpty()
+        && management.keyKeepersJudgeSuspensions()) {
+      return completedFuture(null);
+    }
     if (endpoint.is(Trait.SLOW)) {
       return management.checkNotSuspendedNow(account);
     }
-    boolean isLeftToSequencer =
-        endpoint.is(Trait.SEQUENCED)
-            && !call.request().idempotencyKey().isEmpty()
-            && management.sequencerJudgesSuspensions();
-    if (!endpoint.method().equals("GET") && !isLeftToSequencer) {
+    if (!endpoint.method().equals("GET")) {
       management.checkNotSuspended(account);
     }
     return completedFuture(null);

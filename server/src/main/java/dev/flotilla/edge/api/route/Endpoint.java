@@ -31,10 +31,11 @@ public record Endpoint(
      * Its change begins by {@link ApiCall#deadline}, as any does, but its answer may come later.
      */
     SLOW,
-    /** A repeat with the same {@code Idempotency-Key} gives the first answer. */
+    /**
+     * A repeat with the same {@code Idempotency-Key} gives the first answer, even if that was a
+     * suspension's refusal.
+     */
     KEYED,
-    /** The sequencer keeps its first answer under its key, even if a suspension refuses it. */
-    SEQUENCED,
     /** It changes nothing, so it is safe to repeat with a key or without. */
     HARMLESS
   }

@@ -1,0 +1,97 @@
+package dev.flotilla.sim.fleet;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobScripts;
+import dev.flotilla.protocol.ChangeCalls;
+import dev.flotilla.protocol.CopyCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.change.AwaitCommits;
+import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.wire.shard.Grant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What hosts refuse a suspended account, whatever its edge has heard. */
+class SuspendedAccountTest extends JobsRig {
+  @BeforeEach
+  void start() {
+    boot(1);
+  }
+
+  @Test
+  void aKeyedJobKeepsItsFirstAnswerThoughASuspensionBeginsOrEnds() {
+    JobRecord made = await(call(JobCalls.CREATE, keyed("before")));
+    setSuspended(true);
+    assertThat(call(JobCalls.CREATE, keyed("before")).getRef()).isEqualTo(made.getRef());
+    assertForbidden(send(JobCalls.CREATE, keyed("during")));
+
+    setSuspended(false);
+    coordinator().restart();
+    world.runFor(ofSeconds(10));
+
+    assertForbidden(send(JobCalls.CREATE, keyed("during")));
+    await(call(JobCalls.CREATE, keyed("after")));
+    assertThat(counters()).containsOnly(2L);
+  }
+
+  @Test
+  void aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator() {
+    Route route = databases.getFirst().getRoute();
+    Grant token = Grant.newBuilder().setAccount(account.account()).setTokenGeneration(0).build();
+    TakeSnapshot export = TakeSnapshot.newBuilder().setRoute(route).setGrant(token).build();
+    AwaitCommits listen =
+        AwaitCommits.newBuilder()
+            .setRoute(route)
+            .setGrant(token)
+            .setKnown(databases.getFirst())
+            .build();
+    setSuspended(true);
+
+    assertForbidden(toLeader(route, CopyCalls.SNAPSHOT, export));
+    assertForbidden(toLeader(route, ChangeCalls.AWAIT, listen.toBuilder().clearKnown().build()));
+    assertForbidden(toLeader(route, ChangeCalls.AWAIT, listen.toBuilder().clearGrant().build()));
+    assertForbidden(restore(0, name(1), Optional.empty()));
+    account = Claims.Api.ofOperator(account.account(), account.slug(), account.ledgerShard());
+    world.await(restore(0, name(1), Optional.empty()));
+
+    setSuspended(false);
+    assertThat(world.await(toLeader(route, CopyCalls.SNAPSHOT, export)).getRoute())
+        .isEqualTo(route);
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> toLeader(
+      Route route, Method<Q, A> method, Q request) {
+    return edge().shards().call(route.getShard(), method, request, Fleet.PATIENCE);
+  }
+
+  private NewJob keyed(String key) {
+    NewJob.Builder job = NewJob.newBuilder().setScript(JobScripts.parse(INCREMENT));
+    job.getRefBuilder().setAccount(account.account()).setLedgerShard(account.ledgerShard());
+    return job.setIdempotencyKey(key).setByTenant(true).build();
+  }
+
+  private void setSuspended(boolean suspended) {
+    var change = UpdateAccount.newBuilder().setAccount(account.account()).setSuspended(suspended);
+    world.await(edge().management().accounts().update(change.build(), now()));
+    world.runFor(ofSeconds(5));
+  }
+
+  private void assertForbidden(CompletableFuture<?> call) {
+    Failure failure = world.awaitFailure(call);
+    assertThat(failure.code()).isEqualTo(Code.FORBIDDEN);
+    assertThat(failure).hasMessageContaining("suspended");
+  }
+}
