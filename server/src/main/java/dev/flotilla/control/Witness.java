@@ -1,7 +1,11 @@
 package dev.flotilla.control;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.flotilla.control.placement.SitePolls;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Witnesses;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.runtime.Futures;
@@ -13,17 +17,20 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.raft.Sighting;
+import dev.flotilla.wire.raft.SightingList;
+import dev.flotilla.wire.raft.SightingsQuery;
 import dev.flotilla.wire.raft.Stamp;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Remembers how far each shard has come, on a disk that is not the shard's, so that a shard whose
  * own disks have gone back is found out.
  *
- * <p>Every control node is a witness by itself. It needs no sequencer, no central store and no
+ * <p>Each of the {@link Witnesses} works by itself. It needs no sequencer, no central store and no
  * other witness. A sighting names a committed entry, so an old one is still true, and a witness
  * with an old or empty disk can only miss a loss. It cannot invent one.
  *
@@ -31,7 +38,7 @@ import java.util.Map;
  * leader's term the index shows that. Otherwise the leader is asked, and its shard halts if it
  * lacks the entry.
  */
-final class Witness {
+public final class Witness {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
@@ -41,26 +48,31 @@ final class Witness {
   private static final char TAG = 'W';
 
   private final NodeContext context;
+  private final Witnesses witnesses;
   private final SitePolls polls;
   private final Gateways gateways;
   private final Counter pollsTaken;
   private final Map<Integer, Sighting> sightings = new HashMap<>();
   private Batch unsaved = new Batch();
 
-  Witness(NodeContext context) {
+  public Witness(NodeContext context) {
+    this.witnesses = new Witnesses(context);
     this.context = context;
     this.polls = new SitePolls(context, HostPoll.newBuilder().setSightingsOnly(true).build());
     this.gateways = Gateways.fromCentre(context);
     this.pollsTaken = context.metrics().counter("flotilla.witness.polls");
   }
 
-  void start() {
+  public void start() {
     try (View.Scan scan = context.store().scanPrefix(Space.CONTROL, new Key().tag(TAG).bytes())) {
       while (scan.next()) {
         Sighting stored = Records.parse(Sighting.parser(), scan.value());
         sightings.put(stored.getShard(), stored);
       }
     }
+    context
+        .network()
+        .serve(ReplicaCalls.RECALL_SIGHTINGS, (_, query) -> completedFuture(recall(query)));
     Duration phase = Duration.ofNanos(context.random().nextLong(PERIOD.toNanos()));
     context.loop().repeat(phase, PERIOD, this::poll);
   }
@@ -70,16 +82,30 @@ final class Witness {
     return sightings.getOrDefault(shard, Sighting.getDefaultInstance()).getStamp();
   }
 
+  private SightingList recall(SightingsQuery query) {
+    return SightingList.newBuilder()
+        .addAllSightings(
+            query.getShardsList().stream().map(sightings::get).filter(Objects::nonNull).toList())
+        .build();
+  }
+
   private void poll() {
-    Futures.on(context.loop(), polls.take(this::onAnswer), _ -> pollsTaken.increment());
+    if (context.self().has(Role.CONTROL) || witnesses.names().contains(context.name())) {
+      Futures.on(context.loop(), polls.take(this::onAnswer), _ -> pollsTaken.increment());
+    }
   }
 
   private void onAnswer(HostSummary leader) {
     for (Sighting reported : leader.getSightingsList()) {
+      if (reported.getAlone() && leader.getHost().equals(context.name())) {
+        // The sighting would go back with the only copy. And if this disk is from before the shard
+        // grew, it would halt the true members.
+        continue;
+      }
       Sighting last = sightings.get(reported.getShard());
       if (last == null || isLaterInTerm(reported.getStamp(), last.getStamp())) {
         keep(reported);
-      } else if (!reported.equals(last)) {
+      } else if (!reported.getStamp().equals(last.getStamp())) {
         check(leader.getHost(), last);
       }
     }

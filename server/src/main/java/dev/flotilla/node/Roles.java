@@ -1,6 +1,7 @@
 package dev.flotilla.node;
 
 import dev.flotilla.control.Control;
+import dev.flotilla.control.Witness;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.Edge;
@@ -15,6 +16,7 @@ import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.routing.AccountDetour;
 import dev.flotilla.routing.Gateway;
+import dev.flotilla.routing.Gateways;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.RoutingReplica;
 import dev.flotilla.routing.ShardDirectory;
@@ -127,6 +129,9 @@ public final class Roles {
     replica.watchDisk(disk::isHung);
     replica.start();
     Gateway.serve(context.network());
+    if (!context.self().has(Role.CONTROL)) {
+      new Witness(context).start();
+    }
     describers.add(replica::describe);
   }
 
@@ -175,6 +180,7 @@ public final class Roles {
       host.replicas()
           .watchStrain(
               () -> Math.max(port.scheduler().strainNanos(), services.sqlWorkers().strainNanos()));
+      host.replicas().askWitnessesBy(Gateways.toCentre(context));
       host.start();
       quotas.onNewEra(host::recount);
       this.host = host;

@@ -10,6 +10,8 @@ import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.Members;
 import dev.flotilla.wire.raft.Sighting;
+import dev.flotilla.wire.raft.SightingList;
+import dev.flotilla.wire.raft.SightingsQuery;
 
 /** What the sequencer and the edges can ask of a shard's Raft group. */
 public final class ReplicaCalls {
@@ -21,6 +23,11 @@ public final class ReplicaCalls {
   public static final Method<Sighting, Sighting> CHECK_SIGHTING =
       new Method<>(
           540, "replica.check_sighting", Lane.REQUEST, Sighting.parser(), Sighting.parser());
+
+  /** A host that has started asks a witness what it has seen of some shards. It needs level 5. */
+  public static final Method<SightingsQuery, SightingList> RECALL_SIGHTINGS =
+      new Method<>(
+          541, "witness.recall", Lane.REQUEST, SightingsQuery.parser(), SightingList.parser());
 
   /**
    * Tells the leader which members the shard should have, and is answered at once. The group gets

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Witnesses;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.raft.core.Candidate;
 import dev.flotilla.raft.core.Confirmation;
@@ -27,6 +28,7 @@ import dev.flotilla.raft.driver.Sightings;
 import dev.flotilla.raft.driver.StateHashes;
 import dev.flotilla.raft.driver.StateMachine;
 import dev.flotilla.raft.driver.TestimonyCodec;
+import dev.flotilla.raft.driver.WitnessCalls;
 import dev.flotilla.raft.log.Entries;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.Log;
@@ -48,6 +50,7 @@ import dev.flotilla.storage.EntryLog.Tail;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.transport.Caller;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Founder;
 import dev.flotilla.wire.catalog.Placement;
@@ -109,6 +112,7 @@ public final class Replicas {
   private final SetAside setAside;
   private final SortedMap<Integer, Member> members = new TreeMap<>();
   private final Map<Integer, Restoration> restorations = new HashMap<>();
+  private @Nullable WitnessCalls witnessCalls;
   private boolean keepsLogs;
   private BooleanSupplier isDiskHung = () -> false;
   private LongSupplier strainNanos = () -> 0;
@@ -178,6 +182,7 @@ public final class Replicas {
     network.serve(ReplicaCalls.APPOINT, (_, order) -> appoint(order));
     network.serve(ReplicaCalls.CHECK_SIGHTING, (_, sighting) -> completedFuture(check(sighting)));
     network.onPeerGone(this::onGone);
+    askWitnesses();
     context.metrics().gauge("flotilla.raft.cache.bytes", cacheBytes);
     context.metrics().gauge("flotilla.raft.log.entries", logEntries);
     Duration phase = Duration.ofNanos(context.random().nextLong(Timing.TICK.toNanos()));
@@ -294,6 +299,11 @@ public final class Replicas {
     members.keySet().forEach(shard -> enterEra(shard, eras.applyAsInt(shard)));
   }
 
+  /** Has each replica ask the witnesses before it first votes. Call it before {@link #start}. */
+  public void askWitnessesBy(Caller caller) {
+    witnessCalls = new WitnessCalls(context, caller, members);
+  }
+
   /** See {@link Healing#catalogEra}. */
   public void askForErasWith(IntFunction<OptionalInt> source) {
     node.healing().askForErasWith(source);
@@ -326,7 +336,10 @@ public final class Replicas {
   public List<Sighting> sightings() {
     return members.values().stream()
         .filter(member -> member.leader() != null)
-        .map(Sightings::of)
+        .map(member ->
+            Sightings.of(member).toBuilder()
+                .setAlone(member.isOnlyVoter() && context.level().get() >= Witnesses.LEVEL)
+                .build())
         .toList();
   }
 
@@ -485,6 +498,9 @@ public final class Replicas {
     Log log = new Log(shard, context.store(), tail, cache, node.tuning().segmentBytes());
     Raft raft = new Raft(shard, node, record, log, driver.now());
     raft.keepsLogUntilReleased = keepsLogs;
+    if (witnessCalls != null) {
+      raft.recollection.begin();
+    }
     if (factory.isIrreplaceable(shard)) {
       raft.givingUp.guard();
     }
@@ -493,6 +509,7 @@ public final class Replicas {
 
   /** All shards tick together, so their heartbeats to one peer share one envelope. */
   private void tick() {
+    askWitnesses();
     long now = driver.now();
     long entries = 0;
     long strainMillis = NANOSECONDS.toMillis(strainNanos.getAsLong());
@@ -513,6 +530,12 @@ public final class Replicas {
     scrubber.tick(members.values(), now);
     logEntries.set(entries);
     cacheBytes.set(cache.usedBytes());
+  }
+
+  private void askWitnesses() {
+    if (witnessCalls != null) {
+      witnessCalls.tick();
+    }
   }
 
   private boolean hasLateFollower() {

@@ -95,6 +95,7 @@ public final class Candidate implements RaftRole {
     if (message.hasVoteReply()) {
       VoteReply reply = message.getVoteReply();
       if (reply.getGranted() && reply.getPreVote() == request.getPreVote()) {
+        raft.recollection.add(reply.getSightedList());
         count(from);
       }
     } else if (message.hasAppend() || message.hasHeartbeat() || message.hasTakeOver()) {

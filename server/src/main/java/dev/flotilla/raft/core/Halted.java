@@ -78,7 +78,7 @@ public final class Halted implements RaftRole {
     Position seen = halt.getSighting().getPosition();
     return "is halted on this node, because disks have been set back: "
         + (halt.hasSighting()
-            ? "this copy lacks entry %s of term %s, which a control node saw committed"
+            ? "this copy lacks entry %s of term %s, which a witness saw committed"
                 .formatted(seen.getIndex(), seen.getTerm())
             : "a leader had another history than this copy");
   }

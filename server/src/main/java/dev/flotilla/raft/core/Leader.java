@@ -47,6 +47,9 @@ public final class Leader implements RaftRole {
   /** See {@link Successors}. It is empty if there is none. */
   String firstSuccessor = "";
 
+  /** It has logged a sighting that it lacks, and does not serve. */
+  public boolean isInDoubt;
+
   private long syncedIndex;
   private int ticks;
   private int backedUpTicks;

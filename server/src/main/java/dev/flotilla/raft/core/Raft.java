@@ -23,6 +23,7 @@ import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Probe;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.raft.ReplicaRecord;
+import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ public final class Raft {
   public final Log log;
   public final HardState hardState;
   public final GivingUp givingUp = new GivingUp(this);
+  public final Recollection recollection = new Recollection();
 
   /** See {@code Replicas.keepLogsUntilReleased}. */
   public boolean keepsLogUntilReleased;
@@ -252,12 +254,21 @@ public final class Raft {
    * leader steps down, a halt ends, and a replica that does not trust its disk still does not.
    */
   public void enterEra(long era) {
-    long first = HardState.firstTermOf(era);
+    leaveTermsBefore(HardState.firstTermOf(era));
+  }
+
+  /** A witness saw this entry committed, so a leader of an earlier term has been deposed. */
+  public void onSighted(Stamp stamp) {
+    recollection.add(List.of(stamp));
+    leaveTermsBefore(stamp.getPosition().getTerm());
+  }
+
+  private void leaveTermsBefore(long term) {
     if (takesPart()) {
-      observe(first);
-    } else if (first > term()) {
-      hardState.enterTerm(first);
-      if (role instanceof Halted) {
+      observe(term);
+    } else if (term > term()) {
+      hardState.enterTerm(term);
+      if (role instanceof Halted && hardState.halt() == null) {
         role = firstRole();
       }
     }
@@ -278,6 +289,7 @@ public final class Raft {
   public void trustDisk(long term, Position floor) {
     node.outdateEarlierDisks().accept(shard);
     isInLatestLife = true;
+    recollection.stopWaiting();
     hardState.restore(node.incarnation(), term, node.name(), floor);
   }
 
@@ -286,6 +298,7 @@ public final class Raft {
     entries.forEach(entry -> log.append(new Entry(entry.toByteString())));
     trustDisk(origin.getTerm(), origin);
     setCondition(Condition.SOUND);
+    recollection.end();
     votesHeldUntil = now;
     role = new Follower(this, "");
     if (isPreferredLeader()) {
@@ -487,6 +500,7 @@ public final class Raft {
 
   boolean isHoldingVotes() {
     return now < votesHeldUntil
+        || recollection.isAwaited()
         || role instanceof Leader
         || (role instanceof Follower follower && follower.expectsLateHeartbeat());
   }
@@ -502,6 +516,7 @@ public final class Raft {
 
   /** The group has a leader, this replica or another. */
   void onElected() {
+    recollection.end();
     leaderlessTicks = 0;
     leaderlessTerms = 0;
   }
@@ -691,7 +706,7 @@ public final class Raft {
     }
     observe(term);
     if (deserves && hardState.tryVote(from)) {
-      reply.setGranted(true);
+      reply.setGranted(true).addAllSighted(recollection.sighted());
       role = new Follower(this, "");
     }
     sendAfterSync(from, message().setVoteReply(reply));

@@ -191,7 +191,7 @@ public final class Recovering implements RaftRole {
   }
 
   private void finishIfAllAnswered() {
-    boolean isListening = isAlone() && ticks < Timing.LONE_TICKS;
+    boolean isListening = raft.recollection.isAwaited() || (isAlone() && ticks < Timing.LONE_TICKS);
     boolean hasAll =
         !awaitsSequencer() && committed.hasPosition() && awaited().isEmpty() && tryLearnEra();
     if (!isListening && !isOnlyCopyOld() && (hasAll || mayTrustMark())) {

@@ -82,6 +82,9 @@ public final class Timing {
   /** A lone voter that may have an old disk listens this long for members that it does not know. */
   static final int LONE_TICKS = 30;
 
+  /** A voter that has started waits this long at most for the witnesses. */
+  static final int WITNESS_TICKS = 10;
+
   /** A backup that is in order has an entry after this long. Nothing waits longer for one. */
   public static final int BACKUP_TICKS = 100;
 

@@ -277,7 +277,8 @@ public final class Member implements Replica {
     if (waiters == null
         && machine != null
         && raft.role() instanceof Leader leader
-        && leader.isEstablished()) {
+        && leader.isEstablished()
+        && Sightings.tryClear(this, leader)) {
       LOG.info("Leading shard {} in term {}", shard(), raft.term());
       context.metrics().counter("flotilla.raft.elections.won").increment();
       waiters = new LeaderWaiters(leader, raft.term(), driver.rounds);

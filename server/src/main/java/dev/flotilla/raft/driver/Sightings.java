@@ -11,9 +11,11 @@ import dev.flotilla.wire.raft.Halt;
 import dev.flotilla.wire.raft.LogEntry;
 import dev.flotilla.wire.raft.Sighting;
 import dev.flotilla.wire.raft.Stamp;
+import java.util.Comparator;
+import java.util.Optional;
 
 /**
- * A shard's side of the witness. A sighting is an entry that a control node has seen committed.
+ * A shard's side of the witness. A sighting is an entry that a witness has seen committed.
  *
  * <p>A leader that lacks a sighting may only have been deposed, so it concludes nothing. It appends
  * the sighting to its log. That entry was made after the sighted one was committed, so in a sound
@@ -36,9 +38,26 @@ public final class Sightings {
     if (isBefore(member, sighted, Long.MAX_VALUE)) {
       return of(member);
     }
+    log(member, leader, sighted);
+    throw Code.CONFLICT.because("this leader of shard " + member.shard() + " lacks that entry");
+  }
+
+  /** Whether a new leader has all that its voters heard from the witnesses. If not, it logs one. */
+  static boolean tryClear(Member member, Leader leader) {
+    Optional<Stamp> lacked =
+        member.raft.recollection.sighted().stream()
+            .filter(sighted -> !isBefore(member, sighted, Long.MAX_VALUE))
+            .max(Comparator.comparing(Stamp::getPosition, Positions.ORDER));
+    if (lacked.isPresent() && !leader.isInDoubt && !leader.isHandingOver()) {
+      leader.isInDoubt = true;
+      log(member, leader, lacked.get());
+    }
+    return lacked.isEmpty();
+  }
+
+  private static void log(Member member, Leader leader, Stamp sighted) {
     leader.append(LogEntry.newBuilder().setSighting(sighted));
     member.settle();
-    throw Code.CONFLICT.because("this leader of shard " + member.shard() + " lacks that entry");
   }
 
   /** Call it once the entry that holds a sighting has been applied. */

@@ -33,7 +33,7 @@ class BackgroundCostTest {
   void anIdleSecond() {
     shard.runSeconds(RUNS);
 
-    assertThat(messages / RUNS).isLessThanOrEqualTo(925);
+    assertThat(messages / RUNS).isLessThanOrEqualTo(975);
     assertThat((syncs() - syncsBefore) / RUNS).isLessThanOrEqualTo(10);
   }
 

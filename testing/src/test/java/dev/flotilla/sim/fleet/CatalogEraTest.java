@@ -2,6 +2,8 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import java.util.List;
@@ -34,6 +36,38 @@ class CatalogEraTest {
     b.restart();
     shard.awaitThreeCopies();
     assertThat(shard.count()).isEqualTo(8);
+  }
+
+  @Test
+  void norDoTheyIfOnlyAWitnessIsInReach() {
+    overrideAndKeepOnlyDisksFromBefore();
+    List<String> two = List.of(a.name(), c.name());
+    shard
+        .world
+        .network()
+        .dropIf(it ->
+            two.contains(it.from()) != two.contains(it.to())
+                && !it.method().equals(ReplicaCalls.RECALL_SIGHTINGS));
+
+    a.restart();
+    c.restart();
+    shard.runSeconds(10);
+
+    assertThat(rolesOfAAndC()).doesNotContain("leader");
+  }
+
+  /** They see just what they would after a plain restart in a partition. */
+  @Test
+  @ExpectedToFail("not to contain")
+  void norIfNobodyIs() {
+    overrideAndKeepOnlyDisksFromBefore();
+    shard.world.network().isolate(a.name(), c.name());
+
+    a.restart();
+    c.restart();
+    shard.runSeconds(10);
+
+    assertThat(rolesOfAAndC()).doesNotContain("leader");
   }
 
   @Test

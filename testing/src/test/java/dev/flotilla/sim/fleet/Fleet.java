@@ -27,6 +27,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.status.NodeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,6 +86,14 @@ final class Fleet implements AutoCloseable {
 
   World world() {
     return world;
+  }
+
+  /** From now on only the control nodes see how far the shards come. */
+  void blindRoutingWitnesses() {
+    world
+        .network()
+        .dropIf(it ->
+            it.body() instanceof HostPoll && !world.machine(it.from()).node().has(Role.CONTROL));
   }
 
   MemoryCatalogStore store() {

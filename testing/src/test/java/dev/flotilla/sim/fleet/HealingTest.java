@@ -161,6 +161,7 @@ class HealingTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itDoesNotHideThatBothVotersHaveGoneBack(boolean onlyTheStandbyKnows) {
+    shard.fleet.blindRoutingWitnesses();
     Image oldA = a.disk().copy();
     Image oldB = b.disk().copy();
     shard.write(5);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.FleetStatus;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Image;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Disks go back in ways that no member of a shard can see. Only the control nodes can. */
+/** Disks go back in ways that no member of a shard can see. Only the witnesses can. */
 class WitnessTest {
   private final Fleet fleet = new Globe(1, 3, 1).boot(1);
   private final World world = fleet.world();
@@ -38,19 +39,70 @@ class WitnessTest {
     fleet.close();
   }
 
-  @Test
-  void twoOldDisksOfRebootedMachinesHaltTheShard() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoOldDisksOfRebootedMachinesHaltTheShard(boolean withoutCentre) {
+    if (withoutCentre) {
+      centre.forEach(Machine::powerLoss);
+    }
     Runnable setBack = copyDisks(List.of(a, b));
     writeWithoutCAndCrash();
 
     setBack.run();
-    restart(hosts);
+    restartAndServeNothing(hosts);
 
     assertHalted();
   }
 
   @Test
-  void aMachineThatIsRestoredWithItsMemoryHaltsTheShard() {
+  void twoOldDisksDoNotFollowTheLeaderThatTheyHadReplaced() {
+    Machine deposed = world.machine(replicaOn(a).getLeader());
+    List<Machine> others = hosts.stream().filter(it -> !it.equals(deposed)).toList();
+    Runnable setBack = copyDisks(others);
+    deposed.suspend();
+    world.runFor(ofSeconds(4));
+    assertThat(world.await(notebook.write(others.getFirst()))).isTrue();
+    world.runFor(ofSeconds(2));
+    others.forEach(Machine::crash);
+
+    world.network().dropIf(it -> it.method().equals(ReplicaCalls.CHECK_SIGHTING));
+    setBack.run();
+    others.forEach(Machine::restart);
+    deposed.resume();
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(notebook.read(deposed).ok()).isFalse();
+    }
+  }
+
+  @Test
+  void silentWitnessesHoldNoRestartUpForLong() {
+    centre.forEach(Machine::suspend);
+    hosts.forEach(Machine::powerLoss);
+    hosts.forEach(Machine::restart);
+    world.runFor(ofSeconds(2));
+
+    assertThat(isServed()).isTrue();
+  }
+
+  /** These hosts see just what they would after a power cut in a central outage. */
+  @Test
+  @ExpectedToFail("a leader lacks an acknowledged write")
+  void oldDisksServeNothingThoughNoWitnessRemembersMore() {
+    Runnable setBack = copyDisks(hosts);
+    write();
+    world.machines().forEach(Machine::crash);
+
+    setBack.run();
+    restartAndServeNothing(hosts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatIsRestoredWithItsMemoryHaltsTheShard(boolean withoutCentre) {
+    if (withoutCentre) {
+      centre.forEach(Machine::powerLoss);
+    }
     loseWritesThatOnlyAHas();
 
     assertHalted();
@@ -85,7 +137,7 @@ class WitnessTest {
     FleetStatus status = status();
     assertThat(status.ready()).isFalse();
     assertThat(status.stuck().getFirst()).contains("has lost confirmed writes, and is halted");
-    assertThat(status.stuck()).anyMatch(it -> it.contains("which a control node saw committed"));
+    assertThat(status.stuck()).anyMatch(it -> it.contains("which a witness saw committed"));
     assertThat(status.shards())
         .filteredOn(it -> it.kind().equals("ledger") && it.leader() == null)
         .flatMap(FleetStatus.ShardState::replicas)
@@ -199,6 +251,7 @@ class WitnessTest {
 
   @Test
   void aMemberOfAnotherHistoryHaltsByItselfThoughItsLogSeemsToMatch() {
+    fleet.blindRoutingWitnesses();
     centre.forEach(Machine::crash);
     Runnable restoreA = a.disk().copyWithMark();
     Runnable restoreB = b.disk().copyWithMark();
@@ -222,7 +275,7 @@ class WitnessTest {
     Runnable restoreSnapshot = b.disk().copyWithMark();
     writeWithoutCAndCrash();
     restoreSnapshot.run();
-    restart(List.of(b, c));
+    restartAndServeNothing(List.of(b, c));
   }
 
   private void loseWritesOnAllDisks() {
@@ -230,7 +283,21 @@ class WitnessTest {
     write();
     hosts.forEach(Machine::crash);
     setBack.run();
-    restart(hosts);
+    restartAndServeNothing(hosts);
+  }
+
+  private void restartAndServeNothing(List<Machine> machines) {
+    machines.forEach(Machine::restart);
+    long end = world.nanos() + ofSeconds(10).toNanos();
+    world.runUntil(() -> isServed() || world.nanos() > end);
+    assertThat(isServed()).as("a leader lacks an acknowledged write").isFalse();
+  }
+
+  private boolean isServed() {
+    return hosts.stream()
+        .filter(Machine::isUp)
+        .flatMap(it -> fleet.replicas(it).sightings().stream())
+        .anyMatch(it -> it.getShard() == notebook.shard());
   }
 
   private void writeWithoutCAndCrash() {

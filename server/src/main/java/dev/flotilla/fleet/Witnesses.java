@@ -1,0 +1,60 @@
+package dev.flotilla.fleet;
+
+import static java.util.Comparator.comparing;
+
+import dev.flotilla.fleet.Topology.Node;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that remember how far each shard has come: the control nodes, and a few routing
+ * replicas, which do so while the centre is away too.
+ */
+public final class Witnesses {
+  /** From here on routing replicas are witnesses, and hosts may ask a witness. */
+  public static final int LEVEL = 5;
+
+  /** So one of them is on none of a shard's machines. */
+  private static final int REPLICAS = Shards.MEMBERS + 1;
+
+  private final NodeContext context;
+  private List<String> names = List.of();
+  private @Nullable Topology chosenFor;
+
+  public Witnesses(NodeContext context) {
+    this.context = context;
+  }
+
+  /** It is empty below {@link #LEVEL}. */
+  public List<String> names() {
+    Topology topology = context.topology();
+    if (context.level().get() >= LEVEL && !topology.equals(chosenFor)) {
+      chosenFor = topology;
+      List<Node> replicas = farApart(topology.active(Role.ROUTING));
+      names =
+          Stream.concat(topology.with(Role.CONTROL).stream(), replicas.stream())
+              .map(Node::name)
+              .distinct()
+              .toList();
+    }
+    return names;
+  }
+
+  private static List<Node> farApart(List<Node> replicas) {
+    List<Node> rest = new ArrayList<>(replicas);
+    List<Node> chosen = new ArrayList<>();
+    while (chosen.size() < REPLICAS && !rest.isEmpty()) {
+      Node next =
+          Collections.min(
+              rest,
+              comparing((Node it) -> -chosen.stream().mapToInt(it::distanceTo).sum())
+                  .thenComparing(Node::name));
+      rest.remove(next);
+      chosen.add(next);
+    }
+    return chosen;
+  }
+}

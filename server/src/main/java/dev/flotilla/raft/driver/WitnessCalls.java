@@ -1,0 +1,87 @@
+package dev.flotilla.raft.driver;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Witnesses;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.raft.core.NonMember;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.Caller;
+import dev.flotilla.wire.raft.Sighting;
+import dev.flotilla.wire.raft.SightingsQuery;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Fills each replica's {@code Recollection}, with one call for each witness. */
+public final class WitnessCalls {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PAUSE = Duration.ofMillis(300);
+
+  private final Loop loop;
+  private final Witnesses witnesses;
+  private final Caller caller;
+  private final Map<Integer, Member> members;
+  private final Set<String> busy = new HashSet<>();
+
+  public WitnessCalls(NodeContext context, Caller caller, Map<Integer, Member> members) {
+    this.loop = context.loop();
+    this.witnesses = new Witnesses(context);
+    this.caller = caller;
+    this.members = members;
+  }
+
+  public void tick() {
+    List<Member> asking =
+        members.values().stream()
+            .filter(it -> it.raft.recollection.isAsking() && !(it.raft.role() instanceof NonMember))
+            .toList();
+    for (Member member : asking) {
+      member.raft.recollection.tick();
+      member.raft.recollection.stopWaitingIfTried(witnesses.names());
+    }
+    for (String witness : witnesses.names()) {
+      List<Member> unanswered =
+          asking.stream().filter(it -> !it.raft.recollection.hasAnswerOf(witness)).toList();
+      if (!unanswered.isEmpty() && busy.add(witness)) {
+        ask(witness, unanswered);
+      }
+    }
+  }
+
+  private void ask(String witness, List<Member> askers) {
+    SightingsQuery query =
+        SightingsQuery.newBuilder()
+            .addAllShards(askers.stream().map(Member::shard).toList())
+            .build();
+    Futures.on(
+        loop,
+        caller.call(witness, ReplicaCalls.RECALL_SIGHTINGS, query, TIMEOUT),
+        answer -> {
+          answer.getSightingsList().forEach(this::tell);
+          onEnded(witness, askers, /* wasAnswered= */ true);
+          busy.remove(witness);
+        },
+        _ -> {
+          onEnded(witness, askers, /* wasAnswered= */ false);
+          loop.schedule(PAUSE, () -> busy.remove(witness));
+        });
+  }
+
+  private void tell(Sighting sighting) {
+    Member member = members.get(sighting.getShard());
+    if (member != null) {
+      member.raft.onSighted(sighting.getStamp());
+      member.settle();
+    }
+  }
+
+  private void onEnded(String witness, List<Member> askers, boolean wasAnswered) {
+    for (Member member : askers) {
+      member.raft.recollection.onCallEnded(witness, wasAnswered);
+      member.raft.recollection.stopWaitingIfTried(witnesses.names());
+    }
+  }
+}
