@@ -11,6 +11,7 @@
 
 One case needed more. A paused leader that had been replaced needs no election once its two successors are back on disks of its term. So a replica also enters the sighted term.
 That fences an era which an override has ended, too.
+One seed in 600 then threw, since a late founder went back to term 1. It now keeps its term (`RestartRuleTest.aFounderThatHasHeardOfALaterTermKeepsIt`).
 
 | Which routing replicas keep sightings | Verdict |
 |---|---|

@@ -154,9 +154,9 @@ A fix changes every run, so it is shown by a named test, and not by its seed.
 | **81004** | A drain was not stuck. Each of its steps waited up to 70 s for a scrub, whose voters were told to hurry one after another. | All are now told at once. |
 | **94388**, 35116, 52148, 113596, 116548 | In a fleet's first seconds, a read chased a name that was deleted and made again, in steps of 65 ms between regions. In 94388, three of the ten steps were a wait to hear of a shard that the edge's own routing replica knew. | That wait is gone. A long chase can still take over 500 ms. |
 | **53668**, 133621 | A leader was handing over, and waited 1 s for an abandoned transaction. It held the audit's read meanwhile, because a batch of pragmas may commit several times. | By design. The guarantee is 3 s, and the seed still fails the judge's 500 ms. |
-| **84620** | An override was closed in the catalog. Its leader was lost while it waited for the leases of read regions to end, and then the centre was. The next leader has to ask a sequencer again. | Known issue |
+| **84620** | An override was closed in the catalog. Its leader was lost while it waited for the leases of read regions to end, and then the centre was. The next leader has to ask a sequencer again. | [Fixed later](bugs/healing-waits-for-centre.md) |
 | **77604**, **136644** | A database was moving when a shard was overridden, and the centre was lost 3 s later. It answered 503 for as long as the centre was away. | The same known issue |
-| **152289** | An override went on from a newcomer's copy, which made that a fourth voter, in the leaver's site. An ordinary move lets the two stayers form a quorum then, and an override does not. Until the leaver has gone, that site's loss would stop the shard. | Open. Nothing is lost, and we did not change an override's quorums just before the release. |
+| **152289** | An override went on from a newcomer's copy, which made that a fourth voter, in the leaver's site. An ordinary move lets the two stayers form a quorum then, and an override does not. Until the leaver has gone, that site's loss would stop the shard. | [Fixed later](bugs/override-in-move-needs-site.md) |
 | **68607**, **69617**, **99392** | An override marked five creates as lost. Each had got 504, and no query on it was ever answered. That is [a known cost](bugs/ops3-override-serves-empty.md), and the runbook says to delete them. | The operator now does. That is a new allowance, and the seed fails if a caller had seen one. |
 | **59128** | An old copy of a disk ended in a torn frame, under a later mark. A real node then starts empty, and the simulated one threw. | The disk now does so too, in that case alone. |
 | **71485** | The simulated client went on with a transaction that a limit had rolled back, and got the documented `TRANSACTION_LOST`. | It now sends `ROLLBACK`, which must succeed. |

@@ -164,6 +164,7 @@ public final class Control {
         active -> active.accounts::revokeToken);
     context.network().serve(FleetCalls.NODES, (_, _) -> nodes());
     context.network().serve(FleetCalls.WITNESSED_NODES, (_, _) -> names.witnessed());
+    context.network().serve(FleetCalls.KNOWN_NODES, (_, _) -> names.all());
     context.network().serve(ControlCalls.REPAIR, (_, drift) -> repair(drift));
     FeedSource source = new FeedSource(context, log, trimmer);
     context.network().serve(FeedCalls.READ_SEQUENCER, (_, read) -> source.readPublished(read));

@@ -1,7 +1,9 @@
 package dev.flotilla.fleet;
 
+import dev.flotilla.wire.catalog.NamedHeir;
 import dev.flotilla.wire.catalog.Placement;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A shard's number tells its kind. Numbers start at 1 and are never reused. */
@@ -30,7 +32,19 @@ public final class Shards {
     return shard.hasPending() ? shard.getPending().getLedEra() : shard.getEra();
   }
 
-  /** The last of those eras that an override or a restore began, and not a healing. */
+  /** The heir of a healing that is open. Its era needs no sequencer, to begin or to serve. */
+  public static Optional<NamedHeir> namedHeir(Placement shard) {
+    return shard.getPending().getHeirsList().stream()
+        .filter(it -> it.getEra() == shard.getEra())
+        .findAny();
+  }
+
+  /** Whether every later override will know that this era may have confirmed writes. */
+  public static boolean mayServe(Placement shard, long era) {
+    return era == shard.getEra() && (!shard.hasPending() || namedHeir(shard).isPresent());
+  }
+
+  /** The last era with a leader that an override or a restore began, and not a healing. */
   public static int wholeSinceEra(Placement shard) {
     return shard.hasHealedFrom() ? shard.getHealedFrom() : ledEra(shard);
   }

@@ -1,6 +1,6 @@
 package dev.flotilla.fleet;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 
 import dev.flotilla.fleet.Topology.Node;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class Witnesses {
       Node next =
           Collections.min(
               rest,
-              comparing((Node it) -> -chosen.stream().mapToInt(it::distanceTo).sum())
+              comparingInt((Node it) -> -chosen.stream().mapToInt(it::distanceTo).sum())
                   .thenComparing(Node::name));
       rest.remove(next);
       chosen.add(next);

@@ -213,7 +213,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (state.summary().getEra() == replica.era()) {
       serve();
     } else {
-      eraStart = new EraStart(context, this, state.summary(), this::serve);
+      eraStart = new EraStart(context, services.routing(), this, state.summary(), this::serve);
       eraStart.start();
     }
   }

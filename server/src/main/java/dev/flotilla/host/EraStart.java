@@ -7,6 +7,8 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.region.LeaseWait;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Store;
@@ -25,15 +27,20 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A data shard's leader after an override or a restore. The entries that were lost may have held
  * deletes, rotations, blocks and moves, so it serves nothing, and confirms no entry, until it has
- * made up for them. Only the sequencer can tell it: a routing replica may be behind. Before it
- * does, it notes in the catalog that this era has had a leader.
+ * made up for them. The sequencer tells it, once it has noted in the catalog that this era has had
+ * a leader. A routing replica can do so after that, or at once for a healing.
  */
 final class EraStart {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int COMMANDS_IN_FLIGHT = 128;
+  private static final int REPLICAS_TELL_LEVEL = 5;
+
+  /** The sequencer gets so many tries first, since it knows better which creates were confirmed. */
+  private static final int SEQUENCERS_TRIES = 4;
 
   private final NodeContext context;
+  private final RoutingClient routing;
   private final Shard shard;
   private final long caughtUpEra;
   private final boolean hasHadReadRegions;
@@ -43,9 +50,17 @@ final class EraStart {
   /** A sequencer that hangs has been asked, and is not asked again until that call ends. */
   private final Set<String> asked = new HashSet<>();
 
+  private int tries;
+  private boolean isAskingReplicas;
   private boolean catchingUp;
 
-  EraStart(NodeContext context, Shard shard, SummaryOrBuilder summary, Runnable onCaughtUp) {
+  EraStart(
+      NodeContext context,
+      RoutingClient routing,
+      Shard shard,
+      SummaryOrBuilder summary,
+      Runnable onCaughtUp) {
+    this.routing = routing;
     this.caughtUpEra = summary.getEra();
     this.hasHadReadRegions = summary.getHasHadReadRegions();
     this.context = context;
@@ -75,6 +90,16 @@ final class EraStart {
             this::catchUp,
             _ -> asked.remove(control.name()));
       }
+    }
+    if (++tries > SEQUENCERS_TRIES
+        && !isAskingReplicas
+        && context.level().get() >= REPLICAS_TELL_LEVEL) {
+      isAskingReplicas = true;
+      Futures.on(
+          context.loop(),
+          routing.call(RoutingCalls.SHARD_FEED, query, TIMEOUT),
+          this::catchUp,
+          _ -> isAskingReplicas = false);
     }
     context.loop().schedule(PAUSE, this::ask);
   }

@@ -2,6 +2,7 @@ package dev.flotilla.node;
 
 import dev.flotilla.control.Control;
 import dev.flotilla.control.Witness;
+import dev.flotilla.control.placement.Inheritance;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.CatalogStore;
 import dev.flotilla.edge.Edge;
@@ -182,6 +183,7 @@ public final class Roles {
               () -> Math.max(port.scheduler().strainNanos(), services.sqlWorkers().strainNanos()));
       host.replicas().askWitnessesBy(Gateways.toCentre(context));
       host.start();
+      new Inheritance(context, directory::known).start();
       quotas.onNewEra(host::recount);
       this.host = host;
       port.serve(host.queries());

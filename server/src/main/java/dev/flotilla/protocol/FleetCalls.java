@@ -61,6 +61,12 @@ public final class FleetCalls {
       new Method<>(
           149, "control.witnessed_nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
 
+  /**
+   * The published records that a control node has, which may not be the latest. It needs level 5.
+   */
+  public static final Method<Empty, FleetNodes> KNOWN_NODES =
+      new Method<>(542, "control.known_nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
+
   /** One-way, from a host whose disk is short of room, or has just stopped being so. */
   public static final Method<DiskReport, Empty> DISK =
       new Method<>(397, "host.disk", Lane.REQUEST, DiskReport.parser(), Empty.parser());

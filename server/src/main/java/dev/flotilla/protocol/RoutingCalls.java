@@ -2,6 +2,8 @@ package dev.flotilla.protocol;
 
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
+import dev.flotilla.wire.backup.FeedQuery;
+import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.job.TargetPage;
 import dev.flotilla.wire.job.TargetsQuery;
 import dev.flotilla.wire.routing.AccountIds;
@@ -76,6 +78,10 @@ public final class RoutingCalls {
   /** The published entries that the replica has for a shard, past its cursor. */
   public static final Method<EntriesQuery, Entries> ENTRIES =
       new Method<>(204, "routing.entries", Lane.REQUEST, EntriesQuery.parser(), Entries.parser());
+
+  /** For a new era's leader that no sequencer answers. It needs level 5. */
+  public static final Method<FeedQuery, ShardFeed> SHARD_FEED =
+      new Method<>(209, "routing.shard_feed", Lane.BULK, FeedQuery.parser(), ShardFeed.parser());
 
   public static final Method<Heartbeat, HeartbeatReply> HEARTBEAT =
       new Method<>(

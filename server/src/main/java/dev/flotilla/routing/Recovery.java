@@ -1,12 +1,15 @@
 package dev.flotilla.routing;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
@@ -43,6 +46,8 @@ import java.util.function.Predicate;
  * it a voter, so if the best log has not nominated it, nothing that it said before can ever count.
  */
 final class Recovery {
+  private static final int KNOWN_NODES_LEVEL = 5;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(10);
 
@@ -157,8 +162,27 @@ final class Recovery {
       } else if (isEnough(poll, overdue)) {
         next.accept(poll);
       } else {
+        if (overdue && passes % PASSES_PER_REFRESH == 0) {
+          correctFleetFile();
+        }
         context.loop().schedule(PAUSE, this::ask);
       }
+    }
+  }
+
+  /** An empty log takes its voters from the fleet file, which may name nodes that are long gone. */
+  private void correctFleetFile() {
+    if (log.map().fleet().voters() != null || context.level().get() < KNOWN_NODES_LEVEL) {
+      return;
+    }
+    for (Node control : context.topology().with(Role.CONTROL)) {
+      Futures.on(
+          context.loop(),
+          context
+              .network()
+              .call(control.name(), FleetCalls.KNOWN_NODES, Empty.getDefaultInstance(), TIMEOUT),
+          answer -> answer.getNodesList().forEach(context.roster()::adopt),
+          _ -> {});
     }
   }
 

@@ -159,6 +159,12 @@ public final class RoutingReplica {
     PrefixSearch search = new PrefixSearch(context, Space.ROUTING);
     serve(RoutingCalls.SEARCH_ACCOUNTS, (_, query) -> search.accounts(query));
     serve(RoutingCalls.SEARCH_DATABASES, (_, query) -> search.databases(query));
+    serve(
+        RoutingCalls.SHARD_FEED,
+        (_, query) ->
+            rounds
+                .joinToLearnPublished()
+                .thenCompose(_ -> ShardFeeds.ofReplica(context, log, query)));
     serve(RoutingCalls.ENTRIES, (_, query) -> completedFuture(heartbeats.entries(query)));
     serve(RoutingCalls.HEARTBEAT, (host, beat) -> completedFuture(heartbeats.receive(host, beat)));
   }

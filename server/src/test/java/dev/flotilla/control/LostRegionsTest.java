@@ -88,6 +88,39 @@ class LostRegionsTest {
     assertServes();
   }
 
+  @ParameterizedTest(name = "sites {0}")
+  @CsvSource({"3 1 1", "3 3 3", "3 9 1"})
+  void oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage(String layout) {
+    start(layout);
+    machines(2).forEach(Machine::crash);
+    rig.runSeconds(20);
+    List<Machine> controls = rig.controls.stream().map(world::machine).toList();
+    controls.forEach(Machine::crash);
+    machines(2).forEach(Machine::restart);
+    rig.runSeconds(10);
+
+    machines(3).forEach(Machine::powerLoss);
+    controls.forEach(Machine::restart);
+    rig.runSeconds(6);
+
+    assertServes();
+  }
+
+  @ParameterizedTest(name = "sites {0}")
+  @CsvSource({"3 1 1", "3 3 3", "3 9 1"})
+  void twoOfThreeRegionsStillOutlastAPowerCut(String layout) {
+    start(layout);
+    machines(2).forEach(Machine::uninstall);
+    rig.runSeconds(20);
+
+    world.machines().stream()
+        .filter(machine -> !machine.name().equals(CatalogRig.CLIENT))
+        .forEach(LostRegionsTest::reboot);
+    rig.runSeconds(20);
+
+    assertServes();
+  }
+
   @Test
   void theVotesOfLostRegionsAreTakenSoThatMoreMayBeLostLater() {
     start("3 2 2 2 2 2 2");

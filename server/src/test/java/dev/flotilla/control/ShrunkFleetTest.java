@@ -3,7 +3,6 @@ package dev.flotilla.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
@@ -24,6 +23,7 @@ class ShrunkFleetTest {
 
   @BeforeEach
   void shrink() {
+    rig.reachNewestLevel();
     created = rig.create("app");
     fleet.drain(FORGOTTEN);
     for (String node : FORGOTTEN) {
@@ -33,7 +33,6 @@ class ShrunkFleetTest {
   }
 
   @Test
-  @ExpectedToFail("it needs answers from more")
   void theyAreRefilledThoughTheirFileNamesTheForgotten() {
     startEmptyWith(fleet.world.topology());
     assertRefilled();

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.CopyTemplate;
@@ -294,6 +295,20 @@ class CopiesTest extends OneDatabase {
 
     assertThat(pages).isCompletedExceptionally();
     assertThat(pages.exceptionNow()).hasMessageContaining("has lost the commit");
+  }
+
+  @Test
+  void norIsABranchOfALostCommitMadeFromThatOne() {
+    world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
+    Snapshot.Builder lost = rig.snapshot(database).toBuilder();
+    lost.getRevisionBuilder().setVersion(lost.getRevision().getVersion() + 1);
+    world.runFor(Duration.ofSeconds(1));
+    world.await(rig.send(rig.query(database, INSERT)));
+
+    Database branch = rig.branch(lost.build());
+
+    assertThat(world.awaitFailure(rig.send(rig.query(branch, COUNT)))).hasMessageContaining("lost");
+    assertThat(rig.delete(database).getUnbornList()).isEmpty();
   }
 
   private CompletableFuture<Empty> upload(Snapshot file, Database target, int first) {

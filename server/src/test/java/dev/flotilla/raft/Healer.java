@@ -20,31 +20,39 @@ record Healer(Rig rig, int shard) {
           boolean isNeeded =
               surveyed.hasPending()
                   ? !copies.haveLeader()
-                  : copies.needHealing(Stamp.getDefaultInstance());
+                  : copies.needHealing(Stamp.getDefaultInstance())
+                      || copies.needThirdVote(Stamp.getDefaultInstance());
           if (isNeeded && surveyed.equals(rig.placement(shard).build())) {
-            rig.steps(node).carryOut(publish(copies), copies);
+            Entry published = publish(copies);
+            // The heir takes the same steps, and may do so at the same time.
+            rig.steps(node).carryOut(published, copies);
+            rig.steps(node).carryOut(published, copies);
           }
         });
   }
 
-  /** Whether a leader of this era may serve. As a data shard does, it closes an open override. */
+  /** Whether a leader of this era may serve. Only some of the healings are ever closed. */
   boolean admits(long era) {
     Placement.Builder placement = rig.placement(shard);
-    if (era == placement.getEra()) {
+    if (era == placement.getEra() && (!placement.getPending().getHeals() || era % 3 == 0)) {
       placement.clearPending();
     }
-    return era <= Shards.ledEra(placement.build());
+    return era <= Shards.ledEra(placement.build())
+        || placement.getPending().getHeirsList().stream().anyMatch(it -> era <= it.getEra());
   }
 
   private Entry publish(Copies copies) {
     PendingOverride healing =
         PendingOverride.newBuilder()
             .setHeals(true)
+            .addAllHeirs(copies.placement().getPending().getHeirsList())
             .setLedEra(Shards.ledEra(copies.placement()))
             .build();
-    var _ = copies.heir(healing);
+    Placement.Builder opened =
+        copies.placement().toBuilder().setEra(copies.nextEra(0)).setPending(healing);
+    copies.nameHeir(opened, 0);
     return Entry.newBuilder()
-        .setPlacement(rig.placement(shard).setEra(copies.nextEra(0)).setPending(healing))
+        .setPlacement(rig.placement(shard).clear().mergeFrom(opened.build()))
         .build();
   }
 }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.control.placement.Copies;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Topologies;
 import dev.flotilla.wire.raft.Appointment;
 import dev.flotilla.wire.raft.Fence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,46 @@ final class OverrideStepsTest {
     swapBForC();
 
     assertThat(rig.leader()).as(rig.status("a").getStuckList().toString()).isPresent();
+  }
+
+  @Test
+  void anHeirThatWasJoiningMayFailTogetherWithTheLeaverInItsSite() {
+    Rig sites = new Rig(1, Rig.SMALL, Topologies.fleet(3, 2, 1));
+    List<String> members = List.of("site-1-a", "site-2-a", "site-3-a");
+    sites.found(SHARD, members.toArray(String[]::new));
+    sites.write(3);
+    sites.moveTo(SHARD, List.of("site-3-b", "site-1-a", "site-2-a"));
+    sites
+        .placement(SHARD)
+        .addAllWantedMembers(List.copyOf(sites.placement(SHARD).getMembersList()))
+        .clearMembers()
+        .addAllMembers(members);
+    members.forEach(node -> sites.machine(node).crash());
+    members.forEach(sites::restartEmpty);
+    sites.runSeconds(5);
+
+    sites.override(SHARD, Shards.holders(sites.placement(SHARD).build()));
+    sites.machine("site-3-a").crash();
+    // The stayers get the state, and nothing of the leaver's removal.
+    sites
+        .world
+        .network()
+        .dropIf(it ->
+            Rig.carries(
+                it,
+                message ->
+                    message.getAppend().getEntriesList().stream()
+                        .map(dev.flotilla.raft.log.Entry::new)
+                        .anyMatch(entry ->
+                            entry.isMembership() && entry.membership().getVotersCount() == 3)));
+    sites.world.runUntil(() ->
+        Stream.of("site-1-a", "site-2-a")
+            .allMatch(node -> sites.replica(node).getRole().equals("follower")));
+    assertThat(sites.replica("site-1-a").getMembersList()).hasSize(4);
+    sites.machine("site-3-b").crash();
+    sites.loseNoMessages();
+
+    assertThat(sites.tally(sites.awaitLeader()).count()).isEqualTo(3);
   }
 
   @Test

@@ -594,6 +594,18 @@ final class RestartRuleTest {
   }
 
   @Test
+  void aFounderThatHasHeardOfALaterTermKeepsIt() {
+    Found found = rig.founding(7, "c", "d", "e");
+    rig.world.await(rig.driver("c").found(found));
+    rig.runSeconds(2);
+    rig.driver("e").enterEra(7, 1);
+
+    rig.world.await(rig.driver("e").found(found));
+
+    assertThat(rig.tally("e", 7).orElseThrow().member.era()).isOne();
+  }
+
+  @Test
   void aFoundingThatFailedIsAbandonedForGoodButNoStateIs() {
     rig.world.await(rig.driver("c").found(rig.founding(7, "c", "d", "e")));
     rig.runSeconds(5);

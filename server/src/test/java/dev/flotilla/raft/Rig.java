@@ -336,7 +336,7 @@ public final class Rig {
   }
 
   OverrideSteps steps(String sequencer) {
-    return new OverrideSteps(world.context(sequencer).network());
+    return new OverrideSteps(world.context(sequencer));
   }
 
   Placement.Builder placement(int shard) {

@@ -8,6 +8,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.NamedHeir;
 import dev.flotilla.wire.catalog.PendingOverride;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Condition;
@@ -34,6 +35,13 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return !haveLeader() && proofOfNoLoss(sighted).filter(it -> !it.wouldWinElection()).isPresent();
   }
 
+  /** The same, if two voters that could elect a leader do not, and may not reach each other. */
+  public boolean needThirdVote(Stamp sighted) {
+    return !haveLeader()
+        && withoutHungDisks().missing(Shards.holders(placement)).isEmpty()
+        && proofOfNoLoss(sighted).filter(it -> it.heir().getLatest().getHealable()).isPresent();
+  }
+
   /** The survey must have sought the entry that the witness has {@code sighted}. */
   Optional<NoLoss> proofOfNoLoss(Stamp sighted) {
     Copies able = withoutHungDisks();
@@ -57,7 +65,74 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   Placement.Builder inNextEra(PendingOverride accepted, long wallMillis) {
     return placement.toBuilder()
         .setEra(nextEra(wallMillis))
-        .setPending(accepted.toBuilder().setLedEra(Shards.ledEra(placement)));
+        .setPending(
+            accepted.toBuilder()
+                .setLedEra(Shards.ledEra(placement))
+                .clearHeirs()
+                .addAllHeirs(placement.getPending().getHeirsList()));
+  }
+
+  /**
+   * Lets the heir of a healing do without the sequencer. Its last era stands for its earlier ones.
+   */
+  public void nameHeir(Placement.Builder opened, long version) {
+    String node = heir(opened.getPending());
+    long incarnation = of(node).getIncarnation();
+    List<NamedHeir> others =
+        opened.getPending().getHeirsList().stream()
+            .filter(it -> !it.getNode().equals(node) || it.getIncarnation() != incarnation)
+            .toList();
+    opened
+        .getPendingBuilder()
+        .clearHeirs()
+        .addAllHeirs(others)
+        .addHeirs(
+            NamedHeir.newBuilder()
+                .setEra(opened.getEra())
+                .setNode(node)
+                .setIncarnation(incarnation)
+                .setVersion(version));
+  }
+
+  /**
+   * The named heir, if the proof still holds for it. A node that has returned since may have as
+   * good a log, or a longer one whose end was never committed.
+   */
+  String confirmHeir(NamedHeir named) {
+    requireEnough();
+    return Optional.of(named)
+        .filter(this::hasSameDisk)
+        .map(NamedHeir::getNode)
+        .filter(node -> mayBeginEra(of(node)))
+        .orElseThrow(() -> Code.CONFLICT.because("the copies have changed since the survey"));
+  }
+
+  private boolean mayBeginEra(Copy heir) {
+    return Positions.eraOf(heir.getLast()) < placement.getEra()
+        && isOfUse(heir)
+        && byNode.values().stream()
+            .noneMatch(it -> Positions.isBefore(heir.getLast(), it.getCommit()))
+        && new NoLoss(this, heir).isProven();
+  }
+
+  /**
+   * Whether a healing that was never closed may have confirmed writes in an era after this one. Its
+   * heir would show that while it has the same disk. So would one of all the members, since a write
+   * is on two.
+   */
+  boolean mayHaveServedAfter(long era) {
+    List<NamedHeir> heirs =
+        placement.getPending().getHeirsList().stream().filter(it -> it.getEra() > era).toList();
+    boolean wouldShow =
+        missing(Shards.holders(placement)).isEmpty() || heirs.stream().allMatch(this::hasSameDisk);
+    return !heirs.isEmpty()
+        && (!wouldShow
+            || byNode.values().stream().anyMatch(it -> Positions.eraOf(it.getLast()) > era));
+  }
+
+  private boolean hasSameDisk(NamedHeir heir) {
+    Copy copy = byNode.get(heir.getNode());
+    return copy != null && copy.getIncarnation() == heir.getIncarnation();
   }
 
   /** If a founding is cut short, only a founder's copy will do to go on from. */

@@ -56,7 +56,7 @@ public final class LostRegions {
   /** The answer also names the shards that an earlier order has left unfinished. */
   public CompletableFuture<Rehomed> rehome(RehomeRegion order, Validity validity) {
     validity.check();
-    OverrideSteps steps = new OverrideSteps(epoch.context.network());
+    OverrideSteps steps = new OverrideSteps(epoch.context);
     List<CompletableFuture<Copies>> surveys =
         epoch.log.map().placements().stream()
             .filter(shard -> Shards.needsRegion(shard, order.getRegion(), epoch.context.topology()))

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 record NoLoss(Copies copies, Copy heir) {
   boolean isProven() {
     return Positions.eraOf(heir.getLast()) >= Shards.ledEra(copies.placement())
+        && !copies.mayHaveServedAfter(Positions.eraOf(heir.getLast()))
         && (wouldWinElection() || meetsEveryQuorum());
   }
 

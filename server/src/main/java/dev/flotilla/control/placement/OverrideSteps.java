@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.transport.Caller;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Appointment;
@@ -26,7 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that {@link Overrides} makes to a shard's nodes. */
-public record OverrideSteps(Caller network) {
+public record OverrideSteps(NodeContext context) {
   private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(800);
 
   /** A node answers an order only after a sync, and the best copy may be on a slow disk. */
@@ -49,7 +49,7 @@ public record OverrideSteps(Caller network) {
         CopyQuery.newBuilder().setShard(placement.getShard()).setSought(sought).build();
     return Futures.gather(
             Shards.holders(placement),
-            node -> network.call(node, ReplicaCalls.DESCRIBE_COPY, query, SURVEY_TIMEOUT))
+            node -> context.network().call(node, ReplicaCalls.DESCRIBE_COPY, query, SURVEY_TIMEOUT))
         .thenApply(answers -> new Copies(placement, answers));
   }
 
@@ -57,11 +57,14 @@ public record OverrideSteps(Caller network) {
    * Fences the surveyed nodes, and appoints the best of their copies. The heir is chosen only now,
    * since the old era may have committed more until the fence.
    *
-   * <p>Call it at most once for an era. Two heirs in one era would have different entries that pass
-   * for the same.
+   * <p>Unless the heir is named, call it at most once for an era. Two heirs in one era would have
+   * different entries that pass for the same.
    */
   public CompletableFuture<?> carryOut(Entry published, Copies surveyed) {
-    Placement decided = published.getPlacement();
+    return carryOut(published.getPlacement(), published.getSequence(), surveyed);
+  }
+
+  public CompletableFuture<?> carryOut(Placement decided, long version, Copies surveyed) {
     Fence fence =
         Fence.newBuilder()
             .setShard(decided.getShard())
@@ -70,13 +73,16 @@ public record OverrideSteps(Caller network) {
             .build();
     return Futures.gather(
             surveyed.withoutHungDisks().byNode().keySet(),
-            node -> network.call(node, ReplicaCalls.FENCE, fence, ORDER_TIMEOUT))
-        .thenCompose(answers -> appoint(new Copies(decided, answers), published.getSequence()));
+            node -> context.network().call(node, ReplicaCalls.FENCE, fence, ORDER_TIMEOUT))
+        .thenCompose(answers -> appoint(new Copies(decided, answers), version));
   }
 
   /** The heir goes first, so that no other member waits for an entry that no disk has. */
   private CompletableFuture<?> appoint(Copies fenced, long version) {
-    String heir = fenced.heir(fenced.placement().getPending());
+    String heir =
+        Shards.namedHeir(fenced.placement())
+            .map(fenced::confirmHeir)
+            .orElseGet(() -> fenced.heir(fenced.placement().getPending()));
     Appointment order =
         Appointment.newBuilder()
             .setShard(fenced.placement().getShard())
@@ -90,11 +96,11 @@ public record OverrideSteps(Caller network) {
 
   private CompletableFuture<Empty> send(Appointment order, String node, Copies fenced) {
     Appointment own = order.toBuilder().setIncarnation(fenced.of(node).getIncarnation()).build();
-    return network.call(node, ReplicaCalls.APPOINT, own, ORDER_TIMEOUT);
+    return context.network().call(node, ReplicaCalls.APPOINT, own, ORDER_TIMEOUT);
   }
 
   /** The catalog names the voters, since those in the heir's log may have left long ago. */
-  private static Membership.Builder firstMembership(Copies fenced, String heir) {
+  private Membership.Builder firstMembership(Copies fenced, String heir) {
     Placement placement = fenced.placement();
     Set<String> voters = new LinkedHashSet<>(placement.getMembersList());
     voters.add(heir);
@@ -112,9 +118,23 @@ public record OverrideSteps(Caller network) {
             Positions.startOfEra(placement.getEra()).toBuilder()
                 .setIndex(fenced.of(heir).getLast().getIndex() + 1))
         .addAllVoters(voters)
+        .addAllStayers(stayers(voters, target))
         .addAllTarget(target)
         .setPreferredLeader(target.getFirst())
         .setChanging(true)
         .putAllLives(lives);
+  }
+
+  /** As in any move, the other two of four voters are a quorum if a leaver shares its site. */
+  private Set<String> stayers(Set<String> voters, List<String> target) {
+    if (voters.size() != Shards.MEMBERS + 1) {
+      return Set.of();
+    }
+    return Sets.cartesianProduct(voters, voters).stream()
+        .filter(pair -> !target.contains(pair.getFirst()) && target.contains(pair.getLast()))
+        .filter(pair -> context.topology().sharesSite(pair.getFirst(), pair.getLast()))
+        .findFirst()
+        .<Set<String>>map(pair -> Sets.difference(voters, Set.copyOf(pair)))
+        .orElse(Set.of());
   }
 }

@@ -7,6 +7,7 @@ import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.OrderReceiver.Validity;
+import dev.flotilla.routing.ShardFeeds;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.backup.FeedQuery;
@@ -50,10 +51,13 @@ import org.slf4j.LoggerFactory;
  * <p>An operator orders an override. The sequencer also begins one by itself, to <i>heal</i> a
  * shard that has lost one of its two voters, if {@link NoLoss} proves that this loses nothing. With
  * that proof an operator's order is carried out as a healing too, so that the shard need take no
- * database for lost.
+ * database for lost. A healing names its heir in step 2, and then needs no sequencer: see {@link
+ * Inheritance}.
  */
 public final class Overrides {
   private static final Logger LOG = LoggerFactory.getLogger(Overrides.class);
+
+  private static final int NAMED_HEIR_LEVEL = 5;
 
   /** An attempt gets this long to elect a leader. It doubles with each one, for slow disks. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
@@ -81,6 +85,13 @@ public final class Overrides {
           ? accepted
           : accepted.toBuilder().setHeals(provesNoLoss).build();
     }
+
+    /** That consent does not cover what an earlier attempt's era has confirmed since. */
+    PendingOverride termsToResume(PendingOverride accepted) {
+      return accepted.getHeals() && copies.mayHaveServedAfter(Shards.ledEra(copies.placement()))
+          ? accepted
+          : termsFor(accepted);
+    }
   }
 
   private final Epoch epoch;
@@ -92,6 +103,9 @@ public final class Overrides {
   private final OverrideSteps steps;
   private final Refounding refounding;
   private final Map<Integer, Attempts> open = new TreeMap<>();
+
+  /** By shard, since when its two voters could have elected a leader. */
+  private final Map<Integer, Long> idleSinceNanos = new TreeMap<>();
 
   Overrides(
       Epoch epoch,
@@ -106,8 +120,8 @@ public final class Overrides {
     this.relocations = relocations;
     this.sightings = sightings;
     this.onFoundedEmpty = onFoundedEmpty;
-    this.steps = new OverrideSteps(epoch.context.network());
-    this.refounding = new Refounding(epoch, sequencer);
+    this.steps = new OverrideSteps(epoch.context);
+    this.refounding = new Refounding(epoch);
   }
 
   /** Takes an operator's order. */
@@ -148,7 +162,12 @@ public final class Overrides {
           if (query.getEra() != 0 && (now.getEra() != query.getEra() || now.hasPending())) {
             throw Code.UNAVAILABLE.because("shard " + shard + " may not serve in that era now");
           }
-          return refounding.feed(query, now);
+          return ShardFeeds.read(
+              epoch.context,
+              epoch.log,
+              query,
+              now,
+              sequencer.shardFeeder().acknowledgedAtMost(shard));
         });
   }
 
@@ -157,6 +176,7 @@ public final class Overrides {
     hostReports.ledEras().forEach(led -> close(led.getShard(), led.getEra()));
     open.keySet().removeIf(shard -> !placement(shard).hasPending() && attempts(shard).running == 0);
     Set<Integer> stranded = hostReports.stranded();
+    idleSinceNanos.keySet().retainAll(stranded);
     for (Placement placement : epoch.log.map().placements()) {
       if (placement.hasPending()) {
         resumeIfDue(placement);
@@ -235,6 +255,9 @@ public final class Overrides {
   private CompletableFuture<Entry> publish(Copies copies, PendingOverride accepted) {
     sequencer.checkAvailable();
     Placement.Builder decided = copies.inNextEra(accepted, epoch.context.loop().wallMillis());
+    if (accepted.getHeals() && epoch.context.level().get() >= NAMED_HEIR_LEVEL) {
+      copies.nameHeir(decided, epoch.log.last().getSequence() + 1);
+    }
     // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.
     return epoch.inOffice(
         relocations
@@ -279,7 +302,17 @@ public final class Overrides {
             steps
                 .survey(placement, sighted)
                 .thenApply(it -> new Survey(it, it.proofOfNoLoss(sighted).isPresent())),
-        copies -> copies.needHealing(sighted));
+        copies -> copies.needHealing(sighted) || hasLongNeededThirdVote(copies, sighted));
+  }
+
+  private boolean hasLongNeededThirdVote(Copies copies, Stamp sighted) {
+    int shard = copies.placement().getShard();
+    if (!copies.needThirdVote(sighted)) {
+      idleSinceNanos.remove(shard);
+      return false;
+    }
+    long since = idleSinceNanos.computeIfAbsent(shard, _ -> epoch.nanoTime());
+    return epoch.nanoTime() - since >= FIRST_PATIENCE.toNanos();
   }
 
   private void attemptIfDue(
@@ -297,7 +330,7 @@ public final class Overrides {
             .inOffice(survey.get())
             .thenCompose(found ->
                 isNeeded.test(found.copies()) && relocations.isLatest(placement)
-                    ? goOnFromBest(found.copies(), found.termsFor(accepted))
+                    ? goOnFromBest(found.copies(), found.termsToResume(accepted))
                     : completedFuture(placement)));
   }
 

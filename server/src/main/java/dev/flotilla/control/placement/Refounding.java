@@ -1,20 +1,12 @@
 package dev.flotilla.control.placement;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
-import dev.flotilla.catalog.CatalogSnapshot;
-import dev.flotilla.catalog.Changes;
 import dev.flotilla.control.sequencer.Epoch;
-import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
-import dev.flotilla.wire.backup.FeedQuery;
-import dev.flotilla.wire.backup.ShardFeed;
-import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Found;
@@ -37,33 +29,11 @@ final class Refounding {
   private static final Duration TIMEOUT = Duration.ofMillis(800);
 
   private final Epoch epoch;
-  private final Sequencer sequencer;
   private final Network network;
 
-  Refounding(Epoch epoch, Sequencer sequencer) {
+  Refounding(Epoch epoch) {
     this.epoch = epoch;
-    this.sequencer = sequencer;
     this.network = epoch.context.network();
-  }
-
-  /** What a shard that may have lost entries needs to know of the catalog. */
-  CompletableFuture<ShardFeed> feed(FeedQuery query, Placement placement) {
-    long last = epoch.log.tallies().of(query.getShard()).getLast();
-    long committed = sequencer.shardFeeder().acknowledgedAtMost(query.getShard());
-    CatalogSnapshot snapshot = epoch.log.snapshot();
-    return epoch.context.offload(() -> {
-      try (snapshot) {
-        List<Entry> entries = snapshot.entriesOf(query.getShard());
-        return ShardFeed.newBuilder()
-            .addAllLive(Changes.liveRoutes(entries))
-            .addAllEntries(Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
-            .setLast(last)
-            .setCommitted(committed)
-            .setWholeSinceEra(Shards.wholeSinceEra(placement))
-            .addAllLeaving(snapshot.leaving(entries))
-            .build();
-      }
-    });
   }
 
   /** Names the founders. It refuses unless every member and joiner has said that it has no copy. */

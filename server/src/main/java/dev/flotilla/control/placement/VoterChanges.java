@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,7 +143,7 @@ final class VoterChanges {
     if (sites(wanted) < Math.min(ENOUGH, sites(active)) || regions(wanted) < leastRegions) {
       return now.getCurrent();
     }
-    List<Node> staying = withoutThoseAway(wanted, leastRegions);
+    List<Node> staying = withThirdRegion(now, withoutThoseAway(wanted, leastRegions), wanted);
     // With more away, the fault is likelier in the centre's own links.
     Quorum ideal = choose(now, active);
     boolean fewAway =
@@ -179,6 +180,26 @@ final class VoterChanges {
     return staying;
   }
 
+  /**
+   * A third region that is away keeps one vote, if a power cut would not wait for that. It can then
+   * stand in for either of the others once it is back, though no sequencer has seen it return.
+   */
+  private List<Node> withThirdRegion(Voters now, List<Node> staying, List<Node> replicas) {
+    if (regions(staying) >= REGIONS_TO_SPARE_ONE) {
+      return staying;
+    }
+    return replicas.stream()
+        .map(replica -> Stream.concat(staying.stream(), Stream.of(replica)).toList())
+        .filter(
+            more -> regions(more) == REGIONS_TO_SPARE_ONE && outlastsPowerCut(choose(now, more)))
+        .findFirst()
+        .orElse(staying);
+  }
+
+  private boolean outlastsPowerCut(Quorum quorum) {
+    return Quorums.count(quorum, this::isAway) <= Quorums.mayBeAbsent(quorum);
+  }
+
   private static int regions(List<Node> nodes) {
     return Math.toIntExact(nodes.stream().map(Node::region).distinct().count());
   }
@@ -188,7 +209,7 @@ final class VoterChanges {
    * are back. That risk is taken only if a power cut would otherwise stop them for good.
    */
   private boolean isBetterWithout(Quorum all, Quorum present) {
-    return Quorums.hasSpare(present) || Quorums.count(all, this::isAway) > Quorums.mayBeAbsent(all);
+    return Quorums.hasSpare(present) || !outlastsPowerCut(all);
   }
 
   /**

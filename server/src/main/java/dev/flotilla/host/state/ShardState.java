@@ -81,6 +81,8 @@ public final class ShardState {
   /** About a fifth of a millisecond. */
   private static final int STORED_AT_A_TIME = 64;
 
+  private static final int LOST_SEED_LEVEL = 5;
+
   public final ObjectRecords records;
   public final Volumes volumes;
   public final AccountTotals totals;
@@ -182,6 +184,10 @@ public final class ShardState {
   }
 
   public void create(long index, Database database, Batch batch) {
+    if (database.hasSeed() && hasLost(database.getSeed())) {
+      markLost(index, database, /* cameByMove= */ false, batch);
+      return;
+    }
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setDatabase(database);
     if (database.hasSeed()) {
       branch(record, batch);
@@ -388,6 +394,21 @@ public final class ShardState {
           .setVolume(volumes.branch(layer, seed.getLayer(), source.getVolume(), start, now, batch))
           .addAllJobs(JobMarks.inherited(JobMarks.at(source, start.getVersion())));
     }
+  }
+
+  /**
+   * Whether the shard has lost the commit that a branch starts from. That branch may have been
+   * confirmed, so it must not be deleted as unborn. A lost commit's version is given out again.
+   */
+  private boolean hasLost(Seed seed) {
+    if (summary().getFormat() < LOST_SEED_LEVEL || ObjectRecords.isTemplate(seed.getLayer())) {
+      return false;
+    }
+    ObjectRecord source = records.get(seed.getLayer()).orElse(ObjectRecord.getDefaultInstance());
+    return source.getLost()
+        || (source.hasVolume()
+            && seed.getRevision().getVersion() > source.getVolume().getFloor().getVersion()
+            && !volumes.history(seed.getLayer(), source.getVolume()).has(seed.getRevision()));
   }
 
   private void unstage(Unstage unstage, Batch batch) {

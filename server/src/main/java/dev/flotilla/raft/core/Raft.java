@@ -296,7 +296,7 @@ public final class Raft {
   private void begin(Membership founders, Position origin, List<LogEntry> entries) {
     log.reset(origin, founders.toBuilder().setPosition(origin).build());
     entries.forEach(entry -> log.append(new Entry(entry.toByteString())));
-    trustDisk(origin.getTerm(), origin);
+    trustDisk(Math.max(origin.getTerm(), term()), origin);
     setCondition(Condition.SOUND);
     recollection.end();
     votesHeldUntil = now;

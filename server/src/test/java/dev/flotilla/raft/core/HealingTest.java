@@ -190,6 +190,21 @@ final class HealingTest {
   }
 
   @Test
+  void aDamagedLeaderDoesNotRemoveTheOnlySoundCopy() {
+    rig.tally("c").member.avoidLeading();
+    rig.runSeconds(1);
+    rig.driver("a").rebuild(SHARD);
+    rig.driver("b").rebuild(SHARD);
+    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
+    rig.runSeconds(1);
+
+    rig.world.await(rig.changeMembers(SHARD, List.of("a", "b")));
+    rig.runSeconds(5);
+
+    assertThat(rig.state("c", SHARD)).isNotEmpty();
+  }
+
+  @Test
   void aChangeGoesOnAfterAFailover() {
     rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
     rig.world.await(rig.changeMembers(SHARD, List.of("b", "c", "d")));

@@ -14,9 +14,12 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.raft.Appointment;
+import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -220,6 +223,95 @@ class HealingTest {
     assertThat(shard.replica(b).orElseThrow().getFeedCursor()).isGreaterThan(cursor);
     assertThat(shard.fleet.reports().get(b.name()).getStuckList())
         .noneMatch(line -> line.contains("has lost the data"));
+  }
+
+  static Stream<Arguments> outages() {
+    return Stream.of(ReplicaCalls.FENCE, ReplicaCalls.APPOINT, BackupCalls.FEED)
+        .flatMap(
+            step -> Stream.of(Arguments.of(step.name(), false), Arguments.of(step.name(), true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("outages")
+  void aHealingEndsThoughTheCentreIsLost(String step, boolean aReturns) {
+    healUntilCentreIsLostAt(step);
+    if (aReturns) {
+      a.restart();
+    }
+    shard.runSeconds(8);
+
+    shard.write(1);
+    assertThat(shard.count()).isEqualTo(9);
+    centre.forEach(Machine::restart);
+    a.restart();
+    shard.fleet.awaitHealth();
+    assertThat(shard.count()).isEqualTo(9);
+  }
+
+  @Test
+  void theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed() {
+    Image old = b.disk().copy();
+    healUntilCentreIsLostAt(ReplicaCalls.FENCE.name());
+    shard.fleet.blindRoutingWitnesses();
+    shard.runSeconds(8);
+    shard.write(1);
+    Stream.of(b, c).forEach(Machine::crash);
+    b.disk().restore(old);
+
+    Stream.concat(centre.stream(), Stream.of(a, b)).forEach(Machine::restart);
+    shard.runSeconds(20);
+
+    assertThat(world.awaitFailure(shard.countAt(a))).hasMessageContaining("no leader");
+    c.restart();
+    shard.fleet.awaitHealth();
+    assertThat(shard.count()).isEqualTo(9);
+  }
+
+  private void healUntilCentreIsLostAt(String step) {
+    AtomicBoolean isDue = new AtomicBoolean();
+    world
+        .network()
+        .dropIf(it -> {
+          boolean isStep = it.method().name().equals(step);
+          if (isStep && shardOf(it.body()) == shard.number) {
+            isDue.set(true);
+          }
+          return isStep;
+        });
+    a.crash();
+    c.restart();
+    world.runUntil(isDue::get);
+    centre.forEach(Machine::powerLoss);
+    world.network().dropIf(_ -> false);
+  }
+
+  private static int shardOf(Object step) {
+    return switch (step) {
+      case Fence it -> it.getShard();
+      case Appointment it -> it.getShard();
+      case FeedQuery it -> it.getShard();
+      default -> 0;
+    };
+  }
+
+  @Test
+  void aCutLinkBetweenTheTwoVotersIsHealed() {
+    world.network().cut(a.name(), b.name());
+    world.network().cut(b.name(), a.name());
+    c.restart();
+    shard.runSeconds(15);
+
+    shard.write(1);
+    assertThat(shard.count()).isEqualTo(9);
+  }
+
+  @Test
+  void butNotWhileCIsAway() {
+    world.network().cut(a.name(), b.name());
+    world.network().cut(b.name(), a.name());
+    shard.runSeconds(15);
+
+    assertThat(shard.eraAt(b)).isZero();
   }
 
   static Stream<Arguments> faults() {

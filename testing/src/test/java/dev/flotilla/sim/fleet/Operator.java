@@ -6,7 +6,6 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -32,9 +31,6 @@ final class Operator {
   /** Long enough for a shard that can recover by itself to have done so. */
   static final Duration DELAY = Duration.ofSeconds(10);
 
-  /** By then an order has been decided, or has expired. */
-  private static final Duration ORDER_LIFE = Duration.ofSeconds(3);
-
   private static final Duration LOOK_PERIOD = Duration.ofSeconds(1);
 
   private static final String ASKS_FOR_REPEAT =
@@ -49,9 +45,6 @@ final class Operator {
   private final Map<Integer, List<String>> holders = new TreeMap<>();
 
   private long version;
-
-  /** Until then an order or a survey may still lead to an override. */
-  private long undecidedUntilNanos;
 
   /** The shards whose latest placement has an override that is not finished. */
   private final Set<Integer> open = new TreeSet<>();
@@ -107,20 +100,10 @@ final class Operator {
     return fleet.reports().values().stream().flatMap(report -> report.getStuckList().stream());
   }
 
-  /** An override needs the centre until it is finished, so a storm lasts until then. */
-  void awaitOverrides() {
-    fleet.world().runUntil(() -> !open.isEmpty() || fleet.world().nanos() >= undecidedUntilNanos);
-    if (!open.isEmpty()) {
-      fleet.awaitHealth();
-    }
-  }
-
   private void onMessage(Message message) {
     if (message.body() instanceof Placements placements && placements.getVersion() >= version) {
       version = placements.getVersion();
       placements.getShardsList().forEach(this::note);
-    } else if (message.body() instanceof CopyQuery) {
-      expectDecision(); // The sequencer may be healing a shard.
     }
   }
 
@@ -133,17 +116,13 @@ final class Operator {
     }
   }
 
-  private void expectDecision() {
-    undecidedUntilNanos = fleet.world().nanos() + ORDER_LIFE.toNanos();
-  }
-
   /** With {@code needsAll}, the override is called off unless every member takes part. */
   private void override(int shard, boolean needsAll) {
     Machine machine = fleet.anyEdge();
     if (!machine.isUp()) {
       return;
     }
-    expectDecision();
+
     Loop loop = machine.context().loop();
     var api = fleet.edge(machine).management().fleet();
     List<String> expected = needsAll ? holders.getOrDefault(shard, List.of()) : List.of();

@@ -9,6 +9,7 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -72,6 +73,44 @@ class OverrideTest {
         .isEqualTo(Code.NOT_FOUND);
     assertThat(world.awaitFailure(Demand.write(edge(HOME), blocked)).code())
         .isEqualTo(Code.BLOCKED);
+    write(kept, 1);
+  }
+
+  @Test
+  void theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database deleted = create("site-7-a", account, "deleted");
+    Database blocked = create("site-7-a", account, "blocked");
+    Database kept = create("site-7-a", account, "kept");
+    stopOneMember();
+    world.await(NewDatabases.delete(edge(HOME), account, "deleted", ""));
+    var block = ChangeDatabase.newBuilder().setBlockReads(true);
+    world.await(home().databases().change(account, "blocked", block, now()));
+    Database lost = create("site-7-a", account, "lost");
+
+    world
+        .network()
+        .dropIf(it -> it.body() instanceof HeartbeatReply || it.method().equals(BackupCalls.FEED));
+    loseDisksAndOverride(AHEAD);
+    CENTRE.forEach(node -> world.machine(node).crash());
+
+    write(kept, 1);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), blocked)).code())
+        .isEqualTo(Code.BLOCKED);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), lost))).hasMessageContaining("lost");
+  }
+
+  @Test
+  @ExpectedToFail("no leader")
+  void anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost() {
+    Database kept = create("site-7-a", accountWithLedgerOn(HOME, OptionalLong.empty()), "kept");
+    stopOneMember();
+    loseDisks(AHEAD);
+
+    overrideAndLoseCentre(Stream.of(kept));
+
     write(kept, 1);
   }
 

@@ -149,7 +149,7 @@ final class Simulation implements AutoCloseable {
 
   private void recover() {
     reshaper.finish();
-    operator.awaitOverrides();
+
     if (random.nextBoolean()) {
       nemesis.loseCentre();
       drain();

@@ -1,0 +1,19 @@
+# A shard stayed stopped for a central outage that began during its healing
+
+- **Promise:** B1, B7
+- **State:** partly fixed
+- **Test:** `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail
+- **Cost:** A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member.
+
+The simulator showed it, in seeds such as 84620.
+
+**Cause.** Publishing an era ends the old one. But only the sequencer could appoint the heir, and only it could tell the new leader that it may serve.
+
+**Fix.** A healing names its heir in the published entry, so the era has one heir whoever takes the steps, and the heir takes them if the sequencer does not (`Inheritance`).
+A routing replica answers the new leader if it knows of that entry, or of an override's closing. It may be behind, but all that an override can have lost comes before its closing.
+Two voters that reach the sequencer and not each other are now healed too.
+
+**A failed try.** At first the named heir also had to be the best fenced copy. If the absent voter returned meanwhile with as good a log, it won the tie, and the shard waited as before. The proof of no loss is now made for the named heir.
+
+**Left.** An override that may give writes up still needs the sequencer until its era has a leader, and so does a healing whose heir fails too.
+If such an override served before it was closed, a later attempt could give its new writes up under the operator's old consent.
