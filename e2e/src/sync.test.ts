@@ -325,6 +325,62 @@ describe("a push", () => {
     assert.deepEqual(await database.column("SELECT body FROM log"), ["a"]);
   });
 
+  const TAGS = "CREATE TABLE tags (id TEXT PRIMARY KEY, note REFERENCES notes ON DELETE CASCADE)";
+  const onNotes = (event: string, body: string) =>
+    `INSERT INTO tags (id) VALUES ('x'), ('y'); CREATE TRIGGER t AFTER ${event} ON notes BEGIN ${body}; END`;
+  for (const [harm, setup, change, error] of [
+    [
+      "fire a delete trigger for a REPLACE",
+      `ALTER TABLE tags DROP note; ${onNotes("DELETE", "DELETE FROM tags")}`,
+      "REPLACE INTO notes VALUES (1, 'b')",
+      /the trigger t/,
+    ],
+    [
+      "run a trigger twice",
+      onNotes("INSERT", "DELETE FROM tags WHERE id = (SELECT min(id) FROM tags)"),
+      add("b"),
+      /would make again/,
+    ],
+    [
+      "delete the children of a row that gets another key",
+      "INSERT INTO tags VALUES ('x', 1)",
+      "INSERT INTO notes VALUES (1, '') ON CONFLICT DO UPDATE SET id = 5",
+      /ON DELETE/,
+    ],
+    [
+      "skip a row whose key is NULL",
+      "INSERT INTO tags VALUES (NULL, 1)",
+      "DELETE FROM tags",
+      /has a NULL/,
+    ],
+  ] as const) {
+    it(`is refused if it would ${harm}`, async () => {
+      const database = await cluster.newDatabase(`${SETUP}; ${TAGS}; ${setup}`);
+      const before = await database.column("SELECT id FROM tags");
+      const replica = await openTurso(database, await newFile());
+      await assert.rejects(replica.write(change), error);
+      assert.deepEqual(await database.column("SELECT id FROM tags"), before);
+    });
+  }
+
+  it("may reuse a deleted parent's id if it sends each transaction by itself", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; ${TAGS}; INSERT INTO tags VALUES ('x', 1)`,
+    );
+    const client = await connect({
+      path: await newFile(),
+      url: database.url(),
+      authToken: database.token,
+      pushOperationsThreshold: 1,
+    });
+    await client.exec(`DELETE FROM notes; ${add("b")}`);
+    await client.push();
+    assert.deepEqual(
+      await database.column(`SELECT body FROM notes UNION ALL SELECT id FROM tags`),
+      ["b"],
+    );
+  });
+
   it("does not delete the children of a parent that it replaces", async () => {
     const database = await cluster.newDatabase(
       `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`,

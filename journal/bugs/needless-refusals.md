@@ -9,5 +9,4 @@ Independent testers of the fixes found these. Release 0.4.0 has none of them. Ea
 
 | Seen | Cause |
 |---|---|
-| `@tursodatabase/serverless` cannot run `INSERT … VALUES (NULL), (last_insert_rowid())` on a new stream. | `LastRowid` takes each call before `RETURNING` to come before the first insert. |
 | A `VALUES` of 5,000 computed rows and a blob of 2 MB was refused as too big, in one run. | Probably the bound on calls in a row counts across those rows. |

@@ -14,3 +14,6 @@ It was a lead of an independent test of clients. A connection inserted row 7. It
 **Second fix.** After a 400, a 401 or the like, the rowid was still lost. Those could be wrapped in the same way, but nearly every connection of that driver has inserted a row, and programs written for 0.2.0 see a dead token by its status.
 After a broken connection or the driver's own time-out, no server can know that the new stream is the old connection's.
 So `LastRowid` now refuses the function to a client that asks for the autocommit state, while its stream's last rowid is 0. That covers both, and no status changes. It also refuses a true last rowid of 0.
+
+**Third fix.** That judged the statement's text, so it refused calls that are never made, as in `SELECT last_insert_rowid() WHERE changes() = 1`, and those after the first row of an insert. Both worked in 0.4.0, and independent testers found them.
+The function is now ours, and fails only when it would really give 0 to that client. `LastRowid` is gone. `MisledClientsTest.itIsRefusedOnlyACallThatIsReallyMadeThen` failed before. Each call costs an upcall, which was not measured.

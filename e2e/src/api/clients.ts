@@ -1,5 +1,6 @@
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
+import { createClient as createCompatible } from "@tursodatabase/serverless/compat";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { cluster } from "./cluster.js";
@@ -145,6 +146,19 @@ describe("@tursodatabase/serverless", () => {
     const names = await connection.prepare("SELECT name FROM authors ORDER BY id");
     assert.deepEqual(await names.pluck().all(), ["Ada", "Bo", "Cy"]);
     await connection.close();
+  });
+
+  it("takes no write into the transaction of a script that has failed", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x UNIQUE)");
+    const client = createCompatible({ url: database.url(), authToken: database.token });
+    await assert.rejects(
+      client.executeMultiple("BEGIN; INSERT INTO t VALUES (1), (1); COMMIT"),
+      /UNIQUE/,
+    );
+    await assert.rejects(client.execute("INSERT INTO t VALUES (2)"), /send ROLLBACK/);
+    await client.execute("ROLLBACK");
+    await client.execute("INSERT INTO t VALUES (3)");
+    assert.deepEqual(await database.column("SELECT x FROM t"), [3]);
   });
 
   it("runs no more of a transaction after one of its requests is refused", async () => {

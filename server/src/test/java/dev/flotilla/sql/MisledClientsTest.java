@@ -61,11 +61,50 @@ final class MisledClientsTest extends SessionFixture {
     assertThat(client.query("SELECT * FROM tags")).isEqualTo("7");
   }
 
+  @Test
+  void itIsRefusedOnlyACallThatIsReallyMadeThen() {
+    Client client = connect(SCHEMA + "CREATE TABLE tags (parent); INSERT INTO tags VALUES (5)");
+    String guarded = "INSERT INTO tags SELECT last_insert_rowid() WHERE changes() = 1";
+    String second = "INSERT INTO tags VALUES (6), (last_insert_rowid())";
+
+    assertThat(errorIfTracked(connect(), guarded)).isEmpty();
+    assertThat(errorIfTracked(connect(), second)).isEmpty();
+    assertThat(client.query("SELECT group_concat(parent) FROM tags")).isEqualTo("5,6,2");
+  }
+
+  @Test
+  void aStatementThatIsRefusedItHalfwayChangesNothing() {
+    connect("CREATE TABLE tags (parent); INSERT INTO tags VALUES (5), (6)");
+    Client client = connect("BEGIN");
+
+    assertThat(
+            errorIfTracked(
+                client, "UPDATE tags SET parent = iif(rowid = 1, 9, last_insert_rowid())"))
+        .contains("is not known");
+    assertThat(client.query("SELECT group_concat(parent) FROM tags")).isEqualTo("5,6");
+  }
+
+  @Test
+  void noWriteSlipsIntoTheTransactionOfItsFailedScript() {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+    String twice = "INSERT INTO t VALUES (1); INSERT INTO t VALUES (1); COMMIT";
+
+    assertThat(errorIfTracked(client, Requests.sequence("BEGIN; " + twice))).contains("UNIQUE");
+    assertThat(errorIfTracked(client, "INSERT INTO t VALUES (2)")).contains("send ROLLBACK");
+    client.run("ROLLBACK", "BEGIN");
+    assertThat(errorIfTracked(client, Requests.sequence(twice))).contains("UNIQUE");
+    client.run("COMMIT");
+    assertThat(client.query("SELECT * FROM t")).isEqualTo("1");
+  }
+
   private static String errorIfTracked(Client client, String sql) {
+    return errorIfTracked(client, Requests.execute(sql));
+  }
+
+  private static String errorIfTracked(Client client, StreamRequest request) {
     Run run =
         client.start(
-            Requests.execute(sql),
-            StreamRequest.newBuilder().setGetAutocommit(Requests.NOTHING).build());
+            request, StreamRequest.newBuilder().setGetAutocommit(Requests.NOTHING).build());
     assertThat(run.advance()).isTrue();
     run.release();
     return run.results().getFirst().getError().getMessage();

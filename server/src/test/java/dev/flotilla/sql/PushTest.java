@@ -8,9 +8,12 @@ import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.Value;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Batches as {@code @tursodatabase/sync} 0.7 writes them. */
 final class PushTest extends SessionFixture {
@@ -92,7 +95,108 @@ final class PushTest extends SessionFixture {
     connect(
         "CREATE TABLE fans (name REFERENCES parent (name) ON DELETE CASCADE); INSERT INTO fans"
             + " VALUES ('a')");
+    connect("DROP TABLE child; UPDATE parent SET edits = 1");
     assertRefused("ON DELETE action of fans", deleteParent(1), addParent(2, "a"));
+  }
+
+  @Test
+  void butOneThatIsReplacedByAnotherDoes() {
+    Client reader = connect(SCHEMA + "UPDATE parent SET edits = 1");
+    assertApplied(deleteParent(1), addParent(2, "a"));
+    assertThat(reader.query("SELECT count(*) FROM child")).isEqualTo("0");
+  }
+
+  @Test
+  void aReplaceFiresNoDeleteTriggerWhicheverIndexItMet() {
+    Client reader =
+        connect(
+            """
+            CREATE TABLE t (id TEXT COLLATE NOCASE PRIMARY KEY, mail, n UNIQUE);
+            CREATE UNIQUE INDEX mails ON t (trim(mail) DESC) WHERE mail != '';
+            CREATE TABLE log (id);
+            CREATE TRIGGER logs AFTER DELETE ON t BEGIN INSERT INTO log VALUES (old.id); END;
+            INSERT INTO t VALUES ('a', 'x', 1), ('b', '', NULL)
+            """);
+    String delete = "DELETE FROM t WHERE id = ?";
+    String insert = "INSERT INTO t(id, mail, n) VALUES (?,?,? + 0.0)";
+    assertRefused("the trigger logs", stmt(delete, "a"), stmt(insert, "A", "y", 2));
+    assertRefused("the trigger logs", stmt(delete, "a"), stmt(insert, "c", " x", 2));
+    assertRefused("the trigger logs", stmt(delete, "a"), stmt(insert, "c", "y", 1));
+    assertApplied(stmt(delete, "a"), stmt(insert, "c", "X", 2));
+    assertApplied(stmt(delete, "b"), stmt("INSERT INTO t(id, mail) VALUES (?,?)", "d", ""));
+    assertThat(reader.query("SELECT group_concat(id) FROM log")).isEqualTo("a,b");
+  }
+
+  @Test
+  void aParentThatGetsAnotherKeyLosesNoChild() {
+    connect(
+        """
+        CREATE TABLE parent (id INTEGER PRIMARY KEY, name);
+        CREATE TABLE child (id INTEGER PRIMARY KEY, parent REFERENCES parent ON DELETE CASCADE);
+        INSERT INTO parent VALUES (1, 'a'); INSERT INTO child VALUES (7, 1)
+        """);
+    Stmt.Builder follow = stmt("UPDATE child SET parent = ? WHERE id = ?", 2, 7);
+    assertRefused("ON DELETE", deleteParent(1), upsertParent(2, "a"));
+    assertRefused("may have taken", deleteParent(1), upsertParent(2, "b"), follow);
+    assertApplied(follow, deleteParent(1), upsertParent(2, "a"));
+  }
+
+  @Test
+  void aKeyThatCannotFindItsRowIsRefused() {
+    connect(
+        "CREATE TABLE t (a, b, v, PRIMARY KEY (a, b)); CREATE TABLE d (id INTEGER PRIMARY KEY"
+            + " DESC)");
+    Value.Builder none = Value.newBuilder().setNull(Requests.NOTHING);
+    assertRefused("NULL", stmt("UPDATE t SET v = ? WHERE a = ? AND b = ?", 1, 1).addArgs(none));
+    assertRefused("NULL", stmt("DELETE FROM t WHERE a = ? AND b = ?", 1).addArgs(none));
+    assertRefused("its own rowid", stmt("DELETE FROM d WHERE id = ?", 1));
+  }
+
+  @Test
+  void aChangeDoesNotSlipByAColumnThatThePushThenDrops() {
+    connect("CREATE TABLE t (a, b, c, d, id INTEGER PRIMARY KEY)");
+    Stmt.Builder drop = stmt("ALTER TABLE t DROP COLUMN b");
+    assertRefused("another column", stmt("UPDATE t SET d = ? WHERE id = ?", 1, 1), drop);
+    assertApplied(
+        stmt("UPDATE t SET a = ? WHERE id = ?", 1, 1),
+        drop,
+        stmt("UPDATE t SET d = ? WHERE id = ?", 1, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | UPDATE n SET b = a, a = new.id
+          true  | UPDATE n SET b = a; UPDATE n SET a = new.id
+          true  | UPDATE log SET id = (SELECT max(a) FROM n); UPDATE n SET a = new.id
+          true  | UPDATE n SET a = new.id WHERE id = (SELECT min(id) FROM n WHERE a = 0)
+          true  | DELETE FROM n WHERE id = (SELECT min(id) FROM n)
+          true  | UPDATE n SET a = 5; END; CREATE TRIGGER u AFTER INSERT ON parent BEGIN UPDATE n SET b = a
+          false | UPDATE n SET a = new.id; UPDATE n SET b = a
+          false | UPDATE n SET a = 0; UPDATE n SET a = new.id WHERE a = 0
+          false | DELETE FROM n WHERE id IN (SELECT id FROM parent)
+          """)
+  void aTriggerIsNotRunAgainOnWhatItHasWritten(boolean differs, String body) {
+    connect(
+        SCHEMA
+            + """
+            CREATE TABLE n (id INTEGER PRIMARY KEY, a, b);
+            INSERT INTO n VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0);
+            CREATE TRIGGER t AFTER INSERT ON parent BEGIN %s; END
+            """
+                .formatted(body));
+    Stmt.Builder[] changes = {
+      stmt("UPDATE n SET a = ? WHERE id = ?", 2, 1),
+      stmt("DELETE FROM n WHERE id = ?", 3),
+      addParent(2, "b")
+    };
+    if (differs) {
+      assertRefused("the trigger t ", changes);
+    } else {
+      assertApplied(changes);
+    }
   }
 
   @Test
@@ -140,7 +244,10 @@ final class PushTest extends SessionFixture {
     connect(SCHEMA);
     String setKey = "UPDATE \"parent\" SET \"id\" = ? WHERE \"id\" = ?";
     assertRefused("new primary key", stmt(setKey, 2, 2));
-    assertApplied(stmt(setKey, 1, 1));
+    assertRefused("new primary key", stmt(setKey, 2, 2), deleteParent(2));
+    // That is all that an UPDATE OR REPLACE sends.
+    assertRefused("new primary key", stmt(setKey, 1, 1));
+    assertApplied(stmt("UPDATE parent SET id = ?, name = ? WHERE id = ?", 1, "b", 1));
   }
 
   @Test

@@ -86,6 +86,7 @@ public final class Connection implements AutoCloseable {
   private static final long SCHEMA_TABLE = Memory.constant("sqlite_master");
   private static final long TEMP = Memory.constant("temp");
   private static final long CHANGES = Memory.constant("changes");
+  private static final long LAST_ROWID = Memory.constant("last_insert_rowid");
   private static final long TOTAL_CHANGES = Memory.constant("total_changes");
 
   /** The virtual tables that stay. Others show raw pages, or the statements of earlier users. */
@@ -173,6 +174,7 @@ public final class Connection implements AutoCloseable {
     configure(DBCONFIG_DQS_DDL, true);
     check(api.dropModules.call(handle, MODULES));
     costlyFunctions.define();
+    defineFunction(LAST_ROWID, 0, Hooks.LAST_ROWID);
     // SQLite cannot reset these two counters, so the SQL functions read ours.
     defineFunction(CHANGES, 0, Hooks.CHANGES);
     defineFunction(TOTAL_CHANGES, 0, Hooks.TOTAL_CHANGES);

@@ -15,6 +15,7 @@ final class Hooks {
   static final long PROGRESS = UPCALLS.pointer("progress", STOP);
   static final long ROW_CHANGING = UPCALLS.pointer("rowChanging");
   static final long REFUSE_COMMIT = UPCALLS.pointer("refuseCommit", STOP);
+  static final long LAST_ROWID = UPCALLS.pointer("lastRowid");
   static final long CHANGES = UPCALLS.pointer("changes");
   static final long TOTAL_CHANGES = UPCALLS.pointer("totalChanges");
 
@@ -78,6 +79,18 @@ final class Hooks {
 
   static int refuseCommit() {
     return STOP;
+  }
+
+  static void lastRowid(long context) {
+    Connection connection = CallingThread.caller();
+    FunctionResult result = new FunctionResult(connection.api(), context);
+    try {
+      long rowid = connection.lastInsertRowid();
+      connection.supervisor().checkLastRowid(rowid);
+      result.setLong(rowid);
+    } catch (RuntimeException | Error e) {
+      result.setError(SqlFunction.report(connection, e));
+    }
   }
 
   static void changes(long result) {

@@ -56,6 +56,9 @@ public interface Supervisor {
    */
   default void beforeUpdate(RowUpdate update) {}
 
+  /** A call of {@code last_insert_rowid()} is about to give this. */
+  default void checkLastRowid(long rowid) {}
+
   /** Called every so often while a statement compiles or runs. */
   void checkProgress();
 

@@ -13,8 +13,11 @@ import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.UpkeepSql;
+import dev.flotilla.wire.hrana.Execute;
+import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.hrana.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,10 @@ public final class OwnStatements implements SchemaEditor {
         .toList();
   }
 
+  public List<Row> rows(String sql, List<Value> arguments) {
+    return requireNonNull(attempt(requestFor(sql, arguments))).getRowsList();
+  }
+
   @Override
   public void runUnchecked(String sql) {
     runner.runUnchecked(sql);
@@ -78,7 +85,7 @@ public final class OwnStatements implements SchemaEditor {
 
   @Override
   public void check(String sql) {
-    runner.describe(requestFor(sql));
+    runner.describe(requestFor(sql, List.of()));
   }
 
   /** Takes the write lock to do so. False if that is busy. */
@@ -86,16 +93,22 @@ public final class OwnStatements implements SchemaEditor {
     return tryRun("CREATE VIEW " + MARK + " AS SELECT 1") && tryRun("DROP VIEW " + MARK);
   }
 
-  private StatementRequest requestFor(String sql) {
-    request.read(new WireReader().open(Buffer.of(Stmt.newBuilder().setSql(sql).build())));
+  private StatementRequest requestFor(String sql, List<Value> arguments) {
+    Execute execute =
+        Execute.newBuilder().setStmt(Stmt.newBuilder().setSql(sql).addAllArgs(arguments)).build();
+    request.read(new WireReader().open(Buffer.of(execute)), Execute.STMT_FIELD_NUMBER);
     return request;
   }
 
   private @Nullable StmtResult attempt(String sql) {
+    return attempt(requestFor(sql, List.of()));
+  }
+
+  private @Nullable StmtResult attempt(StatementRequest statement) {
     Buffer out = answer.out();
     int start = out.size();
     long chargedBytes = answer.chargedBytes();
-    runner.start(requestFor(sql));
+    runner.start(statement);
     try {
       if (!runner.advance()) {
         runner.dropStatement();

@@ -37,6 +37,7 @@ public final class PipelineTerms {
   private final StatementCounts runs = new StatementCounts();
 
   private Grant grant = Grant.getDefaultInstance();
+  private BooleanSupplier mayHaveLostStream = () -> false;
   private boolean brief;
   private boolean upkeep;
   private @Nullable List<String> unlistedIndexes;
@@ -71,6 +72,15 @@ public final class PipelineTerms {
   public void release() {
     answer.release();
     committedPages.close();
+  }
+
+  /** {@code doubt} says whether the client may take this stream for an earlier one of its own. */
+  public void setMayHaveLostStream(BooleanSupplier doubt) {
+    mayHaveLostStream = doubt;
+  }
+
+  boolean mayHaveLostStream() {
+    return mayHaveLostStream.getAsBoolean();
   }
 
   public void setBrief(boolean briefTurn) {

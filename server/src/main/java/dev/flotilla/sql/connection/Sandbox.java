@@ -220,6 +220,15 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   @Override
+  public void checkLastRowid(long rowid) {
+    if (rowid == 0 && terms.mayHaveLostStream()) {
+      throw SqlFunction.error(
+          "last_insert_rowid() is not known: this connection has inserted no row since it was"
+              + " opened, or since a request failed; use the result's lastInsertRowid");
+    }
+  }
+
+  @Override
   public void checkProgress() {
     if (enforced) {
       terms.checkProgress();

@@ -3,9 +3,11 @@ package dev.flotilla.sql.pipeline;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.SetClause;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TriggerText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,28 +18,27 @@ import java.util.function.Supplier;
 
 /**
  * Finds what both a {@link Push} and the triggers that it fires write, if doing so twice differs
- * from doing so once: a new row, or a column that is computed from itself.
+ * from doing so once: a new row, or something that the trigger has read before it writes it.
  */
 final class DoubledWrites {
-  /** With no column, it is an insert. */
-  private record Write(String table, String column) {
+  /** Only an update has a column. */
+  private record Write(Kind kind, String table, String column) {
     String describe() {
-      return column.isEmpty() ? "inserts into " + table : "updates of " + table + "." + column;
+      return switch (kind) {
+        case INSERT -> "inserts into " + table;
+        case DELETE -> "deletes from " + table;
+        default -> "updates of " + table + "." + column;
+      };
     }
   }
 
   /** A kind of change that sets these columns of a table, and the triggers that it fires. */
-  private record Firing(
-      PushedChange.Kind kind, String table, List<String> columns, Set<String> triggers) {
+  private record Firing(Kind kind, String table, List<String> columns, Set<String> triggers) {
     /**
      * Whether the trigger's {@code NEW} has this column from the push, as it had in the replica.
      */
     boolean gives(String column, Definition trigger) {
-      SqlTokens tokens = new SqlTokens(trigger.sql());
-      while (!tokens.isAtAny("", "INSERT", "UPDATE", "DELETE")) {
-        tokens.next();
-      }
-      return tokens.isAt(kind.name())
+      return TriggerText.of(trigger.sql()).event().equals(kind.name())
           && Ascii.equalsIgnoreCase(table, trigger.table())
           && columns.contains(column);
     }
@@ -55,8 +56,9 @@ final class DoubledWrites {
   /** {@code fired} has the triggers that the change may have fired. */
   void add(PushedChange change, Set<String> fired) {
     switch (change.kind()) {
-      case INSERT -> pushed.add(new Write(change.table(), ""));
-      case UPDATE -> change.columns().forEach(it -> pushed.add(new Write(change.table(), it)));
+      case INSERT, DELETE -> pushed.add(new Write(change.kind(), change.table(), ""));
+      case UPDATE ->
+          change.columns().forEach(it -> pushed.add(new Write(Kind.UPDATE, change.table(), it)));
       default -> {}
     }
     Firing firing = new Firing(change.kind(), change.table(), change.columns(), fired);
@@ -79,47 +81,67 @@ final class DoubledWrites {
   }
 
   private void noteTriggers(Firing firing) {
-    for (Definition each : definitions.get()) {
-      if (each.type().equals("trigger") && firing.triggers().contains(each.name())) {
-        writesOf(each, firing).forEach(write -> triggers.putIfAbsent(write, each.name()));
+    List<Definition> fired =
+        definitions.get().stream()
+            .filter(it -> it.type().equals("trigger") && firing.triggers().contains(it.name()))
+            .toList();
+    for (Definition trigger : fired) {
+      TriggerText text = TriggerText.of(trigger.sql());
+      TriggerReads reads = new TriggerReads();
+      reads.addQueries(text.head());
+      // The triggers for one event run in no set order.
+      fired.stream()
+          .filter(it -> !it.equals(trigger) && Ascii.equalsIgnoreCase(it.table(), trigger.table()))
+          .map(it -> TriggerText.of(it.sql()))
+          .filter(it -> it.event().equals(text.event()))
+          .forEach(reads::addAll);
+      for (String statement : text.statements()) {
+        reads.addInputs(statement);
+        writesOf(statement).stream()
+            .filter(it ->
+                it.kind() == Kind.INSERT
+                    || reads.has(it.table(), it.column())
+                    || isReadFromRow(it, statement, trigger, firing))
+            .forEach(it -> triggers.putIfAbsent(it, trigger.name()));
+        reads.addCondition(statement);
       }
     }
   }
 
-  private static List<Write> writesOf(Definition trigger, Firing firing) {
+  private static List<Write> writesOf(String statement) {
     List<Write> writes = new ArrayList<>();
-    for (SqlTokens tokens = new SqlTokens(trigger.sql()); !tokens.isAt(""); ) {
+    SqlTokens tokens = new SqlTokens(statement);
+    if (tokens.skip("DELETE", "FROM")) {
+      writes.add(new Write(Kind.DELETE, tokens.nextName(), ""));
+    }
+    while (!tokens.isAt("")) {
       if (Ascii.equalsIgnoreCase(tokens.next(), "INTO")) {
-        writes.add(new Write(tokens.nextName(), ""));
+        writes.add(new Write(Kind.INSERT, tokens.nextName(), ""));
       }
     }
-    for (SetClause set : SetClause.in(trigger.sql())) {
-      boolean isOwnTable = Ascii.equalsIgnoreCase(set.table(), trigger.table());
-      set.values()
-          .forEach((column, value) -> {
-            if (reads(value, set.table(), column, isOwnTable, firing.gives(column, trigger))) {
-              writes.add(new Write(set.table(), column));
-            }
-          });
+    for (SetClause set : SetClause.in(statement)) {
+      set.columns().forEach(it -> writes.add(new Write(Kind.UPDATE, set.table(), it)));
     }
     return writes;
   }
 
   /** {@code NEW} and {@code OLD} have the columns of the trigger's own table. */
-  private static boolean reads(
-      String value, String table, String column, boolean isOwnTable, boolean isGiven) {
-    // It may then have given the table any alias.
-    boolean namesTable = SqlTokens.words(value).contains(table);
+  private static boolean isReadFromRow(
+      Write write, String statement, Definition trigger, Firing firing) {
+    return Ascii.equalsIgnoreCase(write.table(), trigger.table())
+        && SetClause.in(statement).stream()
+            .flatMap(it -> it.values().values().stream())
+            .anyMatch(value ->
+                names(value, "OLD", write.column())
+                    || (names(value, "NEW", write.column())
+                        && !firing.gives(write.column(), trigger)));
+  }
+
+  private static boolean names(String value, String row, String column) {
     for (SqlTokens tokens = new SqlTokens(value); !tokens.isAt(""); ) {
-      boolean isOfRow = tokens.isAtAny("NEW", "OLD");
-      boolean isFromPush = isGiven && tokens.isAt("NEW");
-      String name = tokens.nextName();
-      boolean mayBeOfTable = true;
-      if (tokens.skip(".")) {
-        name = tokens.nextName();
-        mayBeOfTable = isOfRow ? isOwnTable && !isFromPush : namesTable;
-      }
-      if (mayBeOfTable && name.equals(column) && !tokens.isAt("(")) {
+      if (Ascii.equalsIgnoreCase(tokens.nextName(), row)
+          && tokens.skip(".")
+          && tokens.nextName().equals(column)) {
         return true;
       }
     }

@@ -1,10 +1,13 @@
 package dev.flotilla.sql.pipeline;
 
+import com.google.common.base.Ascii;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.wire.hrana.Value;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The rows of a {@link Push} that could not be written. A replica cannot take a change back, so it
@@ -15,6 +18,9 @@ final class FailedRows {
 
   private final Map<Row, SqlFailure> failures = new LinkedHashMap<>();
 
+  /** The tables from which a delete's triggers or cascades may have taken rows. */
+  private final Set<String> thinned = new HashSet<>();
+
   /** False if no later change can make up for it. The step must have changed nothing. */
   boolean add(PushedChange change, SqlFailure failure) {
     if (change.key().isEmpty() || !failure.isAboutValues()) {
@@ -22,6 +28,23 @@ final class FailedRows {
     }
     failures.putIfAbsent(new Row(change.table(), change.keyValues()), failure);
     return true;
+  }
+
+  void onCascade(Set<String> tables) {
+    tables.forEach(it -> thinned.add(Ascii.toLowerCase(it)));
+  }
+
+  /** The update has found no row, though the replica still had it. */
+  void onMissed(PushedChange update) {
+    if (thinned.contains(update.table())) {
+      var _ =
+          add(
+              update,
+              SqlFailure.Code.SQLITE_CONSTRAINT.because(
+                  ("the replica updates a row of %s that an earlier delete may have taken with it;"
+                       + " pull if another client has deleted it, and else write all of it again")
+                      .formatted(update.table())));
+    }
   }
 
   void onApplied(PushedChange change) {

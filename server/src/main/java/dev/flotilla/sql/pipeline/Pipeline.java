@@ -2,8 +2,8 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
@@ -68,6 +68,7 @@ final class Pipeline {
   private int bodyAt;
   private int batchAt = NOWHERE;
   private @Nullable Script script;
+  private boolean scriptBeganInAutocommit;
   private @Nullable CompoundStatement compound;
   private @Nullable Push push;
   private boolean waiting;
@@ -81,6 +82,7 @@ final class Pipeline {
     this.answer = terms.answer();
     this.ignoredPragma = new IgnoredPragma(terms);
     this.statement = new StatementRequest(storedSql);
+    terms.setMayHaveLostStream(this::isServerless);
   }
 
   void start(Buffer encoded) {
@@ -217,9 +219,14 @@ final class Pipeline {
     if (push != null) {
       push.onStarted();
     }
-    if (runner.started().traits().callsLastRowid()) {
-      LastRowid.checkStarted(runner, requireNonNull(allRequests));
-    }
+  }
+
+  /**
+   * {@code @tursodatabase/serverless} keeps one stream for all that its app does. After an HTTP
+   * error or a broken connection it turns to a new one, and tells neither its app nor us.
+   */
+  private boolean isServerless() {
+    return allRequests != null && new AutocommitQuestion().ends(allRequests);
   }
 
   private void startAgain() {
@@ -316,9 +323,22 @@ final class Pipeline {
     if (script == null) {
       statement.read(request);
       script = statement.script();
+      scriptBeganInAutocommit = !session.inTransaction();
     }
+    try {
+      return runScript(script);
+    } catch (SqlFailure failure) {
+      if (scriptBeganInAutocommit && session.inTransaction() && isServerless()) {
+        // Its app may not know of the transaction, in which its later writes would never commit.
+        session.runner().lose(failure);
+      }
+      throw failure;
+    }
+  }
+
+  private boolean runScript(Script text) {
     long chargedBytes = answer.chargedBytes();
-    while (keepsWaiting() || startNext(script)) {
+    while (keepsWaiting() || startNext(text)) {
       if (!run(Executed.RESULT_FIELD_NUMBER)) {
         return false;
       }

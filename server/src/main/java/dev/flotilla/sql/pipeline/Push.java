@@ -12,7 +12,9 @@ import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -39,7 +41,9 @@ public final class Push {
   private final PipelineTerms terms;
   private final OwnStatements sql;
   private final DoubledWrites doubled;
-  private final ReplacedParents parents = new ReplacedParents();
+  private final ReplacedRows replaced;
+  private final ShiftedColumns shifted = new ShiftedColumns();
+  private final Map<String, PushedTable> tables = new HashMap<>();
   private final FailedRows failed = new FailedRows();
   private final PushedRowids rowids;
   private final Optional<PushMark> mark;
@@ -49,6 +53,8 @@ public final class Push {
 
   private PushedChange change = PushedChange.NONE;
   private Set<String> triggers = Set.of();
+  private Set<String> writtenTables = Set.of();
+  private boolean hasRun;
   private long changesBefore;
   private int stepsRun;
 
@@ -58,6 +64,7 @@ public final class Push {
     this.terms = terms;
     this.sql = new OwnStatements(runner, terms);
     this.doubled = new DoubledWrites(runner::definitions);
+    this.replaced = new ReplacedRows(sql);
     this.rowids = new PushedRowids(sql, terms, mark);
   }
 
@@ -77,9 +84,22 @@ public final class Push {
             "the replica cannot send the rows of a table that it has renamed: " + unfilled);
       }
       doubled.check();
-      parents.check(sql);
+      replaced.beforeCommit();
     }
-    rowids.before(change);
+    if (change.kind() == Kind.DROP_COLUMN) {
+      shifted.beforeDrop(change.columns().getFirst(), table());
+    }
+    if (change.changesRow()) {
+      rowids.before(change, table());
+      shifted.add(change, table());
+    } else {
+      tables.clear();
+      replaced.onSchemaChange();
+    }
+    if (change.kind() == Kind.DELETE) {
+      replaced.beforeDelete(change, table());
+    }
+    hasRun = false;
     changesBefore = runner.numbers().getTotalChanges();
   }
 
@@ -87,24 +107,24 @@ public final class Push {
   void onStarted() {
     if (change.changesRow()) {
       triggers = runner.started().traits().writingTriggers();
+      writtenTables = runner.started().traits().writtenTables().names();
     }
   }
 
   void afterStep() {
+    hasRun = true;
     StreamState counts = runner.numbers();
     long ownRows = change.changesRow() ? counts.getChanges() : 0;
     boolean hadSideEffect = counts.getTotalChanges() - changesBefore > ownRows;
     if (change.kind() == Kind.DROP_TABLE) {
       unfilled.remove(change.table());
     }
-    rowids.after(change);
-    failed.onApplied(change);
-    parents.add(change, hadSideEffect);
+    if (hadSideEffect) {
+      replaced.onSideEffect(change);
+    }
     doubled.add(change, hadSideEffect ? triggers : Set.of());
-    if (ownRows == 0 && change.setsKey()) {
-      throw SQLITE_CONSTRAINT.because(
-          "a row of %s has got a new primary key, and the replica does not send its old one"
-              .formatted(change.table()));
+    if (change.changesRow()) {
+      afterRow(ownRows > 0, hadSideEffect);
     }
     // A replica checks no foreign keys by default, so a child may come before its parent.
     if (change.kind() == Kind.BEGIN && terms.tableRules() == null) {
@@ -113,6 +133,27 @@ public final class Push {
     if (++stepsRun == PushMark.OPENING_STEPS) {
       mark.ifPresent(this::applyOnlyOnce);
     }
+  }
+
+  private void afterRow(boolean wasFound, boolean hadSideEffect) {
+    if (wasFound ? change.setsOnlyKey() : change.setsKey()) {
+      throw SQLITE_CONSTRAINT.because(
+          "a row of %s has got a new primary key, and the replica does not send its old one"
+              .formatted(change.table()));
+    }
+    rowids.after(change);
+    failed.onApplied(change);
+    if (change.kind() == Kind.INSERT) {
+      replaced.afterInsert(change, table());
+    } else if (change.kind() == Kind.DELETE && hadSideEffect) {
+      failed.onCascade(writtenTables);
+    } else if (change.kind() == Kind.UPDATE && !wasFound) {
+      failed.onMissed(change);
+    }
+  }
+
+  private PushedTable table() {
+    return tables.computeIfAbsent(change.table(), name -> PushedTable.read(name, sql));
   }
 
   /**
@@ -149,12 +190,13 @@ public final class Push {
       return true;
     }
     if (change.changesRow()) {
-      return runner.inTransaction()
+      return !hasRun
+          && runner.inTransaction()
           && runner.numbers().getTotalChanges() == changesBefore
           && !rowids.isAtUnseenRow()
           && failed.add(change, failure);
     }
-    return (change.kind() == Kind.DROP || change.kind() == Kind.DROP_TABLE)
+    return Set.of(Kind.DROP, Kind.DROP_COLUMN, Kind.DROP_TABLE).contains(change.kind())
         && failure.getMessage().startsWith("no such ");
   }
 

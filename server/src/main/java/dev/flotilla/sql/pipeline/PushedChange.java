@@ -35,7 +35,8 @@ record PushedChange(
     DELETE,
     ADD_COLUMN,
     DROP_TABLE,
-    /** Of an index, a view, a trigger or a column. */
+    DROP_COLUMN,
+    /** Of an index, a view or a trigger. */
     DROP,
     QUERY,
     COMMIT,
@@ -95,6 +96,11 @@ record PushedChange(
     return kind == Kind.UPDATE && !Collections.disjoint(columns, key);
   }
 
+  /** An app that saves a whole row sets its key too, but not that alone. */
+  boolean setsOnlyKey() {
+    return setsKey() && key.containsAll(columns);
+  }
+
   /** The client lists no columns for a table that it has since dropped or renamed. */
   boolean lacksColumns() {
     return kind == Kind.INSERT && columns.equals(List.of(")"));
@@ -134,10 +140,14 @@ record PushedChange(
   }
 
   private static PushedChange alteration(SqlTokens tokens) {
-    while (!tokens.isAtAny("", "ADD", "DROP")) {
-      tokens.next();
+    String name = nameAfter("TABLE", tokens);
+    String table = tokens.skip(".") ? tokens.nextName() : name;
+    if (!tokens.skip("DROP")) {
+      return tokens.isAt("ADD") ? of(Kind.ADD_COLUMN, table) : NONE;
     }
-    return tokens.isAt("") ? NONE : of(tokens.isAt("ADD") ? Kind.ADD_COLUMN : Kind.DROP, "");
+    var _ = tokens.skip("COLUMN");
+    return new PushedChange(
+        Kind.DROP_COLUMN, table, List.of(tokens.nextName()), List.of(), List.of());
   }
 
   private static String nameAfter(String word, SqlTokens tokens) {

@@ -6,11 +6,11 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Suppliers;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sqlite.Quote;
-import java.util.HashMap;
+import dev.flotilla.wire.hrana.Value;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -23,15 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class PushedRowids {
   private record Row(String table, long rowid) {}
 
-  private enum Key {
-    NONE,
-    ROWID,
-    OTHER
-  }
-
   private final OwnStatements sql;
   private final Supplier<Optional<KnownRows>> known;
-  private final Map<String, Key> keys = new HashMap<>();
   private final Set<Row> written = new HashSet<>();
 
   /** The row that the step overwrites, if the replica may never have had it, and its values. */
@@ -47,18 +40,12 @@ final class PushedRowids {
             terms.past().flatMap(past -> mark.map(it -> new KnownRows(past, it, sql, terms))));
   }
 
-  void before(PushedChange change) {
+  void before(PushedChange change, PushedTable table) {
     unseen = null;
-    if (!change.changesRow()) {
-      keys.clear();
-    } else if (change.key().equals(List.of("rowid")) && keyOf(change.table()) == Key.NONE) {
-      throw SQLITE_CONSTRAINT.because(
-          "%s has no primary key, so the replica cannot say which row it has changed"
-              .formatted(change.table()));
-    }
+    checkNamesRow(change, table);
     Row row = change.newRowid().map(rowid -> new Row(change.table(), rowid)).orElse(null);
     if (row != null
-        && keyOf(row.table()) == Key.ROWID
+        && table.hasRowidAsKey()
         && written.add(row)
         && !select("''", change, row).isEmpty()
         && known.get().filter(it -> it.has(row.table(), row.rowid())).isEmpty()) {
@@ -104,21 +91,21 @@ final class PushedRowids {
                 value, Quote.name(row.table()), Quote.name(change.key().getFirst()), row.rowid()));
   }
 
-  private Key keyOf(String table) {
-    return keys.computeIfAbsent(
-        table,
-        _ -> {
-          if (!has("table_info", table, "pk")) {
-            return Key.NONE;
-          }
-          return has("index_list", table, "origin = 'pk'") ? Key.OTHER : Key.ROWID;
-        });
+  private static void checkNamesRow(PushedChange change, PushedTable table) {
+    if (table.key().isEmpty() && change.key().equals(List.of("rowid"))) {
+      throw unnamedRow(table.name() + " has no primary key");
+    }
+    if (table.hasIntegerKey() && table.keyIndex().isPresent() && change.key().equals(table.key())) {
+      throw unnamedRow("the client sends its own rowid in place of the key of " + table.name());
+    }
+    if (change.kind() != PushedChange.Kind.INSERT
+        && change.keyValues().values().stream().anyMatch(Value::hasNull)) {
+      throw unnamedRow("a primary key of " + table.name() + " has a NULL");
+    }
   }
 
-  private boolean has(String pragma, String table, String condition) {
-    return !sql.column(
-            "SELECT name FROM temp.pragma_%s(%s, 'main') WHERE %s"
-                .formatted(pragma, Quote.text(table), condition))
-        .isEmpty();
+  private static SqlFailure unnamedRow(String cause) {
+    return SQLITE_CONSTRAINT.because(
+        cause + ", so the replica cannot say which row it has changed");
   }
 }

@@ -64,7 +64,6 @@ public final class Traits {
   private boolean readsTable;
   private boolean callsCount;
   private boolean callsChanges;
-  private boolean callsLastRowid;
   private boolean usesJson;
   private boolean readsJsonTable;
   private boolean callsLike;
@@ -129,10 +128,6 @@ public final class Traits {
   /** The triggers that it may fire, if they write. */
   public Set<String> writingTriggers() {
     return writingTriggers == null ? Set.of() : writingTriggers;
-  }
-
-  public boolean callsLastRowid() {
-    return callsLastRowid;
   }
 
   public boolean callsCount() {
@@ -246,7 +241,6 @@ public final class Traits {
       }
       case FUNCTION -> {
         callsCount |= detail.equals("count");
-        callsLastRowid |= detail.equals("last_insert_rowid");
         callsChanges |= detail.equals("changes");
         usesJson |= detail.startsWith("json") || detail.equals("->");
         callsLike |= detail.equals("like");

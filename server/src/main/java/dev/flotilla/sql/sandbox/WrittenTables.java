@@ -6,9 +6,11 @@ import dev.flotilla.sqlite.RowCounts;
 import dev.flotilla.sqlite.RowsByTable;
 import dev.flotilla.wire.change.TableChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,10 @@ public final class WrittenTables {
   /** It may give any table's rows other rowids. */
   void onVacuum() {
     vacuums = true;
+  }
+
+  public Set<String> names() {
+    return Collections.unmodifiableSet(mayReplace.keySet());
   }
 
   /** All that the statement can change. It is computed once, so a run pays nothing for it. */

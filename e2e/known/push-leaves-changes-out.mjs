@@ -1,0 +1,57 @@
+// Expected: after a push of @tursodatabase/sync, the server has what the replica has.
+// With --control, the replica makes each change in another way.
+import { connect } from "@tursodatabase/sync";
+import { CONTROL, repro, up, work } from "./lib/cluster.mjs";
+
+const SETUP = `
+  CREATE TABLE notes (id INTEGER PRIMARY KEY, a, b); INSERT INTO notes VALUES (1, 0, 0);
+  CREATE TABLE tags (id TEXT PRIMARY KEY); INSERT INTO tags VALUES ('old');
+  CREATE TRIGGER t AFTER UPDATE OF b ON notes BEGIN DELETE FROM tags; END`;
+
+await repro(async () => {
+  const org = await up(["--sites", 1]).account("acme");
+  const differing = [];
+  for (const [name, query, trigger, control] of [
+    [
+      "copy",
+      "SELECT count(*) FROM copy",
+      "CREATE TABLE copy AS SELECT a FROM notes",
+      "CREATE TABLE copy (a); INSERT INTO copy SELECT a FROM notes",
+    ],
+    ["version", "PRAGMA user_version", "PRAGMA user_version = 4", "CREATE TABLE version (n)"],
+    [
+      "upserted-key",
+      "SELECT max(id) FROM tags",
+      "INSERT INTO tags VALUES ('old') ON CONFLICT DO UPDATE SET id = 'new'",
+      "DELETE FROM tags; INSERT INTO tags VALUES ('new')",
+    ],
+    [
+      "upserted-column",
+      "SELECT count(*) FROM tags",
+      "INSERT INTO notes (id) VALUES (1) ON CONFLICT DO UPDATE SET a = 1",
+      "UPDATE notes SET a = 1",
+    ],
+    [
+      "rowid",
+      "SELECT id FROM notes",
+      "UPDATE notes SET id = 2",
+      "DELETE FROM notes; INSERT INTO notes VALUES (2, 0, 0)",
+    ],
+  ]) {
+    await org.create(name);
+    await org.pipeline(name, { requests: [{ type: "sequence", sql: SETUP }, { type: "close" }] });
+    const db = await connect({
+      path: `${work}/${name}.db`,
+      url: org.url(name),
+      authToken: org.jwt,
+    });
+    await db.exec(CONTROL ? control : trigger);
+    const outcome = await db.push().then(
+      () => "in silence",
+      () => "with an error",
+    );
+    const [local] = Object.values(await (await db.prepare(query)).get());
+    if (String(local) !== (await org.must(name, query))[0][0]) differing.push(`${name} ${outcome}`);
+  }
+  return [!differing.length, `these differ: ${differing.join(", ") || "none"}`];
+});

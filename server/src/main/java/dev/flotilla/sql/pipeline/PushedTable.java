@@ -1,0 +1,46 @@
+package dev.flotilla.sql.pipeline;
+
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sqlite.Quote;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A table that a {@link Push} writes, as it is defined at that step. Names are in lower case.
+ *
+ * @param key the columns of its primary key
+ * @param hasIntegerKey whether that is one column of type INTEGER, for which the client sends its
+ *     rowid
+ * @param keyIndex empty if the key is a name for the rowid
+ */
+record PushedTable(
+    String name,
+    List<String> columns,
+    List<String> key,
+    boolean hasIntegerKey,
+    Optional<String> keyIndex) {
+  static PushedTable read(String name, OwnStatements sql) {
+    List<String> key = names("table_info", name, "pk", sql);
+    return new PushedTable(
+        name,
+        names("table_info", name, "TRUE", sql),
+        key,
+        key.size() == 1 && names("table_info", name, "type = 'INTEGER'", sql).containsAll(key),
+        names("index_list", name, "origin = 'pk'", sql).stream().findAny());
+  }
+
+  boolean hasRowidAsKey() {
+    return hasIntegerKey && keyIndex.isEmpty();
+  }
+
+  List<String> uniqueIndexes(OwnStatements sql) {
+    return names("index_list", name, "[unique]", sql);
+  }
+
+  private static List<String> names(
+      String pragma, String table, String condition, OwnStatements sql) {
+    return sql.column(
+        "SELECT lower(name) FROM temp.pragma_%s(%s, 'main') WHERE %s"
+            .formatted(pragma, Quote.text(table), condition));
+  }
+}
