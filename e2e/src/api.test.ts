@@ -3,6 +3,7 @@ import "./api/strictness.js";
 import "./api/tokens.js";
 import "./api/api-tokens.js";
 import "./api/clients.js";
+import "./api/native-libsql.js";
 import "./api/protocol.js";
 import "./api/older-clients.js";
 import "./api/sockets.js";

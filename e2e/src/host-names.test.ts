@@ -6,7 +6,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describe, it, mock } from "node:test";
 import { Cluster } from "./support/cluster.js";
-import { ok } from "./support/http.js";
+import { call, ok } from "./support/http.js";
 
 const DOMAIN = "db.flotilla.test";
 
@@ -75,5 +75,29 @@ describe("with a domain", () => {
     await create("by-path");
     const url = `${cluster.edge(0)}/db/${account.slug}/by-path/`;
     assert.equal(await nameAt(url, groupToken), "by-path");
+  });
+});
+
+describe("with a plain public_url that has a port", () => {
+  it("libSQL is given the URL that keeps its foreign keys off", async () => {
+    const { Url, jwt } = await create("native");
+    const steps = [{ stmt: { sql: "PRAGMA foreign_keys = OFF;" } }];
+    const requests = [
+      { type: "batch", batch: { steps } },
+      { type: "get_autocommit" },
+      { type: "close" },
+    ];
+    const headers = { "x-libsql-client-version": "libsql-remote-0.9.0" };
+    const turnOff = () =>
+      call<{ base_url: string }>(`${Url}/v3/pipeline`, { token: jwt, headers, body: { requests } });
+    assert.equal((await turnOff()).status, 400);
+
+    await cluster.down();
+    const nodes = (fleet as { nodes: { http_port?: number }[] }).nodes.map((node) =>
+      node.http_port ? { ...node, public_url: `http://localhost:${node.http_port}` } : node,
+    );
+    await writeFile(fleetFile, JSON.stringify({ ...fleet, nodes, domain: DOMAIN }));
+    await cluster.up();
+    assert.equal(ok(await turnOff()).base_url, `${Url}/?foreign_keys=off`);
   });
 });

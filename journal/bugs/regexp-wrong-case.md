@@ -3,7 +3,7 @@
 - **Promise:** V7, V9
 - **State:** fixed at level 5
 - **Test:** `RegularExpressionsTest.matches`, `randomPatternsFindWhatTheJdkFinds`, `EditionUpgradeTest`
-- **Cost:** indexes on regular expressions are checked or rebuilt once; alternatives no longer share their start
+- **Cost:** indexes on regular expressions are checked or rebuilt once
 
 **Found by** the tester of the SQL dialect.
 
@@ -11,4 +11,4 @@
 
 **Cause.** RE2/J turns `[Yy]`, and `Y|y` too, into a `Y` with a flag. When it takes the common start out of two alternatives, it compares them without that flag.
 
-**Fix.** Each alternative after the first [starts with an empty group](../regular-expressions.md), and RE2/J then merges nothing.
+**Fix.** An empty group [keeps RE2/J from making such a class](regexp-alternatives-time-out.md).

@@ -3,7 +3,8 @@ import { openHttp, openWs, type Client } from "@libsql/hrana-client";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type { Database } from "../support/account.js";
-import { times } from "../support/wait.js";
+import { configure } from "../support/reshape.js";
+import { eventually, times } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
 const TABLE = "CREATE TABLE t (x)";
@@ -82,3 +83,23 @@ for (const [transport, open] of Object.entries(PROTOBUF_CLIENTS)) {
     });
   });
 }
+
+describe("a WebSocket's stream", () => {
+  for (const first of ["SELECT 1", "PRAGMA foreign_keys = OFF", "CREATE TEMP TABLE report (n)"]) {
+    it(`outlasts a write that a quota refuses, after ${first}`, async (test) => {
+      const database = await cluster.newDatabase("CREATE TABLE t AS SELECT 1 AS n");
+      await configure(database, { quota: { rows_written: 0 } });
+      await eventually(async () => {
+        assert.equal((await database.probe(0, "UPDATE t SET n = 1")).status, 429);
+      });
+      const client = openWs(socketUrl(database), database.token, 3);
+      test.after(() => {
+        client.close();
+      });
+      const stream = client.openStream();
+      await stream.run(first);
+      await assert.rejects(stream.run("UPDATE t SET n = 2"), { code: "QUOTA_EXCEEDED" });
+      assert.equal((await stream.queryValue("SELECT n FROM t")).value, 1);
+    });
+  }
+});

@@ -172,6 +172,7 @@ final class Replies {
     if (stream != null
         && finished.keepsConnection()
         && request.connection.wasRefusedWrite
+        && !request.call.endsWithEdge
         && node.peek.isLoneStatement(request.requests)) {
       refuseWrite(request, stream);
       return;

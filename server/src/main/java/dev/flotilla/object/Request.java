@@ -250,10 +250,12 @@ final class Request {
 
   /**
    * Whether it is to be thrown away for a write that its quota has refused. A stream's temporary
-   * tables and settings cannot be set back, so outside a transaction only that statement fails.
+   * tables and settings cannot be set back, so outside a transaction only that statement fails. So
+   * it does on a WebSocket, whose stream ends with any call that fails.
    */
   boolean failsWithRefusedWrite() {
-    return connection.wasRefusedWrite && (isRestartable() || connection.session.inTransaction());
+    return connection.wasRefusedWrite
+        && ((isRestartable() && !call.endsWithEdge) || connection.session.inTransaction());
   }
 
   /**

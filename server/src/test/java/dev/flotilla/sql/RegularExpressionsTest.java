@@ -44,6 +44,13 @@ class RegularExpressionsTest extends SessionFixture {
           ]-a ~ ^[]a-]+$ ~ 1
           a1! ~ ^[[:alpha:]][[:^alpha:]][[:punct:]]$ ~ 1
           k ~ (?i)[^K]|\\W ~ 0
+          b ~ ab|c|d ~ 0
+          c ~ a|b|cd ~ 0
+          b ~ a(?i)b|c ~ 0
+          B ~ (?i)a|b ~ 1
+          x ~ a|b| ~ 1
+          x ~ a|. ~ 1
+          x ~ a|\\. ~ 0
           a{,2} ~ ^a{,2}$ ~ 1
           """)
   void matches(String text, String pattern, String expected) {
@@ -82,6 +89,14 @@ class RegularExpressionsTest extends SessionFixture {
   }
 
   @Test
+  void theLongestCommonStartCompiles() {
+    String start = "é".repeat(508);
+    assertThat(
+            connect().query("SELECT ? REGEXP ?", start + "B", "(?i)" + start + "a|" + start + "b"))
+        .isEqualTo("1");
+  }
+
+  @Test
   void noLetterHangsAFleetThatIsNotYetFinalized() {
     Client client = connect();
     sessions.keepingTo(() -> 4);
@@ -107,18 +122,44 @@ class RegularExpressionsTest extends SessionFixture {
               .codePoints()
               .mapToObj(Character::toString)
               .toList();
-      String pattern = alternatives(random, letters, 2);
-      Pattern reference = Pattern.compile(pattern, Pattern.UNICODE_CASE);
-      for (int length = 0; length < 5; length++) {
-        String text =
-            IntStream.range(0, length)
-                .mapToObj(_ -> pick(random, letters))
-                .collect(Collectors.joining());
-        Matcher match = reference.matcher(text);
-        assertThat(client.query("SELECT quote(regexp_substr(?, ?))", text, pattern))
-            .as("%s in %s", pattern, text)
-            .isEqualTo(match.find() ? "'" + match.group() + "'" : "NULL");
-      }
+      assertFindsWhatTheJdkFinds(client, alternatives(random, letters, 2), letters, random);
+    }
+  }
+
+  @Test
+  void listsWithCommonStartsFindWhatTheJdkFinds() {
+    Random random = new Random(1);
+    Client client = connect();
+    for (int round = 0; round < 5_000; round++) {
+      assertFindsWhatTheJdkFinds(client, list(random, 2), List.of("y", "Y", "7"), random);
+    }
+  }
+
+  private static String list(Random random, int depth) {
+    List<String> parts = List.of("y", "y", "Y", "Y", "7", "[Yy]", "(?i:y)", "\\d", "y{2}", ".");
+    StringBuilder pattern = new StringBuilder();
+    for (int left = 2 + random.nextInt(8); left > 0; left--) {
+      pattern.append(
+          depth > 0 && random.nextInt(6) == 0
+              ? "(?:" + list(random, depth - 1) + ")"
+              : pick(random, parts));
+      pattern.append(random.nextInt(left > 1 ? 2 : 10) == 0 ? "|" : "");
+    }
+    return pattern.toString();
+  }
+
+  private static void assertFindsWhatTheJdkFinds(
+      Client client, String pattern, List<String> letters, Random random) {
+    Pattern reference = Pattern.compile(pattern, Pattern.UNICODE_CASE);
+    for (int length = 0; length < 5; length++) {
+      String text =
+          IntStream.range(0, length)
+              .mapToObj(_ -> pick(random, letters))
+              .collect(Collectors.joining());
+      Matcher match = reference.matcher(text);
+      assertThat(client.query("SELECT quote(regexp_substr(?, ?))", text, pattern))
+          .as("%s in %s", pattern, text)
+          .isEqualTo(match.find() ? "'" + match.group() + "'" : "NULL");
     }
   }
 

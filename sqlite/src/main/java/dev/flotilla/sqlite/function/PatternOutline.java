@@ -1,10 +1,14 @@
 package dev.flotilla.sqlite.function;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.re2j.Pattern;
 import com.ibm.icu.text.UnicodeSet;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -27,17 +31,23 @@ final class PatternOutline {
   /** Each has the first and the last code point of every range. */
   private final List<int[]> sets = new ArrayList<>();
 
+  /** Equal sets have one placeholder, so that alternatives can share a start. */
+  private final Map<UnicodeSet, Integer> numbers = new HashMap<>();
+
   /** The syntax must have no class in brackets, which could be taken for a placeholder. */
   void addSyntax(String syntax) {
     text.append(syntax);
   }
 
   void addSet(UnicodeSet set) {
-    sets.add(
-        set.rangeStream()
-            .flatMapToInt(range -> IntStream.of(range.codepoint, range.codepointEnd))
-            .toArray());
-    text.append("[%s-%s]".formatted(escape(PLACEHOLDERS), escape(PLACEHOLDERS + sets.size())));
+    if (numbers.putIfAbsent(set, sets.size() + 1) == null) {
+      sets.add(
+          set.rangeStream()
+              .flatMapToInt(range -> IntStream.of(range.codepoint, range.codepointEnd))
+              .toArray());
+    }
+    int last = PLACEHOLDERS + requireNonNull(numbers.get(set));
+    text.append("[%s-%s]".formatted(escape(PLACEHOLDERS), escape(last)));
   }
 
   static String escape(int point) {

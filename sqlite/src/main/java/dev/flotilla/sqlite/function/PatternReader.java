@@ -2,6 +2,7 @@ package dev.flotilla.sqlite.function;
 
 import com.google.common.base.Ascii;
 import com.google.re2j.PatternSyntaxException;
+import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.UnicodeSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -48,6 +49,10 @@ final class PatternReader {
   private final Deque<Boolean> outerCases = new ArrayDeque<>();
 
   private int position;
+
+  /** Where the last character ends that RE2/J may put into a class. */
+  private int mergeableEnd = -1;
+
   private boolean ignoresCase;
   private boolean hangsLibrary;
 
@@ -58,6 +63,7 @@ final class PatternReader {
     while (position < expression.length()) {
       readPart();
     }
+    endAlternative(position);
   }
 
   PatternOutline outline() {
@@ -81,11 +87,11 @@ final class PatternReader {
         throw new PatternSyntaxException("unexpected )", expression);
       }
       ignoresCase = outerCases.pop();
+      endAlternative(start);
       outline.addSyntax(")");
     } else if (skip(ALTERNATIVE)) {
-      // RE2/J merges neighbouring alternatives, and then takes Y and Y|y for the same start. It
-      // leaves those alone that start with an empty group.
-      outline.addSyntax("|(?:)");
+      endAlternative(start);
+      outline.addSyntax("|");
     } else if (skip(ANCHOR)) {
       outline.addSyntax(token.group());
     } else if (skip(QUOTED)) {
@@ -98,6 +104,17 @@ final class PatternReader {
       // The signs of the syntax have no other case, so they too stay as they are.
       int point = readCharacter();
       addLiteral(point, expression.substring(start, position));
+    }
+  }
+
+  /**
+   * RE2/J takes the common start out of neighbouring alternatives, and makes one class of the
+   * single characters that are left. That would spoil a placeholder, and it confuses the class of
+   * {@code Y|y} with {@code Y}. An empty group after such a character keeps it out.
+   */
+  private void endAlternative(int end) {
+    if (end != mergeableEnd && expression.contains("|")) {
+      outline.addSyntax("(?:)");
     }
   }
 
@@ -116,6 +133,12 @@ final class PatternReader {
     } else {
       outline.addSet(cases);
     }
+    // Of a letter's two cases, only one is its folded form.
+    boolean mayMerge =
+        cases.size() == 1
+            && UCharacter.foldCase(point, UCharacter.FOLD_CASE_DEFAULT) == point
+            && Character.getType(point) != Character.SURROGATE;
+    mergeableEnd = mayMerge ? position : -1;
   }
 
   private UnicodeSet readClass(boolean isNegated) {

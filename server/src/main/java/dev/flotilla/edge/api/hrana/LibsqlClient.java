@@ -4,22 +4,22 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.edge.api.route.Urls;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.JsonEncoding;
-import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
-import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.wire.hrana.RunBatch;
-import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.move.Baton;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * {@code PRAGMA foreign_keys = off} at once. All that the client keeps from one stream to the next
  * is a {@code base_url}, so that carries the setting. Where we cannot give a URL, the client is led
  * to keep its stream until the migration has ended.
+ *
+ * <p>The URL follows the stream's baton, since a statement's text does not tell if it took effect.
  */
 final class LibsqlClient {
   static final String HEADER = "x-libsql-client-version";
@@ -40,7 +42,6 @@ final class LibsqlClient {
   /** How {@code migrate()} begins. Its one transaction follows, and then the opposite. */
   private static final String MIGRATION = "PRAGMA foreign_keys=off";
 
-  private static final int MAX_PRAGMA_BYTES = 64;
   private static final int NAME_BYTES = 18;
 
   /** An earlier edge would ignore the setting in a URL. */
@@ -49,6 +50,7 @@ final class LibsqlClient {
   private final NodeContext context;
   private final Optional<String> url;
   private final boolean hasKeysOff;
+  private @Nullable ClosingBatch closing;
 
   private LibsqlClient(NodeContext context, Optional<String> url, boolean hasKeysOff) {
     this.context = context;
@@ -79,8 +81,29 @@ final class LibsqlClient {
         .baton(Baton.newBuilder().setSecret(ByteString.copyFrom(name)).build());
   }
 
-  /** What to run in place of its requests. It closes no stream after a statement with a column. */
-  Buffer adapt(Buffer requests) {
+  /** What to run in place of its requests. Throws if it would lose its setting with them. */
+  Buffer adapt(String baton, Buffer requests) {
+    ClosingBatch batch = ClosingBatch.of(requests);
+    closing = batch;
+    if (batch == null) {
+      return keepingStream(requests);
+    }
+    Boolean turnsOn = batch.turnsKeysOn();
+    if (canTakeUrl()) {
+      boolean keepsUrl = baton.isEmpty() || (tellsSetting(baton) && urlFor(baton).isEmpty());
+      return turnsOn == null && keepsUrl ? requests : batch.withoutClose();
+    }
+    // A script with other work, such as a dump, has its setting for itself.
+    if (turnsOn == null
+        ? keepsSettingIn(baton) && !isInTransaction(baton)
+        : !turnsOn && batch.hasOnlyPragmas()) {
+      throw cannotKeepSetting();
+    }
+    return requests;
+  }
+
+  /** It closes no stream after a statement with a column. */
+  private Buffer keepingStream(Buffer requests) {
     WireReader field = new WireReader().open(requests);
     return !canTakeUrl()
             && onlyDescribes(requests)
@@ -93,37 +116,47 @@ final class LibsqlClient {
         : requests;
   }
 
-  /**
-   * The URL to which it must turn once these requests have run, or an empty one. Throws if they
-   * would turn foreign keys off to no effect.
-   */
-  String urlAfter(String baton, Buffer requests) {
-    WireReader steps = new WireReader().open(requests);
-    if (!new PipelinePeek().closesStream(requests)
-        || !steps.next()
-        || !steps.enter(steps).next(StreamRequest.BATCH_FIELD_NUMBER)
-        || !steps.enter(steps).next(RunBatch.BATCH_FIELD_NUMBER)) {
-      return "";
+  /** Its answer, from that to the adapted requests. {@code closer} closes a baton's stream. */
+  Buffer finish(Buffer answer, Consumer<String> closer) {
+    String baton = EncodedResult.batonIn(answer);
+    if (closing == null) {
+      return redirect(answer, baton);
     }
-    Boolean isOn = null;
-    int count = 0;
-    for (steps.enter(steps); steps.next(); count++) {
-      isOn = turnsKeysOn(new WireReader().enter(steps)).orElse(isOn);
+    StreamResult.Builder close = StreamResult.newBuilder();
+    if (ClosingBatch.losesTransaction(answer)) {
+      close
+          .getErrorBuilder()
+          .setCode(Code.BAD_REQUEST.name())
+          .setMessage(
+              "the transaction was rolled back, since this client keeps only those that start with"
+                  + " BEGIN; send that before a SAVEPOINT");
+    } else if (baton.isEmpty()) {
+      return answer;
+    } else {
+      close.getOkBuilder().getCloseBuilder();
     }
-    if (isOn == null) {
-      return keepsSettingIn(baton) && !isInTransaction(baton) ? urlWithKeysOff() : "";
+    if (!baton.isEmpty()) {
+      closer.accept(baton);
     }
-    if (isOn) {
-      return hasKeysOff ? url.orElse("") : "";
-    }
-    // A script has its setting for itself, as with any client.
-    return count == 1 ? urlWithKeysOff() : "";
+    return redirect(ClosingBatch.closedWith(answer, close.build()), baton);
   }
 
-  static void redirect(Buffer answer, String url) {
-    if (!url.isEmpty()) {
-      WireWriter.string(answer, JsonEncoding.BASE_URL_FIELD, url);
-    }
+  /** Adds to an answer the URL that keeps a baton's setting, if that is another. */
+  Buffer redirect(Buffer answer, String baton) {
+    urlFor(baton).ifPresent(next -> WireWriter.string(answer, JsonEncoding.BASE_URL_FIELD, next));
+    return answer;
+  }
+
+  private Optional<String> urlFor(String baton) {
+    return canTakeUrl() && tellsSetting(baton) && BatonMarks.carriesKeysOff(baton) != hasKeysOff
+        ? url.map(base -> hasKeysOff ? base : base + "?" + KEYS + "=off")
+        : Optional.empty();
+  }
+
+  /** A tied stream's does not, nor does a transaction's after a cursor or a description. */
+  private static boolean tellsSetting(String baton) {
+    BatonMarks marks = BatonMarks.in(baton);
+    return BatonMarks.parse(baton).hasState() || (marks.isTracked() && !marks.isTied());
   }
 
   /** It has each statement described before it runs it. */
@@ -139,8 +172,13 @@ final class LibsqlClient {
     return BatonMarks.parse(baton).getContext() != 0;
   }
 
+  /** Whether a new stream would have the setting of that baton's. */
+  boolean canDoWithout(String baton) {
+    return !keepsSettingIn(baton) && urlFor(baton).isEmpty();
+  }
+
   /** Whether foreign keys would be on again without that baton's stream. */
-  boolean keepsSettingIn(String baton) {
+  private boolean keepsSettingIn(String baton) {
     return !hasKeysOff && BatonMarks.carriesKeysOff(baton);
   }
 
@@ -154,24 +192,13 @@ final class LibsqlClient {
     return Buffer.of(PipelineRequest.newBuilder().addRequests(request).build());
   }
 
-  private String urlWithKeysOff() {
-    if (canTakeUrl()) {
-      return url.orElseThrow() + "?" + KEYS + "=off";
-    }
-    throw Code.BAD_REQUEST.because(
+  private Failure cannotKeepSetting() {
+    return Code.BAD_REQUEST.because(
         "this client cannot keep foreign_keys off %s; use migrate(), or a client with no local file"
             .formatted(
                 url.isPresent()
                     ? "until the fleet's upgrade is finalized"
-                    : "unless it uses an https public_url, or the edge's own address"));
-  }
-
-  private static Optional<Boolean> turnsKeysOn(WireReader step) {
-    if (!step.next(Step.STMT_FIELD_NUMBER)
-        || !step.enter(step).next(Stmt.SQL_FIELD_NUMBER)
-        || step.until() - step.from() > MAX_PRAGMA_BYTES) {
-      return Optional.empty();
-    }
-    return ForeignKeysPragma.turnsOn(step.string());
+                    : "unless it uses the edge's own address, or a public_url that has https or a"
+                        + " port"));
   }
 }

@@ -73,17 +73,17 @@ final class QueryBodies {
       Buffer requests) {
     String own = QueryShortcut.takes(endpoint.format()) ? BatonMarks.original(baton) : baton;
     String sent = libsql != null && baton.isEmpty() ? libsql.firstBaton() : own;
-    String nextUrl = libsql == null ? "" : libsql.urlAfter(own, requests);
-    Buffer adapted = libsql == null ? requests : libsql.adapt(requests);
+    Buffer adapted = libsql == null ? requests : libsql.adapt(own, requests);
     return budget
         .holding(
             endpoint.tenant(),
             requests.array().length,
             () -> clientLoop.run(endpoint.access().checkCurrent(), sent, adapted, caller))
-        .thenCompose(result -> {
-          LibsqlClient.redirect(result.answer(), nextUrl);
-          return respond(endpoint, requests, result);
-        })
+        .thenCompose(result ->
+            respond(
+                endpoint,
+                requests,
+                libsql == null || !takesUrl(endpoint) ? result : finish(endpoint, libsql, result)))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           if (libsql != null && !baton.isEmpty() && failure.code() == Code.STREAM_EXPIRED) {
@@ -99,6 +99,13 @@ final class QueryBodies {
         });
   }
 
+  private Queries.Result finish(
+      QueryEndpoint endpoint, LibsqlClient libsql, Queries.Result result) {
+    Buffer answer =
+        libsql.finish(result.answer(), left -> clientLoop.close(endpoint.access(), left));
+    return new Queries.Result(result.database(), result.servedBy(), answer);
+  }
+
   /** libSQL keeps its baton after any HTTP error, and would send a dead one for good. */
   private CompletableFuture<Response> leaveExpired(
       QueryEndpoint endpoint,
@@ -110,9 +117,18 @@ final class QueryBodies {
     if (LibsqlClient.isInTransaction(baton)) {
       return refuse(endpoint, BatonMarks.lost(baton), requests, expired);
     }
-    return LibsqlClient.onlyDescribes(requests) && !libsql.keepsSettingIn(baton)
-        ? run(endpoint, caller, libsql, "", requests)
-        : refuse(endpoint, "", requests, expired);
+    if (LibsqlClient.onlyDescribes(requests) && libsql.canDoWithout(baton)) {
+      return run(endpoint, caller, libsql, "", requests);
+    }
+    Buffer refusal = TrackedTransactions.refuse("", requests, expired);
+    Buffer answer = takesUrl(endpoint) ? libsql.redirect(refusal, baton) : refusal;
+    return budget.encode(
+        endpoint.tenant(), answer.size(), () -> encode(endpoint, requests, answer));
+  }
+
+  /** If a cursor gives it a URL, libSQL puts the path after the query. */
+  private static boolean takesUrl(QueryEndpoint endpoint) {
+    return endpoint.format() instanceof BodyFormat.Pipeline;
   }
 
   /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */

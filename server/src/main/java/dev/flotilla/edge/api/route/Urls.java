@@ -38,19 +38,24 @@ public final class Urls {
 
   /**
    * The scheme and authority by which the sender of {@code request} has come here, if that is sure.
-   * A proxy may have ended TLS and left no trace, so plain HTTP is sure only at our own address.
+   * A proxy may have ended TLS and left no trace, so plain HTTP is sure only at our own address, or
+   * at a port that the public URL names.
    */
   public Optional<String> originOf(RequestHead request) {
     String host = request.header(HttpHeaderNames.HOST);
     String edge = settings.publicUrl();
-    if (!edge.startsWith("https://")) {
-      return request.namesOwnAddress() ? Optional.of("http://" + host) : Optional.empty();
+    boolean isSecure = edge.startsWith("https://");
+    if (!isSecure && request.namesOwnAddress()) {
+      return Optional.of("http://" + host);
+    }
+    if (edge.isEmpty()) {
+      return Optional.empty();
     }
     String authority = withoutScheme(edge);
     String name = withoutPort(fromHost(request).name().isEmpty() ? authority : host);
     String port = authority.substring(withoutPort(authority).length());
-    return Ascii.equalsIgnoreCase(host, name + port)
-        ? Optional.of("https://" + host)
+    return Ascii.equalsIgnoreCase(host, name + port) && (isSecure || !port.isEmpty())
+        ? Optional.of((isSecure ? "https://" : "http://") + host)
         : Optional.empty();
   }
 
