@@ -10,6 +10,7 @@ import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the commits of a turn to the log. It belongs to the loop.
  *
- * <p>Nearly all go at once. One that is large, finds no room in the log, has a provisional time or
- * may have lost its client is <em>staged</em>: it waits here, while nobody else sees it or gets the
- * write lock. The rules can change meanwhile, so it may still be refused, and that concerns only
- * its own request.
+ * <p>Nearly all go at once. One that is large, finds no room or turn in the log, has a provisional
+ * time or may have lost its client is <em>staged</em>: it waits here, while nobody else sees it or
+ * gets the write lock. The rules can change meanwhile, so it may still be refused, and that
+ * concerns only its own request.
  */
 final class CommitStage {
   /** It is told of no outcome from within {@link #submit}. */
@@ -38,6 +39,12 @@ final class CommitStage {
     /** The request's staged commits have been thrown away. The log has settled all others. */
     void onRefused(Request request, Failure cause);
   }
+
+  /** Smaller entries go ahead of those that wait for a turn. */
+  private static final int LARGE_ENTRY_BYTES = 32 << 10;
+
+  /** For how much of its time a request waits for followers that its commits do not need. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final OpenDatabase database;
@@ -58,6 +65,9 @@ final class CommitStage {
 
   /** The next entry is being read from its file, or dated. */
   private boolean paused;
+
+  /** The next entry's, if it is large. */
+  private @Nullable CompletableFuture<Void> turn;
 
   /** It is reported once the log is empty, so that no entry outlasts its request. */
   private @Nullable Failure refusal;
@@ -97,7 +107,7 @@ final class CommitStage {
         && request.client.needsLook(context.loop().nanoTime())) {
       pauseFor(listener.lookForClient(request), _ -> {});
     }
-    send();
+    send(request);
     if (!isEmpty()) {
       owner = request;
       request.staged = commits.getLast().version();
@@ -116,7 +126,7 @@ final class CommitStage {
     }
     Failure cause = refusal;
     if (cause == null) {
-      send();
+      send(request);
       if (isEmpty() && database.stopped == null) {
         clear();
         listener.onPublished(request);
@@ -134,6 +144,10 @@ final class CommitStage {
     lastEntries.clear();
     sentParts = 0;
     refusal = null;
+    if (turn != null) {
+      turn.cancel(/* mayInterruptIfRunning= */ false);
+      turn = null;
+    }
     if (owner != null) {
       owner.staged = null;
       owner = null;
@@ -141,11 +155,18 @@ final class CommitStage {
     }
   }
 
-  private void send() {
+  private void send(Request request) {
     while (!paused && !isEmpty() && log.hasRoom()) {
       Commit commit = commits.getFirst();
       Spill spill = commit.version().spill;
       int inMemory = sentParts - (spill == null ? 0 : spill.parts.size());
+      int bytes =
+          spill != null && inMemory < 0
+              ? spill.parts.get(sentParts).length()
+              : commit.parts().get(inMemory).command().size();
+      if (bytes >= LARGE_ENTRY_BYTES && !hasTurn(request, bytes)) {
+        return;
+      }
       if (spill != null && inMemory < 0) {
         fetch(commit, spill, spill.parts.get(sentParts));
       } else if (inMemory < commit.parts().size() - 1) {
@@ -160,12 +181,25 @@ final class CommitStage {
           database.shard.releaseDisk(this);
         }
         sentParts = 0;
+        turn = null;
         log.publish(commits.removeFirst(), commit.date(lastEntries.removeFirst()));
       }
     }
   }
 
+  private boolean hasTurn(Request request, int bytes) {
+    if (turn == null) {
+      long ageNanos = context.loop().nanoTime() - request.admittedNanos;
+      turn = database.shard.turnForLarge(bytes, PATIENCE.minusNanos(ageNanos));
+      if (!turn.isDone()) {
+        turn.thenRun(() -> context.loop().execute(this::resume));
+      }
+    }
+    return turn.isDone();
+  }
+
   private void sendPart(ByteString entry) {
+    turn = null;
     sentParts++;
     log.addPart(entry);
   }

@@ -11,6 +11,7 @@ import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,12 @@ public interface ShardPort {
 
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
   CompletableFuture<Void> replicate(ByteString entry);
+
+  /**
+   * Completes once the links to the shard's followers have room for a large entry. After {@code
+   * patience}, a quorum's links suffice. It may be cancelled. Act on it in a later task.
+   */
+  CompletableFuture<Void> turnForLarge(int bytes, Duration patience);
 
   /** Whether a stored commit of the database has this idempotency key. */
   boolean hasReceipt(long sequence, String key);

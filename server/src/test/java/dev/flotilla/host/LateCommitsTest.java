@@ -196,7 +196,8 @@ class LateCommitsTest extends OneDatabase {
   void anAnswerThatWaitsBehindALostCommitStillLeaves() {
     world.network().setLatency((_, _) -> Duration.ofMillis(120).toNanos());
     var sound = rig.send(rig.query(database, randomRows(2_000)));
-    world.runUntil(() -> rig.pageRecords("a", SHARD) > 50);
+    // With its first 2 MiB stored, the rest ends in time for the next writer to get the lock.
+    world.runUntil(() -> rig.pageRecords("a", SHARD) > 450);
     List<CompletableFuture<Answer>> lost = new ArrayList<>();
     Runnable write =
         () -> {

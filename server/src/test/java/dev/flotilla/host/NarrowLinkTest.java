@@ -5,7 +5,6 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Envelope;
@@ -26,7 +25,6 @@ class NarrowLinkTest extends OneDatabase {
   private long delayNanos;
 
   @Test
-  @ExpectedToFail("the far follower's log")
   void aFollowerThatNoCommitNeedsStillKeepsUp() {
     writeOverNarrowLinksTo("c");
     world.runFor(ofSeconds(10));
@@ -38,7 +36,6 @@ class NarrowLinkTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the delete's time")
   void aChangeDoesNotWaitBehindTheLargeWritesOfManyDatabases() {
     writeOverNarrowLinksTo("b", "c");
     world.runFor(ofSeconds(10));
@@ -56,6 +53,18 @@ class NarrowLinkTest extends OneDatabase {
     rig.run(database, "INSERT INTO t VALUES (randomblob(5000000))");
 
     assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(1));
+  }
+
+  @Test
+  void aFollowerWithASlowDiskIsNotTakenForANarrowLink() {
+    world.machine("c").disk().setSyncTime(ofSeconds(1));
+    long start = world.nanos();
+    rig.run(
+        database,
+        "WITH n (i) AS (VALUES (1) UNION ALL SELECT i FROM n LIMIT 240)"
+            + " INSERT INTO t SELECT randomblob(100000) FROM n");
+
+    assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(2));
   }
 
   private void writeOverNarrowLinksTo(String... followers) {

@@ -464,6 +464,11 @@ public final class Leadership implements ShardPort, ShardLeader {
     return unstaging.replicate(commit);
   }
 
+  @Override
+  public CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
+    return shard.replica().turnForLarge(bytes, patience);
+  }
+
   /** A later term of this node has another steady clock. */
   private void logMark(DateMark mark) {
     if (!ended) {
