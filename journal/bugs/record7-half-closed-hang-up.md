@@ -41,4 +41,7 @@ A `BEGIN` commits nothing, so the edge itself looks before it passes on a late a
 
 On real processes, two clients hung up 3 s into an insert of 11 s, one half closed and one with 480 KB pipelined. Both rows were written on 0.4.0, and neither is now. The tester's eight writes all get 200.
 
+An independent tester then saw such writes applied after a failover, up to 375 ms after the hang-up. The edge's doubt reached only a host on its own node, since `Query` had no field for it, and no test had crossed nodes.
+It has one now. A host of 0.4.0 ignores it, which does no new harm.
+
 **What is left.** Such a request is not stopped within 100 ms. It runs to its end, and is then thrown away.

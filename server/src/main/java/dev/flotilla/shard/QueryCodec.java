@@ -40,6 +40,9 @@ public final class QueryCodec {
     if (call.endsWithEdge) {
       WireWriter.number(out, Query.ENDS_WITH_EDGE_FIELD_NUMBER, 1);
     }
+    if (call.isClientInDoubt) {
+      WireWriter.number(out, Query.CLIENT_IN_DOUBT_FIELD_NUMBER, 1);
+    }
     if (call.testimony.getTerm() != 0) {
       write(out, Query.TESTIMONY_FIELD_NUMBER, call.testimony);
     }
@@ -78,6 +81,7 @@ public final class QueryCodec {
           case Query.PATIENCE_MILLIS_FIELD_NUMBER -> call.patienceMillis = (int) query.number();
           case Query.ERA_FIELD_NUMBER -> call.era = (int) query.number();
           case Query.ENDS_WITH_EDGE_FIELD_NUMBER -> call.endsWithEdge = query.number() != 0;
+          case Query.CLIENT_IN_DOUBT_FIELD_NUMBER -> call.isClientInDoubt = query.number() != 0;
           case Query.TESTIMONY_FIELD_NUMBER -> call.testimony = parse(Testimony.parser());
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}

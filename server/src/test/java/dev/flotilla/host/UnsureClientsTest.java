@@ -57,6 +57,15 @@ class UnsureClientsTest extends OneDatabase {
     rig.run(database, INSERT);
   }
 
+  @Test
+  void andOneThatWaitedOnlyAtItsEdge() {
+    Query.Builder ghost = rig.query(database, INSERT).setClientInDoubt(true);
+    rig.silentlyGone = ghost.getAttempt();
+
+    assertThat(world.awaitFailure(rig.send(ghost)).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(rig.number(database, COUNT)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {50, 200, 5000})
   void aWriteWhoseClientStaysKeepsItsPlaceAmongTransactions(int transactionMillis) {

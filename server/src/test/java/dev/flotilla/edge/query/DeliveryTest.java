@@ -164,6 +164,18 @@ class DeliveryTest {
     }
   }
 
+  @Test
+  void theNextLeaderIsToldThatAHalfClosedClientHasWaited() {
+    peers.queryFailure = Optional.of(Code.OUTCOME_UNKNOWN.because("the connection broke"));
+    beforeSettling = _ -> Futures.delay(rig.world.context("host").loop(), Duration.ofSeconds(1));
+    Wire wire = send();
+    wire.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    wire.runFor(Duration.ofSeconds(2));
+
+    assertThat(peers.queries).hasSize(2);
+    assertThat(peers.queries.getLast().getClientInDoubt()).isTrue();
+  }
+
   private Attempts ask(Attempts.Builder question) {
     return rig.world.await(
         host.call("edge", EdgeCalls.AWAITED, question.build(), Duration.ofSeconds(1)));
