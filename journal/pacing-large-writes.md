@@ -37,3 +37,27 @@ A commit waits in its object's `CommitStage`, where nobody sees it yet and it ca
 The code is in commit 8e3ea12e. An independent tester gave one follower syncs of 500 ms, beside two sound members. An insert of 24 MB then got 504 after 34 s, and a one-row insert beside it `SQLITE_BUSY` after 30 s. On 0.4.0 they take 1.6 and 0.7 s.
 
 The pacing took slow acknowledgements for a narrow link, and put no bound on a commit's whole wait, during which the commit holds the write lock. A slow disk is a more common fault than steady loss, so the old bug is the lesser one.
+
+## The second design
+
+The wait is in the same place, and three things differ.
+
+- An entry leaves the queue once the follower has received it. Heartbeats' replies already said so, so no message changes. A follower whose whole window waits for its disk is not waited for.
+- The queue belongs to the link, since all shards of two hosts share one connection. Its window is what the link lately carried in a quarter of a second and two round trips.
+- A request that is 5 s old waits only for a quorum's links, which its commit needs anyway.
+
+Both cases ran again on real processes, once each for 25 s, on a busy machine. So did the slow disk, with four inserts of 24 MB.
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| Both followers far: changes that failed | 45 of 45 | 0 of 66; the slowest took 1.7 s |
+| The slowest small write beside them | 5.4 s | 1.2 s |
+| Large writes that passed | 94 | 85 |
+| Looks at the status that were not clean | 21 of 24 | 2 of 24 |
+| One follower near: looks that were not clean | 21 of 24 | 0 of 25 |
+| Large writes that passed | 4,051 | 150 |
+| 24 MB beside a follower whose syncs take 500 ms | 0.3 to 0.6 s | 0.3 to 0.6 s |
+| 24 MB beside a dead follower | 0.2 to 0.3 s | 0.3 to 0.7 s |
+| 24 MB with nothing broken | 0.3 to 0.4 s | 0.5 to 0.6 s |
+
+The last three rows of the new build had unit tests on their cores, and those of 0.4.0 did not. The window shrinks only once an entry has come late, so the first burst after a link turns lossy still queues.
