@@ -5,7 +5,7 @@
 - **Test:** `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`
 - **Cost:** one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too.
 
-**Found by** an independent tester of replicas. The fixer found the last three with the real client, 0.7.1, and by reading the first fix.
+**Found by** an independent tester of replicas. The fixer found the last four with the real client, 0.7.1, and by reading the first fix.
 
 | In the replica | On the server | Cause | Now refused by |
 |---|---|---|---|
@@ -16,6 +16,7 @@
 | `UPDATE OR REPLACE` of a key | Nothing | It is sent as `SET key = 2 WHERE key = 2`. | `Push`, if it sets nothing else |
 | A delete under `INTEGER PRIMARY KEY DESC` | Another row was deleted. | The client sends its rowid for that column. | `PushedRowids` |
 | An update, and then `DROP COLUMN` | The update landed in the next column. | The client names a change's columns only when it pushes. | `ShiftedColumns` |
+| A delete, and then a rename of its table | It went by the replica's rowid. | The client no longer knows that table's key. | `Push`, unless it drops the table |
 | A changed key, and then a delete of that row | The row stayed. | `FailedRows` forgave our own refusal, as if a constraint had failed. No release had this. | `Push` |
 
 **Set aside.** To serve a `REPLACE` with triggers off: an app's own `DELETE` and `INSERT` had the very same steps in a run, since the client lost the trigger's row. Only the mark's number differed, and a commit between the two moves it as well.

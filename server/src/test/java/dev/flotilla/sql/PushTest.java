@@ -172,6 +172,7 @@ final class PushTest extends SessionFixture {
           true  | UPDATE n SET b = a; UPDATE n SET a = new.id
           true  | UPDATE log SET id = (SELECT max(a) FROM n); UPDATE n SET a = new.id
           true  | UPDATE n SET a = new.id WHERE id = (SELECT min(id) FROM n WHERE a = 0)
+          true  | UPDATE n SET a = m.a + 1 FROM n AS m WHERE m.id = n.id
           true  | DELETE FROM n WHERE id = (SELECT min(id) FROM n)
           true  | UPDATE n SET a = 5; END; CREATE TRIGGER u AFTER INSERT ON parent BEGIN UPDATE n SET b = a
           false | UPDATE n SET a = new.id; UPDATE n SET b = a
@@ -206,6 +207,16 @@ final class PushTest extends SessionFixture {
     Stmt.Builder fill = stmt("INSERT INTO \"next\"() VALUES (?)", 1);
     assertRefused("renamed", create, fill, stmt("DROP table log"));
     assertApplied(create, fill, stmt("DROP table next"));
+  }
+
+  @Test
+  void soMayOtherChangesOfATableThatTheReplicaNoLongerHas() {
+    connect("CREATE TABLE t (id TEXT PRIMARY KEY); INSERT INTO t VALUES ('a')");
+    Stmt.Builder delete = stmt("DELETE FROM \"t\" WHERE rowid = ?", 1);
+    Stmt.Builder update = stmt("UPDATE \"t\" SET  WHERE rowid = ?", 5, 1);
+    assertRefused("renamed", delete);
+    assertRefused("renamed", update);
+    assertApplied(update, delete, stmt("DROP table t"));
   }
 
   @Test

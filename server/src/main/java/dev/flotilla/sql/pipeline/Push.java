@@ -91,6 +91,10 @@ public final class Push {
     }
     if (change.changesRow()) {
       rowids.before(change, table());
+      if (change.findsByRowid() && !change.key().equals(table().key())) {
+        // The client does not know the key of a table that it has since dropped or renamed.
+        unfilled.add(change.table());
+      }
       shifted.add(change, table());
     } else {
       tables.clear();

@@ -103,7 +103,13 @@ record PushedChange(
 
   /** The client lists no columns for a table that it has since dropped or renamed. */
   boolean lacksColumns() {
-    return kind == Kind.INSERT && columns.equals(List.of(")"));
+    return kind == Kind.INSERT
+        ? columns.equals(List.of(")"))
+        : columns.equals(List.of("where")) && findsByRowid();
+  }
+
+  boolean findsByRowid() {
+    return key.equals(List.of("rowid"));
   }
 
   /** The values by which it finds its row. */

@@ -92,7 +92,7 @@ final class PushedRowids {
   }
 
   private static void checkNamesRow(PushedChange change, PushedTable table) {
-    if (table.key().isEmpty() && change.key().equals(List.of("rowid"))) {
+    if (table.key().isEmpty() && change.findsByRowid()) {
       throw unnamedRow(table.name() + " has no primary key");
     }
     if (table.hasIntegerKey() && table.keyIndex().isPresent() && change.key().equals(table.key())) {

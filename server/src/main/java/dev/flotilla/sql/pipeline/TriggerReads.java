@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.flotilla.sql.text.SetClause;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TriggerText;
@@ -37,8 +38,12 @@ final class TriggerReads {
   }
 
   void addQueries(String text) {
+    addQuery(namesFrom("SELECT", text));
+  }
+
+  private void addQuery(Set<Name> names) {
     queried.add(
-        namesFrom("SELECT", text).stream()
+        names.stream()
             .filter(it -> !Set.of("new", "old").contains(it.qualifier()))
             .map(Name::name)
             .collect(toSet()));
@@ -48,9 +53,12 @@ final class TriggerReads {
   void addInputs(String statement) {
     addQueries(statement);
     for (SetClause set : SetClause.in(statement)) {
-      set.values()
-          .values()
-          .forEach(it -> addOfChangedRows(set.table(), namesIn(new SqlTokens(it))));
+      Set<Name> values = namesIn(new SqlTokens(String.join(", ", set.values().values())));
+      addOfChangedRows(set.table(), values);
+      Set<Name> joined = namesFrom("FROM", statement);
+      if (!joined.isEmpty()) {
+        addQuery(Sets.union(joined, values));
+      }
     }
   }
 
