@@ -8,6 +8,8 @@ import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.shard.Detour;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -39,8 +41,8 @@ public abstract class LeaderSearch {
   /** The follower that it went through, or empty. */
   private String through = "";
 
-  /** The last member that could not be reached. */
-  private String unreachable = "";
+  /** The members that could not be reached. */
+  private final Set<String> unreachable = new HashSet<>();
 
   /** What a member that has halted said, or empty. */
   private String halt = "";
@@ -63,7 +65,7 @@ public abstract class LeaderSearch {
 
   public final void start(int shard, long nowNanos, long deadlineNanos) {
     this.shard = shard;
-    this.unreachable = "";
+    this.unreachable.clear();
     this.halt = "";
     this.searchStartNanos = nowNanos;
     this.deadlineNanos = deadlineNanos;
@@ -93,10 +95,10 @@ public abstract class LeaderSearch {
     }
     long now = context.loop().nanoTime();
     if (failure.code() == Code.UNREACHABLE && wasDirect && Detours.allow(method)) {
-      unreachable = node;
+      unreachable.add(node);
       String follower = leaders.detourTo(node);
       if (follower != null && !isOutOfTime()) {
-        sendThrough(follower, now);
+        sendThrough(follower, node, now);
         return;
       }
     }
@@ -113,7 +115,7 @@ public abstract class LeaderSearch {
     } else if (wasDirect
         && isCutOff(hint)
         && now - searchStartNanos >= Detours.patience(method).toNanos()) {
-      sendThrough(node, now);
+      sendThrough(node, hint, now);
     } else if (!redirected && !hint.equals(node) && context.topology().isInService(hint)) {
       // One redirect at a time, because during an election two members can name each other.
       redirected = true;
@@ -170,11 +172,11 @@ public abstract class LeaderSearch {
   }
 
   private boolean isCutOff(String leader) {
-    return !leader.isEmpty() && leader.equals(unreachable) && !node.equals(context.name());
+    return unreachable.contains(leader) && !node.equals(context.name());
   }
 
-  private void sendThrough(String follower, long nowNanos) {
-    node = unreachable;
+  private void sendThrough(String follower, String leader, long nowNanos) {
+    node = leader;
     through = follower;
     sentNanos = nowNanos;
     Detour.Builder detour = Detour.newBuilder().setLeader(node).setMethod(method.number());

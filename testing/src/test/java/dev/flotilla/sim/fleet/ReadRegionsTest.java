@@ -8,6 +8,7 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.host.state.CatchUp;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.raft.recovery.Restoration;
@@ -246,6 +247,37 @@ class ReadRegionsTest extends ReadRig {
 
     assertThat(took(world.await(write))).isBetween(ReadCalls.LEASE, Duration.ofSeconds(5));
     assertThat(ask(far, COUNT).ok()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 500, 1_000, 1_050, 1_100, 1_200})
+  void norDoesOneBeforeTheSilenceIsLogged(int millis) {
+    serveEverywhere();
+    world.network().partition(SECOND_REGION);
+
+    var write = send(world.machine("site-2-a"), INSERT);
+    world.runFor(Duration.ofMillis(millis));
+    home.pause();
+
+    assertThat(took(world.await(write))).isBetween(ReadCalls.LEASE, Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail("not confirmed in time")
+  void aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete() {
+    int shard = database.getRoute().getShard();
+    String neighbour =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> "db" + i)
+            .filter(name -> create(name).getRoute().getShard() == shard)
+            .findFirst()
+            .orElseThrow();
+    serveEverywhere();
+    world.network().partition(SECOND_REGION);
+    var _ = NewDatabases.delete(fleet.edge(home), account, "app", "");
+    world.runFor(Duration.ofMillis(200));
+
+    world.await(NewDatabases.delete(fleet.edge(home), account, neighbour, ""));
   }
 
   @Test
