@@ -14,3 +14,6 @@
 **Fix.** The real parser reads the header with each delimiter. The one that splits it and leaves the fewest quotes in the names wins.
 
 The same tester saw a field that starts with a quote swallow the next rows, in a file with tabs and no quoting. Such a file fits both readings, so it is refused until `--quotes` or `--no-quotes` is given.
+
+**Two holes in that fix,** from a later tester of the clients. One row that ended in a tab turned the refusal off, and a file of four rows was imported as two. The check wanted rows of one width, while the import allows blank fields at the end. It now allows them too.
+And the header `name<TAB>size,"in"` was split at its comma, which leaves fewer quotes. Only quotes without a partner count now. Both cases failed first in the tests above.

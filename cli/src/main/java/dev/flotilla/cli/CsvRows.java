@@ -86,14 +86,14 @@ final class CsvRows {
 
   /**
    * The comma comes last, since a column's name often has one, which needs no quotes if something
-   * else parts the fields. A wrong delimiter that splits a quoted name leaves its quotes behind.
+   * else parts the fields. A wrong delimiter that splits a quoted name leaves lone quotes behind.
    */
   private char findDelimiter() throws IOException {
     char best = ',';
     int fewestQuotes = Integer.MAX_VALUE;
     for (char candidate : List.of('\t', ';', ',')) {
       List<String> names = headerWith(candidate);
-      int quotes = names.stream().mapToInt(CharMatcher.is('"')::countIn).sum();
+      int quotes = names.stream().mapToInt(name -> CharMatcher.is('"').countIn(name) % 2).sum();
       if (names.size() > (candidate == ',' ? 0 : 1) && quotes < fewestQuotes) {
         best = candidate;
         fewestQuotes = quotes;
@@ -119,9 +119,15 @@ final class CsvRows {
    * Many programs write tabs with no quoting. A field that starts with a quote then swallows rows.
    */
   private void refuseDoubtfulQuotes() throws IOException {
-    IntSummaryStatistics unquoted = new IntSummaryStatistics();
-    forEach(/* hasQuotes= */ false, (fields, _) -> unquoted.accept(fields.size()));
-    if (unquoted.getMin() == unquoted.getMax()) {
+    IntSummaryStatistics widths = new IntSummaryStatistics();
+    IntSummaryStatistics filledWidths = new IntSummaryStatistics();
+    forEach(
+        /* hasQuotes= */ false,
+        (fields, _) -> {
+          widths.accept(fields.size());
+          filledWidths.accept((int) fields.reversed().stream().dropWhile(String::isBlank).count());
+        });
+    if (filledWidths.getMax() <= widths.getMin()) {
       forEach((fields, line) ->
           checkArgument(
               fields.stream().allMatch(CharMatcher.anyOf("\r\n")::matchesNoneOf),

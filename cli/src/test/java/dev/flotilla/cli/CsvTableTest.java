@@ -62,6 +62,8 @@ class CsvTableTest {
           size (");a;b;net, EUR/24;1;2;3 => 1 2
           a,b,"c;d\te"/1,2,3 => 1 2
           a\tb/1\t"x/y" => `1 'x\ny'`
+          a\tb\tsize,"in"/1\t2\t1,5 => 1 2
+          a;b;size,"in"/1;2;1,5 => 1 2
           sep=|/a|b/1|2 => 1 2
           a;b/1.234;1,5/2;+47 => '1.234' '1,5' '2' '+47'
           """)
@@ -88,9 +90,10 @@ class CsvTableTest {
         .hasMessageContaining(cause);
   }
 
-  @Test
-  void quotesThatMaySwallowRowsAreNeverGuessedAt() throws Exception {
-    byte[] file = "a\tb\n1\t\"x\n2\t7\"\n".getBytes(UTF_8);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\t"})
+  void quotesThatMaySwallowRowsAreNeverGuessedAt(String rowsEnd) throws Exception {
+    byte[] file = ("a\tb\n1\t\"x" + rowsEnd + "\n2\t7\"\n").getBytes(UTF_8);
 
     assertThatThrownBy(() -> rowsOf(file)).hasMessageContainingAll("line 3", "--no-quotes");
     options.hasQuotes = false;

@@ -203,6 +203,36 @@ class HistoryTest extends OneDatabase {
     assertThat(rig.describe(database).getUsage().getHistoryBytes()).isLessThan(2 * MIB);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeDatabaseEarnsItsAccountRoomForHistoryUntilItIsDeleted(boolean isDeleted) {
+    rig.history = Duration.ofDays(1);
+    allowHistory(world, 4 * MIB);
+    var large = rig.createFor(2);
+    var small = rig.createFor(2);
+    rig.run(large, "CREATE TABLE t (v)", fill(800));
+    rig.run(small, "CREATE TABLE t AS SELECT 0 AS v");
+    rewrite(small, 50, 100_000);
+    assertThat(rig.describe(small).getUsage().getHistoryBytes()).isLessThan(4 * MIB);
+    if (isDeleted) {
+      rig.delete(large);
+    }
+
+    rig.run(database, "INSERT INTO t VALUES (randomblob(400000))");
+    rewrite(database, 6, 400_000);
+    rewrite(small, 30, 100_000);
+
+    boolean isNeighbourWhole = rig.describe(database).getUsage().getHistoryBytes() > 2_400_000;
+    assertThat(isNeighbourWhole).isEqualTo(isDeleted);
+  }
+
+  private void rewrite(Database target, int times, int bytes) {
+    for (int i = 0; i < times; i++) {
+      rig.run(target, "UPDATE t SET v = randomblob(" + bytes + ")");
+    }
+    world.runFor(Duration.ofSeconds(5));
+  }
+
   @Test
   void aReplicaThatHasBeenRemovedNoLongerCountsAgainstItsHostsHistory() {
     rig.run(database, fill(50), "UPDATE t SET v = randomblob(4000)");

@@ -242,7 +242,8 @@ public final class HostRig {
 
   /** A pipeline that leaves its stream open. */
   public Query.Builder open(Database database, String... statements) {
-    Query.Builder query = Query.newBuilder().setRoute(database.getRoute()).setGrant(GRANT);
+    Grant.Builder grant = Grant.newBuilder().setAccount(database.getAccount());
+    Query.Builder query = Query.newBuilder().setRoute(database.getRoute()).setGrant(grant);
     for (String sql : statements) {
       query.addRequestsBuilder().getExecuteBuilder().getStmtBuilder().setSql(sql);
     }

@@ -106,7 +106,7 @@ final class ConfirmedAnswers {
   }
 
   void onRaft(String from, String to, RaftMessage message) {
-    if (message.hasHeartbeat()) {
+    if (message.hasHeartbeat() || message.hasAppend()) {
       leaders.put(new Term(message.getShard(), message.getTerm()), from);
     } else if (isVote(message)) {
       String candidate = message.hasVoteRequest() ? from : to;

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { it } from "node:test";
 import { Cluster, LAUNCHER } from "./support/cluster.js";
 import { run } from "./support/command.js";
-import { eventually } from "./support/wait.js";
+import { eventually, USAGE_LAG_MS } from "./support/wait.js";
 
 const DISK_BYTES = 1024 * 2 ** 20;
 const ROW_BYTES = 4_000_000;
@@ -54,7 +54,7 @@ it(
         history_bytes > DISK_BYTES / 8 && history_bytes <= DISK_BYTES / 4,
         String(history_bytes),
       );
-    });
+    }, USAGE_LAG_MS);
     assert.ok((await large.historyFrom()) > largeBorn);
     assert.equal(await small.historyFrom(), smallBorn);
     assert.deepEqual(await large.column("SELECT length(body) FROM doc"), [ROW_BYTES]);
