@@ -54,6 +54,19 @@ SQLite calls its progress handler only where its program jumps back, so one expr
 Only the last was built. The first test of it passed for the wrong reason: its text was larger than the page cache, and a page
 read checks the clock.
 
+## Overwriting a running program, which failed
+
+We built a stop for any statement: the watchdog sets SQLite's interrupt, and turns each instruction but the first and last into `Noop`. The last is a `Goto`, which heeds the interrupt.
+Its author measured that statements of 30,000 calls on 7 MB, stopped after 1 s, ended within 1.5 s. It needed no lower limit on values.
+
+A review dropped it, by reading and with no crash seen:
+
+- SQLite's source reads an instruction's opcode again while it runs it. A comparison uses the opcode as an index into a table of six entries, after its slow part, which is just when a stop comes. With `Noop` that reads past the table, unless the compiler happened to keep the old value.
+- It writes into private structures while their thread runs, and is safe only if we know every way in which SQLite frees a program. One that we missed would corrupt a heap that all tenants share.
+- No test here runs on Arm's weaker order of memory.
+
+The bug costs one database its streams. That is not worth such a risk.
+
 ## A request that crashes its leader
 
 The edge sent it to the next leader, and the next, which would take a shard's majority and every other shard on those nodes.

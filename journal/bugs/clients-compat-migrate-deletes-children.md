@@ -3,7 +3,7 @@
 - **Promise:** P1
 - **State:** fixed
 - **Test:** `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored`
-- **Cost:** such a migration fails, also if it would have dropped the children's table later
+- **Cost:** such a migration fails
 
 **Found by** an independent test of clients. drizzle-kit's rebuild of a table succeeded through `migrate()` of `@tursodatabase/serverless/compat`, and none of its three children was left.
 
@@ -14,3 +14,6 @@
 **What no server can see.** A migration of that client that leaves the `PRAGMA` out is an ordinary batch, and cascades as one.
 
 The first guard ended at a later `foreign_keys=ON`. An independent tester showed that `drizzle-kit` writes one between two rebuilds, so the second still deleted rows. The guard now lasts for the transaction (`MisledClientsTest.norAfterASecondOneThatTurnsThemOnAgain`).
+
+Another tester found that the guard refused a batch that drops all tables, which 0.4.0 runs. It now notes each table that the `DROP` could reach, through cascades and triggers too.
+It rolls back at the first statement that could read or commit one that is still there (`aParentMayBeDroppedAlongWithItsChildren`, `butNotIfTheActionGoesOnToATableThatStays`).

@@ -1,12 +1,12 @@
 # Some fixes refuse more than they need to
 
 - **Promise:** With nothing broken, every call is served
-- **State:** open
-- **Test:** none
+- **State:** fixed
+- **Test:** `LimitsTest.norIsOneOfComputedRows`, `butOneWhoseRowsAllWorkOnOneLongArgumentIs`
 - **Cost:** none
 
-Independent testers of the fixes found these. Release 0.4.0 has none of them. Each fix stays, since the bug that it mends is worse. No further fix was tried.
+**Found by** an independent tester of the [bound on calls in a row](statement-outlives-deadline.md). A `VALUES` of 5,000 computed rows and a blob of 2 MB was refused as too big. No release has this.
 
-| Seen | Cause |
-|---|---|
-| A `VALUES` of 5,000 computed rows and a blob of 2 MB was refused as too big, in one run. | Probably the bound on calls in a row counts across those rows. |
+**Cause.** We guessed that the bound missed the ends of rows. But of twelve kinds of row, only two were refused, such as `(1 + 1) * 2 - 3`. SQLite computes the constant parts of all rows in one stretch.
+
+**Fix.** Operators in that stretch weigh nothing, since each operand is used once. That does not hold for a parameter with a name or a number, or for a comparison, so those still count.

@@ -10,6 +10,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.Past;
+import dev.flotilla.sql.connection.Rebuilds;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.resource.NeedsWorker;
@@ -364,6 +365,11 @@ final class SessionView implements Backing {
   @Override
   public boolean areWritesBlocked() {
     return database.record.getConfiguration().getBlockWrites();
+  }
+
+  @Override
+  public Rebuilds rebuilds() {
+    return database.rebuilds;
   }
 
   @Override

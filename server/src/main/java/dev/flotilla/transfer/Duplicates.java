@@ -5,6 +5,7 @@ import dev.flotilla.sql.text.IndexText;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.StoredTable;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Refuses to dump rows that break a unique index, since that dump would not load. A newer SQLite
@@ -16,9 +17,13 @@ final class Duplicates {
       SELECT s.name, coalesce(s.sql, '') FROM temp.pragma_index_list(?, 'main') i, sqlite_schema s
       WHERE i."unique" AND s.type = 'index' AND s.name = i.name
       """;
+
+  /** An expression's is empty. */
   private static final String TERMS =
-      "SELECT printf('\"%w\" COLLATE \"%w\"', name, coll) FROM temp.pragma_index_xinfo(?, 'main')"
-          + " WHERE key";
+      """
+      SELECT iif(name ISNULL, '', printf('"%w" COLLATE "%w"', name, coll))
+      FROM temp.pragma_index_xinfo(?, 'main') WHERE key
+      """;
 
   private Duplicates() {}
 
@@ -37,8 +42,12 @@ final class Duplicates {
     }
     for (List<String> index : indexes) {
       IndexText text = IndexText.of(index.getLast());
+      // A column may be written as a string, which a query would take for a constant.
+      List<String> columns = database.column(TERMS, index.getFirst());
       List<String> terms =
-          text.terms().isEmpty() ? database.column(TERMS, index.getFirst()) : text.terms();
+          IntStream.range(0, columns.size())
+              .mapToObj(at -> columns.get(at).isEmpty() ? text.terms().get(at) : columns.get(at))
+              .toList();
       String query =
           "SELECT '' FROM %s WHERE (%s) AND (%s) NOTNULL GROUP BY %s HAVING count(*) > 1 LIMIT 1"
               .formatted(

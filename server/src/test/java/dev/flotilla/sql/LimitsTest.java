@@ -416,4 +416,44 @@ class LimitsTest extends SessionFixture {
 
     assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("10002");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# + 1",
+        "'a' || #",
+        "(# + 1) * 2 - 3",
+        "upper('a' || # || 'b')",
+        "abs(#)",
+        "CAST(# AS TEXT) || 'a' || 'b'",
+        "(SELECT abs(#))",
+        "coalesce(NULL, hex(#))",
+        "iif(# > 7, hex(#), 0)",
+        "datetime(#, 'unixepoch')",
+        "json_object('n', # * 2 + 1)",
+        "random() + #"
+      })
+  void norIsOneOfComputedRows(String value) {
+    Client client = connect("CREATE TABLE t (v)");
+    String rows =
+        IntStream.range(0, 5_000)
+            .mapToObj(row -> "(" + value.replace("#", Integer.toString(row)) + "), ")
+            .collect(Collectors.joining());
+
+    client.execute("INSERT INTO t VALUES " + rows + "(?)", "a".repeat(4_000_000));
+
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("5001");
+  }
+
+  @Test
+  void butOneWhoseRowsAllWorkOnOneLongArgumentIs() {
+    Client client = connect("CREATE TABLE t (v)");
+    String rows =
+        IntStream.range(0, 5_000)
+            .mapToObj(row -> "((?1 + " + row + ") * 2 - 3), ")
+            .collect(Collectors.joining());
+
+    assertThat(client.error("INSERT INTO t VALUES " + rows + "(?1)", "a".repeat(4_000_000)))
+        .startsWith("SQLITE_TOOBIG");
+  }
 }

@@ -2,8 +2,11 @@ package dev.flotilla.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.hrana.StreamRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that SQLite would run, with a result that their client cannot have meant. */
 final class MisledClientsTest extends SessionFixture {
@@ -19,7 +22,8 @@ final class MisledClientsTest extends SessionFixture {
     Client client = connect(SCHEMA + "INSERT INTO child VALUES (1)");
     client.run("BEGIN", "PRAGMA foreign_keys=OFF", "UPDATE parent SET id = id");
 
-    assertThat(client.error("DROP TABLE IF EXISTS `parent`")).contains("before the BEGIN");
+    client.run("DROP TABLE IF EXISTS `parent`");
+    assertThat(client.error("COMMIT")).contains("before the BEGIN");
     assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
     client.run("ROLLBACK");
     assertThat(client.query("SELECT * FROM child")).isEqualTo("1");
@@ -33,7 +37,85 @@ final class MisledClientsTest extends SessionFixture {
     Client client = connect(SCHEMA + "INSERT INTO child VALUES (1)");
     client.run("BEGIN", "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON");
 
-    assertThat(client.error("DROP TABLE parent")).contains("before the BEGIN");
+    client.run("DROP TABLE parent");
+    assertThat(client.error("CREATE TABLE copy AS SELECT * FROM child"))
+        .contains("before the BEGIN");
+  }
+
+  @Test
+  void aParentMayBeDroppedAlongWithItsChildren() {
+    Client client = connect(SCHEMA + "INSERT INTO child VALUES (1); CREATE TABLE other (x)");
+    client.run("BEGIN", "PRAGMA foreign_keys=OFF", "DROP TABLE parent");
+    client.run(
+        "DROP TABLE IF EXISTS absent",
+        "CREATE TEMP TABLE fresh (x)",
+        "DROP TABLE child",
+        "DELETE FROM other",
+        "COMMIT");
+
+    assertThat(client.query("SELECT name FROM sqlite_schema")).isEqualTo("other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE kept (x REFERENCES middle ON DELETE CASCADE)",
+        "CREATE TABLE kept (x); CREATE TRIGGER t AFTER DELETE ON middle BEGIN DELETE FROM KEPT; END"
+      })
+  void butNotIfTheActionGoesOnToATableThatStays(String kept) {
+    Client client =
+        connect(
+            SCHEMA
+                + "CREATE TABLE middle (id INTEGER PRIMARY KEY REFERENCES parent ON DELETE"
+                + " CASCADE);"
+                + kept);
+    client.run("INSERT INTO middle VALUES (1)", "INSERT INTO kept VALUES (1)");
+    client.run("BEGIN", "PRAGMA foreign_keys=OFF");
+    client.run("DROP TABLE parent", "DROP TABLE child", "DROP TABLE middle");
+
+    assertThat(client.error("COMMIT")).contains("rows of kept");
+    client.run("ROLLBACK");
+    assertThat(client.query("SELECT * FROM kept")).isEqualTo("1");
+  }
+
+  @Test
+  void aRebuildWhosePragmaWasOnAnotherStreamTakesNoChildWithIt() {
+    connect(SCHEMA + "INSERT INTO child VALUES (1); CREATE TABLE next (id)");
+    connect().run("PRAGMA foreign_keys=OFF");
+    connect().run("INSERT INTO next SELECT * FROM main.`Parent`");
+
+    assertThat(connect().error("DROP TABLE parent")).contains("another stream");
+    assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
+
+    connect().run("PRAGMA foreign_keys=ON");
+    assertThat(connect("DROP TABLE parent").query("SELECT * FROM child")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO child VALUES (1)", "CREATE TEMP TABLE next AS SELECT * FROM parent"})
+  void aTableWithNoCopyOrNoChildrenIsDroppedAfterSuchAPragma(String sql) {
+    connect(SCHEMA);
+    connect().run("PRAGMA foreign_keys=OFF");
+    connect().run(sql);
+
+    assertThat(connect("DROP TABLE parent; SELECT 1").query("SELECT name FROM sqlite_schema"))
+        .isEqualTo("child");
+  }
+
+  @Test
+  @ExpectedToFail("children left")
+  void aRebuildKeepsItsChildrenThoughAnotherClientTurnsKeysOnMeanwhile() {
+    connect(SCHEMA + "INSERT INTO child VALUES (1)");
+    connect().run("PRAGMA foreign_keys=OFF");
+    connect().run("CREATE TABLE next AS SELECT * FROM parent");
+    connect().run("PRAGMA foreign_keys=ON");
+
+    Run drop = connect().start(Requests.execute("DROP TABLE parent"));
+    assertThat(drop.advance()).isTrue();
+    drop.release();
+
+    assertThat(connect().query("SELECT * FROM child")).as("children left").isEqualTo("1");
   }
 
   @Test

@@ -936,4 +936,19 @@ class ConversionTest {
       default -> value.getClass().getSimpleName() + " " + value;
     };
   }
+
+  @Test
+  void aStringThatNamesAnIndexedColumnMakesNoDuplicates() throws IOException {
+    byte[] file =
+        convert.load(
+            """
+            CREATE TABLE t (a, n CHECK (n > 0));
+            CREATE UNIQUE INDEX i ON t ('a');
+            PRAGMA ignore_check_constraints = ON;
+            INSERT INTO t VALUES (1, 0), (2, 1);
+            """
+                .getBytes(UTF_8));
+
+    assertThat(new String(convert.dump(file), UTF_8)).contains("CREATE UNIQUE INDEX i");
+  }
 }

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The most work that a program can do with no check of its time. SQLite checks as it goes round a
@@ -29,14 +30,24 @@ public final class UncheckedRun {
   private int weight;
   private int heaviest = 1;
 
-  private UncheckedRun() {}
+  private final boolean mayReuseArgument;
+
+  /** Where the program's last part starts, which computes the constants of all its rows. */
+  private int constantsAt;
+
+  private UncheckedRun(Statement statement) {
+    mayReuseArgument =
+        IntStream.rangeClosed(1, statement.parameterCount())
+            .anyMatch(parameter -> statement.parameterName(parameter) != null);
+  }
 
   /** The size of the longest value or row that a statement may meet. It must be no PRAGMA. */
   public static int valueLimit(Statement statement) {
-    UncheckedRun run = new UncheckedRun();
-    if (statement.memoryBytes() >= LEAST_PROGRAM_BYTES && !statement.isExplain()) {
-      statement.forEachInstruction(run::note);
+    if (statement.memoryBytes() < LEAST_PROGRAM_BYTES || statement.isExplain()) {
+      return Integer.MAX_VALUE;
     }
+    UncheckedRun run = new UncheckedRun(statement);
+    statement.forEachInstruction(run::note);
     return Ints.saturatedCast(MAX_WEIGHTED_BYTES / run.heaviest);
   }
 
@@ -67,7 +78,10 @@ public final class UncheckedRun {
     if (address == 0) {
       arriving.clear();
       yields.clear();
+      constantsAt = instruction.p2() > 1 ? instruction.p2() : Integer.MAX_VALUE;
     }
+    // A literal or a bare ? reaches one operator, which uses it up or allocates, and so is checked.
+    int operatorWeight = address >= constantsAt && !mayReuseArgument ? 0 : 1;
     Integer brought = arriving.remove(address);
     weight = brought == null ? weight : Math.max(weight, brought);
     switch (instruction.opcode()) {
@@ -88,7 +102,7 @@ public final class UncheckedRun {
           "Or",
           "Not",
           "IsTrue" ->
-          weight++;
+          weight += operatorWeight;
       case "Eq", "Ne", "Lt", "Le", "Gt", "Ge", "If", "IfNot" -> {
         weight++;
         mayJump(address, instruction.p2());

@@ -83,6 +83,11 @@ public interface Backing extends DiskUser {
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
 
+  /** Only where statements can write do the sessions need to share it. */
+  default Rebuilds rebuilds() {
+    return new Rebuilds();
+  }
+
   /** Only a database's leader has it. */
   default Optional<Past> past() {
     return Optional.empty();

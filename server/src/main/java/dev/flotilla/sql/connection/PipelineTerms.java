@@ -287,4 +287,8 @@ public final class PipelineTerms {
   public long rowsRead() {
     return rowsRead;
   }
+
+  public Rebuilds rebuilds() {
+    return backing.rebuilds();
+  }
 }

@@ -2,6 +2,7 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
+import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Prepared;
@@ -9,18 +10,27 @@ import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.ForeignKeysPragma;
+import dev.flotilla.sql.text.NamedTables;
 import dev.flotilla.sql.text.SqlTokens;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * SQLite ignores {@code PRAGMA foreign_keys = off} in a transaction. Migrations say it there all
  * the same, which is harmless where foreign keys start off. Here their {@code DROP TABLE} would
- * take the table's children with it, so such a transaction is rolled back.
+ * take the table's children with it, so such a transaction is rolled back, unless its next
+ * statements drop those tables too.
  */
 final class IgnoredPragma {
   private final PipelineTerms terms;
   private boolean wasIgnored;
+  private boolean isUndoing;
   private String dropping = "";
   private long changesBefore;
+  private ImmutableSet<String> reached = ImmutableSet.of();
+
+  /** The tables that a DROP may have changed, each with the table that was dropped. */
+  private final Map<String, String> harmed = new LinkedHashMap<>();
 
   IgnoredPragma(PipelineTerms terms) {
     this.terms = terms;
@@ -31,42 +41,60 @@ final class IgnoredPragma {
     dropping = "";
     if (!runner.inTransaction()) {
       wasIgnored = false;
+      harmed.clear();
     } else if (started.kind() == Kind.PRAGMA) {
       ForeignKeysPragma.turnsOn(started.statement().sql()).ifPresent(on -> wasIgnored |= !on);
     } else if (wasIgnored && started.kind() == Kind.DROP) {
-      dropping = tableIn(SqlTokens.ofStatement(started.statement().sql()));
+      dropping = NamedTables.droppedBy(started.statement().sql()).orElse("");
       changesBefore = runner.numbers().getTotalChanges();
+      reached = ImmutableSet.copyOf(started.traits().writtenTables().names());
+    } else if (!harmed.isEmpty() && !started.kind().rollsBack() && !takesNoRows(started)) {
+      Map.Entry<String, String> first = harmed.entrySet().iterator().next();
+      SqlFailure failure =
+          SQLITE_CONSTRAINT.because(
+              "dropping %s would change rows of %s through an ON DELETE action, since PRAGMA foreign_keys has no effect in a transaction; send it before the BEGIN"
+                  .formatted(first.getValue(), first.getKey()));
+      harmed.clear();
+      runner.dropUnstarted();
+      runner.lose(failure);
+      throw failure;
     }
+    isUndoing = started.kind().rollsBack() && !started.isExplain();
   }
 
   void onFinished(Runner runner) {
-    // A DROP first deletes the table's rows, and counts them as its own changes.
-    if (dropping.isEmpty()
-        || runner.numbers().getTotalChanges() - changesBefore <= runner.numbers().getChanges()) {
+    if (isUndoing) {
+      // No savepoint can be younger than the harm.
+      harmed.clear();
+    }
+    if (dropping.isEmpty()) {
       return;
     }
     String parent = dropping;
     dropping = "";
+    OwnStatements sql = new OwnStatements(runner, terms);
     try {
-      DeleteActions.childOf(parent, new OwnStatements(runner, terms))
-          .ifPresent(child -> {
-            throw SQLITE_CONSTRAINT.because(
-                ("dropping %s would run the ON DELETE action of %s, since PRAGMA foreign_keys has"
-                        + " no effect in a transaction; send it before the BEGIN")
-                    .formatted(parent, child));
-          });
+      // A DROP first deletes the table's rows, and counts them as its own changes.
+      if (runner.numbers().getTotalChanges() - changesBefore > runner.numbers().getChanges()
+          && DeleteActions.childOf(parent, sql).isPresent()) {
+        reached.forEach(table -> harmed.putIfAbsent(table, parent));
+      }
+      if (!harmed.isEmpty()) {
+        harmed
+            .keySet()
+            .retainAll(
+                ImmutableSet.copyOf(
+                    sql.column("SELECT name FROM main.sqlite_schema WHERE type = 'table'")));
+      }
     } catch (SqlFailure failure) {
       runner.lose(failure);
       throw failure;
     }
   }
 
-  private static String tableIn(SqlTokens tokens) {
-    if (!tokens.skip("DROP", "TABLE")) {
-      return "";
-    }
-    var _ = tokens.skip("IF", "EXISTS");
-    String name = tokens.nextName();
-    return tokens.skip(".") ? tokens.nextName() : name;
+  private static boolean takesNoRows(Prepared statement) {
+    String sql = statement.statement().sql();
+    return SqlTokens.ofStatement(sql).isAtAny("CREATE", "DROP", "PRAGMA")
+        && !SqlTokens.words(sql).contains("select");
   }
 }

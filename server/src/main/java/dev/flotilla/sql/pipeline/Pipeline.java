@@ -215,6 +215,7 @@ final class Pipeline {
 
   private void onStarted() {
     Runner runner = session.runner();
+    StrandedPragma.checkStarted(runner, terms, startAgain);
     ignoredPragma.onStarted(runner);
     if (push != null) {
       push.onStarted();

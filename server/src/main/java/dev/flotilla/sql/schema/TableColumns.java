@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.flotilla.sql.text.ColumnNames;
+import dev.flotilla.sql.text.IndexText;
 import dev.flotilla.sql.text.JsonInputs;
 import dev.flotilla.sql.text.JsonPassage;
 import dev.flotilla.sql.text.SqlTokens;
@@ -38,6 +39,7 @@ public final class TableColumns {
   private final Map<Integer, Set<String>> inputs = new HashMap<>();
   private final List<String> primaryKey = new ArrayList<>();
   private final Set<String> constrained = new HashSet<>();
+  private final Set<String> unique = new HashSet<>();
   private final SetMultimap<String, String> keyColumns = HashMultimap.create();
 
   private final BitSet stored = new BitSet();
@@ -68,8 +70,12 @@ public final class TableColumns {
       }
       switch (Ascii.toUpperCase(tokens.next())) {
         case "AS" -> readExpression(sql, tokens);
-        case "CHECK", "UNIQUE" ->
-            constrained.addAll(tokens.isAt("(") ? SqlTokens.words(bracket(sql, tokens)) : subjects);
+        case "CHECK" -> constrained.addAll(SqlTokens.words(bracket(sql, tokens)));
+        case "UNIQUE" -> {
+          Set<String> key = tokens.isAt("(") ? SqlTokens.words(bracket(sql, tokens)) : subjects;
+          unique.addAll(key);
+          constrained.addAll(key);
+        }
         case "PRIMARY" -> {
           tokens.next();
           primaryKey.addAll(tokens.isAt("(") ? firstWords(bracket(sql, tokens)) : subjects);
@@ -194,8 +200,10 @@ public final class TableColumns {
 
   /** The columns of the stored row that one of its indexes would embed, if they were JSON. */
   public BitSet embeddedBy(Definition index) {
-    BitSet embedded = named(JsonPassage.in(index.sql()).embedded());
-    BitSet read = named(index.sql().isEmpty() ? constrained : SqlTokens.words(index.sql()));
+    IndexText text = IndexText.of(index.sql());
+    String indexed = String.join(", ", text.terms()) + ", " + text.condition();
+    BitSet embedded = named(JsonPassage.in(indexed).embedded());
+    BitSet read = named(index.sql().isEmpty() ? unique : SqlTokens.words(indexed));
     throughVirtual(read, this::inputsOf).stream()
         .filter(this::isVirtual)
         .forEach(position -> embedded.or(named(passageIn(position).embedded())));

@@ -208,4 +208,20 @@ class JsonIndexCheckTest extends SessionFixture {
 
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (id TEXT PRIMARY KEY, tags, j AS (json_array(tags)) CHECK (length(j) <"
+            + " 99))",
+        "CREATE TABLE t (id, tags, t AS (json_array(tags))); CREATE INDEX i ON t (id)",
+        "CREATE TABLE t (id, tags, i AS (json_array(tags))); CREATE INDEX i ON t (id)"
+      })
+  void aVirtualColumnThatNoIndexHasMayEmbedJson(String schema) {
+    Client client = connect(schema);
+
+    client.run("INSERT INTO t (id, tags) VALUES ('a', json_array(1))");
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
 }

@@ -1,0 +1,20 @@
+# A Kysely migration that rebuilt a table deleted its children
+
+- **Promise:** P1
+- **State:** partly fixed
+- **Test:** `MisledClientsTest.aRebuildWhosePragmaWasOnAnotherStreamTakesNoChildWithIt`, `e2e/src/orms/kysely.ts`; for what is left, `aRebuildKeepsItsChildrenThoughAnotherClientTurnsKeysOnMeanwhile`, expected to fail
+- **Cost:** such a migration fails at its `DROP`, and leaves its copy behind
+
+**Found by** an independent tester of clients. The migration succeeded, and none of three `ON DELETE CASCADE` children was left. Release 0.4.0 does the same.
+
+**Cause.** The client sends `PRAGMA foreign_keys = OFF` and `DROP TABLE` on different streams, and each stream starts with them on.
+
+| Option | Verdict |
+|---|---|
+| Let later streams inherit the setting | On paper: nothing tells the migration's streams from the app's. |
+| Refuse a `PRAGMA` whose stream then closes | On paper: it breaks every program that sends one harmlessly, as before emptying all tables. |
+| Refuse each `DROP` that cascades | On paper: it breaks dropping all tables one by one. |
+| Refuse it if the table was copied since such a `PRAGMA` | Chosen, as `StrandedPragma`. |
+
+**Left.** The leader keeps that note in memory. A sleep, a change of leader, or another client's `PRAGMA foreign_keys = ON` in the middle of the migration takes it away. So does another stream's work with foreign keys off.
+A migration's own `DELETE` or `REPLACE` still cascades, since it looks like any other client's.
