@@ -115,6 +115,7 @@ describe("shards whose three disks are lost", () => {
     const kept = await owner.create("kept", TABLE);
     const deleted = await owner.create("deleted", TABLE);
     const rotated = await owner.create("rotated", TABLE);
+    const leaver = await cluster.newAccount();
     const { shard } = await cluster.locate(kept);
     const consent = { body: { accept_data_loss: true } };
     assertError(await cluster.admin(`/shards/${shard}/restore`, consent), 409, /has a copy/);
@@ -126,6 +127,12 @@ describe("shards whose three disks are lost", () => {
     const rotation = await owner.call("/databases/rotated/auth/rotate", { method: "POST" });
     assertError(rotation, 504, /in force, but the backup lacks it/);
     assertError(await rotated.probe(), 401);
+    const leave = () => cluster.admin(`/organizations/${leaver.slug}`, { method: "DELETE" });
+    assertError(await leave(), 504, /in force, but the backup lacks it/);
+    await eventually(async () => {
+      assertError(await cluster.admin(`/organizations/${leaver.slug}`), 404);
+    });
+    assertError(await leave(), 504, /backup may still have it/);
     const young = await owner.create("young", TABLE);
     await eventually(async () => {
       assert.match(
@@ -149,6 +156,9 @@ describe("shards whose three disks are lost", () => {
     assertError(await young.probe(), 503, /lost/);
     assert.deepEqual(await kept.column(ROWS), [1]);
     await eventually(async () => ok(await owner.tryDelete("young", "key")));
+    await eventually(async () => {
+      assertError(await leave(), 404);
+    });
     await cluster.healthy();
     await kept.column("INSERT INTO t VALUES (3)");
     await owner.assertUsage({ databases: 2, rows_written: 4 });

@@ -77,6 +77,13 @@ async function abandon(bytes: string, idleMillis: number): Promise<void> {
 }
 
 describe("a change that comes late", () => {
+  it("is on the audit list, though it is refused", async () => {
+    await abandon(request(`DELETE ${DATABASES}/abandoned`), 1000);
+    await eventually(async () => {
+      assert.match(await fleet.succeeds("audit", "--json"), /databases\/abandoned/);
+    }, 20_000);
+  });
+
   it("is made for a client that has only shut down its sending side", async () => {
     await create("source");
     for (const bytes of [

@@ -11,4 +11,7 @@ It was a documented assumption, and a review of the known bugs proposed the fix.
 
 **Fix.** They also count what the wall clock has gained on that clock, from 0.2 s up. `SleepWatch` measures it, and `OwnClock` sums it for the times that go to another node.
 
-**Left.** If both clocks stand still, the machine cannot know that time has passed. A request that lay unread in the edge's socket during the sleep is still aged by the kernel's count alone.
+**Left.** If both clocks stand still, the machine cannot know that time has passed.
+
+**A second fix.** A request that lay unread in the edge's socket during the sleep looked fresh to the kernel, so nobody asked whether its client still waited. A connection that has lived through a sleep now always asks (`SenderTest`).
+It does not also age the request, since that would refuse a sound change on every kept connection. So a client that gives up must close its connection.

@@ -553,7 +553,7 @@ public final class Host {
       int number = replica.shard();
       Shard shard =
           Shards.isLedger(number)
-              ? new LedgerShard(context, replica, services.commitClock()::now)
+              ? new LedgerShard(context, replica, services.commitClock()::likeliest)
               : new DataShard(services, replica);
       // A shard that comes from a backup may be ahead of the fleet that restores it.
       context.level().raise(shard.level());

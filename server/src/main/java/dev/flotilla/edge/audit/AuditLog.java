@@ -40,6 +40,9 @@ public final class AuditLog {
 
   static final Duration FLUSH_DELAY = Duration.ofMillis(100);
 
+  /** Entries keep their order, unless the clock has been set back by more than this. */
+  private static final long MAX_LEAD_MICROS = 1_000_000;
+
   private static final Duration SENT_POLL = Duration.ofMillis(20);
 
   /** A stalled disk must not cost a change its deadline. */
@@ -80,7 +83,9 @@ public final class AuditLog {
     if (unwritten.isEmpty()) {
       context.loop().schedule(FLUSH_DELAY, this::flush);
     }
-    lastMicros = Math.max(lastMicros + 1, context.loop().wallMillis() * 1_000);
+    long nowMicros = context.loop().wallMillis() * 1_000;
+    lastMicros =
+        lastMicros - nowMicros > MAX_LEAD_MICROS ? nowMicros : Math.max(lastMicros + 1, nowMicros);
     AuditEntry made = entry.setTimeMicros(lastMicros).setEdge(context.name()).build();
     requireNonNull(rings.get(made.getCaller())).add(made, unwritten);
   }

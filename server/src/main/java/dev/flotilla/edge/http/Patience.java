@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SleepWatch;
 import java.time.Duration;
 
 /** What a connection waits for its client to do, since when, and until when. */
@@ -15,6 +16,7 @@ final class Patience {
   private static final Duration TAKING = Duration.ofMinutes(2);
 
   private final Loop loop;
+  private final SleepWatch sinceOpened;
   private boolean awaitingClient;
   private long deadlineNanos;
   private long awaitedSinceNanos;
@@ -22,6 +24,7 @@ final class Patience {
 
   Patience(Loop loop) {
     this.loop = loop;
+    this.sinceOpened = SleepWatch.start(loop);
     awaitClient(SENDING);
     requestAwaitedNanos = awaitedSinceNanos;
   }
@@ -34,6 +37,14 @@ final class Patience {
   /** When the connection was ready for its current request. */
   long requestAwaitedNanos() {
     return requestAwaitedNanos;
+  }
+
+  /**
+   * Whether the monotonic clock, and so the kernel's, may have missed some of the connection's
+   * life.
+   */
+  boolean mayHaveSlept() {
+    return sinceOpened.sleptNanos() > 0;
   }
 
   void awaitBody() {

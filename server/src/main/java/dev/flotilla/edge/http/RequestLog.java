@@ -37,23 +37,30 @@ public final class RequestLog {
     this.context = context;
   }
 
+  public static String newId(NodeContext context, RequestHead request) {
+    String given = request.header(REQUEST_ID);
+    return !given.isEmpty() && GIVEN_ID.matcher(given).matches()
+        ? given
+        : HexFormat.of().toHexDigits(context.random().nextLong());
+  }
+
+  public static Response label(Response response, String id) {
+    return response.with(REQUEST_ID, id);
+  }
+
   /** The answer's id, which is chosen now if it has none. */
-  public static String identify(NodeContext context, RequestHead request, Response response) {
+  private String identify(RequestHead request, Response response) {
     String id = response.head().headers().get(REQUEST_ID);
     if (id == null) {
-      String given = request.header(REQUEST_ID);
-      id =
-          !given.isEmpty() && GIVEN_ID.matcher(given).matches()
-              ? given
-              : HexFormat.of().toHexDigits(context.random().nextLong());
-      response.with(REQUEST_ID, id);
+      id = newId(context, request);
+      label(response, id);
     }
     return id;
   }
 
   /** A caller's own mistakes are logged only at the level DEBUG. */
   void onError(RequestHead request, Response response) {
-    String id = identify(context, request, response);
+    String id = identify(request, response);
     int status = response.head().status().code();
     Level level = status >= 500 || status == 429 ? Level.WARN : Level.DEBUG;
     if (!LOG.isEnabledForLevel(level)) {

@@ -93,6 +93,7 @@ public final class Sender {
    */
   private boolean isFresh(EpollTcpInfo tcp) {
     return !connection.hasBacklog()
+        && !connection.patience().mayHaveSlept()
         && tcp.totalRetrans() == 0
         && tcp.lastDataSent() < FRESH.toMillis()
         && loop.nanoTime() - connection.patience().requestAwaitedNanos() < FRESH.toNanos();

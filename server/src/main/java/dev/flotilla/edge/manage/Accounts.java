@@ -6,6 +6,7 @@ import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.wire.catalog.Account;
@@ -21,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Accounts, which the API calls organizations. */
 public final class Accounts {
+  /** No account has the id 0. */
+  private static final DeleteAccount DELETE_OF_NONE = DeleteAccount.getDefaultInstance();
+
   private final SequencerClient sequencer;
   private final Reads reads;
   private final AccountCache cache;
@@ -95,6 +99,27 @@ public final class Accounts {
    */
   public CompletableFuture<Claims.Api> identify(String slug) {
     return get(slug).thenApply(Accounts::claims);
+  }
+
+  /**
+   * The same for a call that removes something. To one who repeats that, "not found" says that the
+   * first has held, so the sequencer must say it: it does so only once the backup agrees.
+   */
+  public CompletableFuture<Claims.Api> identifyForRemoval(String slug, Deadline deadline) {
+    return identify(slug)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          if (failure.code() != Code.NOT_FOUND) {
+            throw failure;
+          }
+          return sequencer
+              .call(ControlCalls.DELETE_ACCOUNT, DELETE_OF_NONE, deadline)
+              .handle((_, refusal) -> {
+                throw refusal == null || Failure.of(refusal).code() == Code.NOT_FOUND
+                    ? failure
+                    : Failure.of(refusal);
+              });
+        });
   }
 
   public CompletableFuture<Usage> usage(Claims.Api account) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The 3 s in which a change is answered, from when it reached this machine. It travels with the
@@ -35,6 +36,7 @@ public final class Deadline {
   private final SleepWatch watch;
   private final AtomicReference<State> state = new AtomicReference<>(State.UNSENT);
   private long arrivedNanos;
+  private volatile @Nullable Failure refusal;
 
   /** The time runs from now, unless {@link #begin} says otherwise. */
   public Deadline(Loop loop) {
@@ -54,9 +56,26 @@ public final class Deadline {
     arrivedNanos -= Math.max(0, age.toNanos() - (loop.nanoTime() - arrivedNanos));
   }
 
+  /** The call is not to begin. */
+  public void refuse(Failure reason) {
+    refusal = reason;
+  }
+
+  /** Throws if the call was refused, or answered, before it began. */
+  public void checkNotRefused() {
+    Failure reason = refusal;
+    if (reason != null) {
+      throw reason;
+    }
+    if (state.get() == State.ANSWERED) {
+      throw tooLate();
+    }
+  }
+
   /** Makes the call, and answers in time. Use it on the connection's loop. */
   public <T> CompletableFuture<T> keep(Supplier<CompletableFuture<T>> call) {
-    CompletableFuture<T> answer = call.get();
+    // A copy, so that the call's remaining steps still run, and put it on the audit list.
+    CompletableFuture<T> answer = call.get().copy();
     Loop.Timer timer =
         loop.schedule(
             until(ANSWER),

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that a host gives to commits, as the members of one of its shards agree on it. By its
@@ -28,6 +29,9 @@ public final class CommitClock {
   private final NodeContext context;
   private final AgreedClock agreed;
   private final OutsideClocks outside;
+
+  /** Of the sequencer's wall clock over this host's monotonic one, at the last poll. */
+  private @Nullable Long sequencersLeadMillis;
 
   public CommitClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
@@ -54,7 +58,26 @@ public final class CommitClock {
             now.earliestMillis(), now.latestMillis(), disputedMillis, now.isProvisional());
   }
 
+  /**
+   * For one who cannot keep a doubt. Where the members leave one, the sequencer's clock decides.
+   */
+  public CommitTime likeliest() {
+    CommitTime span = agreed.now();
+    return sequencersLeadMillis == null
+        ? span
+        : CommitTime.at(
+            Math.clamp(
+                monotonicMillis() + sequencersLeadMillis,
+                span.earliestMillis(),
+                span.latestMillis()));
+  }
+
+  private long monotonicMillis() {
+    return context.loop().nanoTime() / 1_000_000;
+  }
+
   public void onSequencersTime(long wallMillis) {
+    sequencersLeadMillis = wallMillis - monotonicMillis();
     outside.compare(wallMillis, agreed.now().latestMillis());
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
@@ -34,11 +35,9 @@ import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -70,8 +69,11 @@ public final class JobDesk {
   private final IntFunction<LedgerShard> ledgers;
   private final Map<JobRef, JobDriver> drivers = new HashMap<>();
 
-  /** The jobs whose targets this host is listing. Any other draft was left by an earlier leader. */
-  private final Set<JobRef> drafts = new HashSet<>();
+  /**
+   * The jobs whose targets this host is listing, each with the end of that. Any other draft was
+   * left by an earlier leader.
+   */
+  private final Map<JobRef, CompletableFuture<Void>> drafts = new HashMap<>();
 
   /** {@code ledgers} gives this node's replica of a ledger shard, or throws {@code NOT_LEADER}. */
   public JobDesk(Services services, Reducer reducer, IntFunction<LedgerShard> ledgers) {
@@ -109,7 +111,7 @@ public final class JobDesk {
       JobRecord job = log.jobs().find(ref).orElseThrow();
       if (job.getStatus() != JobStatus.DRAFT) {
         drivers.computeIfAbsent(ref, _ -> drive(log, job));
-      } else if (!drafts.contains(ref)) {
+      } else if (!drafts.containsKey(ref)) {
         var _ = log.append(ref, JobCommand.newBuilder().setDropDraft(true));
       }
     }
@@ -136,23 +138,29 @@ public final class JobDesk {
     JobLog log = logOf(wanted.getRef());
     long account = wanted.getRef().getAccount();
     return log.ledger()
-        .readLatest(() -> firstOf(log, wanted))
-        .thenCompose(first -> {
+        .readLatest(() -> wanted)
+        .thenCompose(_ -> {
+          Optional<JobRecord> first = firstOf(log, wanted);
           if (first.isPresent()) {
             return completedFuture(first.get());
           }
           if (wanted.getByTenant() && log.ledger().isSuspended(account)) {
             return refuseForGood(log, wanted);
           }
+          JobRef ref = refFor(log, wanted);
+          CompletableFuture<Void> rival = drafts.get(ref);
+          if (rival != null) {
+            return rival.thenComposeAsync(_ -> create(wanted), context.loop());
+          }
           List<JobRecord> earlier = log.jobs().ofAccount(account);
           throwIf(JobRules.refusalOfNew(wanted.getTerms(), earlier));
           // Later migrations will displace the marks by which earlier ones are checked.
           var _ = rechecks.start(log, earlier);
-          if (drafts.stream().filter(it -> it.getAccount() == account).count()
+          if (drafts.keySet().stream().filter(it -> it.getAccount() == account).count()
               >= MAX_DRAFTS_OF_ACCOUNT) {
             throw Code.OVERLOADED.because("too many of the organization's jobs are being made");
           }
-          return make(log, wanted);
+          return make(log, ref, wanted);
         });
   }
 
@@ -185,8 +193,21 @@ public final class JobDesk {
     return first;
   }
 
-  private CompletableFuture<JobRecord> make(JobLog log, NewJob wanted) {
-    JobRef ref = wanted.getRef().toBuilder().setId(context.random().nextLong()).build();
+  /**
+   * A keyed migration's id follows from its request. So its databases know a repeat by their marks,
+   * even if the ledger has lost the job.
+   */
+  private JobRef refFor(JobLog log, NewJob wanted) {
+    JobRef.Builder ref = wanted.getRef().toBuilder();
+    JobRef derived = ref.setId(Longs.fromByteArray(fingerprint(wanted).toByteArray())).build();
+    return JobRules.isMigration(wanted.getTerms())
+            && !wanted.getIdempotencyKey().isEmpty()
+            && log.jobs().find(derived).filter(it -> it.getStatus() != JobStatus.DRAFT).isEmpty()
+        ? derived
+        : ref.setId(context.random().nextLong()).build();
+  }
+
+  private CompletableFuture<JobRecord> make(JobLog log, JobRef ref, NewJob wanted) {
     String sql = String.join("\n", wanted.getScript().getStatementsList());
     JobCommand.Builder draft = JobCommand.newBuilder();
     draft
@@ -200,9 +221,15 @@ public final class JobDesk {
         .setIdempotencyKey(wanted.getIdempotencyKey())
         .setFingerprint(fingerprint(wanted))
         .setTitle(Ascii.truncate(sql, TITLE_CHARS, "…"));
-    drafts.add(ref);
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    drafts.put(ref, ended);
+    CompletableFuture<Void> cleared =
+        log.jobs().find(ref).isPresent()
+            ? log.append(ref, JobCommand.newBuilder().setDropDraft(true))
+            : completedFuture(null);
     CompletableFuture<Void> listed =
-        log.append(ref, draft)
+        cleared
+            .thenComposeAsync(_ -> log.append(ref, draft), context.loop())
             .thenComposeAsync(
                 _ ->
                     catalog.select(
@@ -214,7 +241,12 @@ public final class JobDesk {
     return Futures.unavailableIfLost(listed)
         .thenComposeAsync(
             _ -> log.append(ref, JobCommand.newBuilder().setOpen(true)), context.loop())
-        .whenCompleteAsync((_, _) -> drafts.remove(ref), context.loop())
+        .whenCompleteAsync(
+            (_, _) -> {
+              drafts.remove(ref);
+              ended.complete(null);
+            },
+            context.loop())
         .thenApply(_ -> {
           resume(log.ledger());
           return log.jobs()

@@ -74,11 +74,11 @@ final class JobPipeline {
     if (!terms.getReadOnly()) {
       // SQLite ignores this within a transaction.
       chain("PRAGMA foreign_keys = OFF", false);
+      // A database that is to be skipped must not fail for want of its write lock.
+      checkVersion(terms);
     }
     chain(terms.getReadOnly() ? "BEGIN" : "BEGIN IMMEDIATE", false);
-    if (terms.hasIfUserVersion()) {
-      check(OTHER_VERSION + terms.getIfUserVersion(), TargetState.SKIPPED, "USER_VERSION");
-    }
+    checkVersion(terms);
     for (int i = 0; i < script.getStatementsCount(); i++) {
       chain(script.getStatements(i), keepsRows && i == script.getStatementsCount() - 1);
     }
@@ -174,6 +174,12 @@ final class JobPipeline {
         .setState(state)
         .setError(SqlError.newBuilder().setCode(code).setMessage(shown))
         .build();
+  }
+
+  private void checkVersion(JobTerms terms) {
+    if (terms.hasIfUserVersion()) {
+      check(OTHER_VERSION + terms.getIfUserVersion(), TargetState.SKIPPED, "USER_VERSION");
+    }
   }
 
   /** SQL can raise no error outside a trigger, so the check parses its finding as JSON. */

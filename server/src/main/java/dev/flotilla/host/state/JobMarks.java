@@ -29,9 +29,13 @@ public final class JobMarks {
 
   private JobMarks() {}
 
-  /** Whether the database, as it is now, has had the job. */
+  /**
+   * Whether the job must pass the database by: its present data has had the job, or its owner has
+   * undone the job there.
+   */
   public static boolean has(ObjectRecord record, long job) {
-    return record.getJobsList().stream().anyMatch(it -> it.getJob() == job && !isUndone(it));
+    return record.getJobsList().stream()
+        .anyMatch(it -> it.getJob() == job && (it.getOwn() || !isUndone(it)));
   }
 
   /**
@@ -77,7 +81,7 @@ public final class JobMarks {
 
   /** The marks of a database that is born with these jobs. */
   static List<JobMark> inherited(List<Long> jobs) {
-    return jobs.stream().map(job -> mark(job, 0)).toList();
+    return jobs.stream().map(job -> mark(job, 0, /* own= */ false)).toList();
   }
 
   /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
@@ -93,7 +97,8 @@ public final class JobMarks {
         after.addJobs(mark);
       }
     }
-    return after.addJobs(mark(job, volume.getHead().getVersion())).build();
+    boolean own = level >= LASTING_UNDO_LEVEL;
+    return after.addJobs(mark(job, volume.getHead().getVersion(), own)).build();
   }
 
   /** The record once its head is a restore of data that has had these jobs. */
@@ -112,7 +117,10 @@ public final class JobMarks {
         after.addJobs(mark.toBuilder().setUntil(head));
       }
     }
-    lacking.forEach(job -> after.addJobs(mark(job, head)));
+    for (long job : lacking) {
+      boolean own = record.getJobsList().stream().anyMatch(it -> it.getJob() == job && it.getOwn());
+      after.addJobs(mark(job, head, own));
+    }
     return after.build();
   }
 
@@ -142,7 +150,7 @@ public final class JobMarks {
     return mark.getUntil() != 0;
   }
 
-  private static JobMark mark(long job, long from) {
-    return JobMark.newBuilder().setJob(job).setFrom(from).build();
+  private static JobMark mark(long job, long from, boolean own) {
+    return JobMark.newBuilder().setJob(job).setFrom(from).setOwn(own).build();
   }
 }

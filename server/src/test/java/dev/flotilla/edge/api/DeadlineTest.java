@@ -1,13 +1,21 @@
 package dev.flotilla.edge.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.storage.Records;
+import dev.flotilla.usage.LedgerCalls;
+import dev.flotilla.wire.audit.AuditEntry;
+import dev.flotilla.wire.audit.AuditPage;
 import dev.flotilla.wire.order.Receipt;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +85,27 @@ class DeadlineTest {
     rig.world.runUntil(() -> !rig.peers.creates.isEmpty());
     node.pause();
     assertThat(statusInTime()).isEqualTo(504);
+  }
+
+  @Test
+  void theAuditListHasItUnderTheIdThatItsCallerGot() {
+    List<AuditEntry> listed = new ArrayList<>();
+    rig.world
+        .context("host")
+        .network()
+        .serve(
+            LedgerCalls.KEEP_AUDIT,
+            (_, block) -> {
+              listed.addAll(Records.parse(AuditPage.parser(), block.getEntries()).getEntriesList());
+              return completedFuture(Empty.getDefaultInstance());
+            });
+    stall(Duration.ofSeconds(4));
+    send("POST", "/databases");
+    Wire.Received answer = wire.receive();
+    wire.runFor(Duration.ofSeconds(5));
+
+    assertThat(listed).hasSize(1);
+    assertThat(answer.head()).contains("X-Request-Id: " + listed.getFirst().getRequestId());
   }
 
   @Test

@@ -75,6 +75,20 @@ class AuditTest {
   }
 
   @Test
+  void aClockThatIsPutRightDatesLaterCallsRightly() {
+    world.machine("a").jumpWallClock(Duration.ofHours(6));
+    add("a", Caller.OPERATOR, "/ahead");
+    world.machine("a").jumpWallClock(Duration.ofHours(-6));
+    add("a", Caller.OPERATOR, "/first");
+    runSeconds(5);
+    add("b", Caller.OPERATOR, "/second");
+
+    assertThat(read(query(Caller.OPERATOR)).entries())
+        .map(AuditEntry::getPath)
+        .containsExactly("/ahead", "/second", "/first");
+  }
+
+  @Test
   void aSavedCallOutlastsAPowerCut() {
     add("a", Caller.OPERATOR, "/first");
     world.await(logs.get("a").save());

@@ -32,6 +32,18 @@ class CommitClockTest {
   }
 
   @Test
+  void theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember() {
+    world.machine("b").jumpWallClock(ofSeconds(20_000));
+    world.machine("c").crash();
+    clock = new CommitClock(world.context("a"));
+    clock.onSequencersTime(wallMillis());
+    world.await(clock.check(MEMBERS));
+
+    assertThat(clock.now().latestMillis()).isGreaterThan(wallMillis() + 19_000_000);
+    assertThat(clock.likeliest().latestMillis()).isBetween(wallMillis() - 100, wallMillis() + 100);
+  }
+
+  @Test
   void aSleepLeavesNoDoubtIfAnotherMemberHasStayedAwake() {
     sleep();
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
@@ -93,10 +92,5 @@ class JobLossTest extends JobsRig {
     assertCounts(await(kept), JobStatus.FINISHED, DATABASES, 0, 0);
     assertCounts(await(call(JobCalls.RETRY, lost.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
     assertThat(counters()).containsOnly(2L);
-  }
-
-  private List<Machine> membersOf(int number) {
-    Placement placement = world.await(edge().shards().directory().placement(number));
-    return placement.getMembersList().stream().map(world::machine).toList();
   }
 }

@@ -27,6 +27,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
@@ -121,6 +122,17 @@ abstract class JobsRig {
     return call(JobCalls.CREATE, job.build());
   }
 
+  NewJob keyed(String key) {
+    NewJob.Builder job = NewJob.newBuilder().setScript(JobScripts.parse(INCREMENT));
+    job.getRefBuilder().setAccount(account.account()).setLedgerShard(account.ledgerShard());
+    return job.setIdempotencyKey(key).setByTenant(true).build();
+  }
+
+  List<Machine> membersOf(int number) {
+    Placement placement = world.await(edge().shards().directory().placement(number));
+    return placement.getMembersList().stream().map(world::machine).toList();
+  }
+
   JobRecord await(JobRecord job) {
     for (int polls = 0; polls < 1_000; polls++) {
       Optional<JobRecord> ended =
@@ -183,6 +195,10 @@ abstract class JobsRig {
   }
 
   StmtResult sql(int index, String text) {
+    return sql(index, text, Sql.CLOSE);
+  }
+
+  StmtResult sql(int index, String text, StreamRequest next) {
     Grant grant = Grant.newBuilder().setAccount(account.account()).build();
     Access access =
         new Access(
@@ -191,7 +207,7 @@ abstract class JobsRig {
             databases.get(index).getRoute(),
             0);
     Stmt statement = Stmt.newBuilder().setSql(text).setWantRows(true).build();
-    Buffer requests = Typed.encode(List.of(Sql.chain(List.of(statement)), Sql.CLOSE));
+    Buffer requests = Typed.encode(List.of(Sql.chain(List.of(statement)), next));
     Buffer answer =
         world.await(edge().queries().run(access, "", requests, Queries.THE_EDGE)).answer();
     return Typed.answer(answer)

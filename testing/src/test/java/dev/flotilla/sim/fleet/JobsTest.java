@@ -110,6 +110,18 @@ class JobsTest extends JobsRig {
   }
 
   @Test
+  void aDatabaseAtAnotherVersionIsSkippedWithoutItsWriteLock() {
+    boot(1);
+    sql(0, "PRAGMA user_version = 1");
+    sql(0, "BEGIN IMMEDIATE", Sql.chain(List.of(Sql.NOTHING)));
+
+    JobRecord job = create(INCREMENT, JobTerms.newBuilder().setIfUserVersion(0).build());
+    world.runFor(ofSeconds(3));
+
+    assertCounts(call(JobCalls.GET, job.getRef()), JobStatus.FINISHED, DATABASES - 1, 0, 1);
+  }
+
+  @Test
   void aFailedDatabaseIsUnchangedAndIsRetriedAlone() {
     boot(1);
     sql(3, "DROP TABLE t");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.job.JobCalls;
-import dev.flotilla.job.JobScripts;
 import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
@@ -17,7 +16,6 @@ import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.job.JobRecord;
-import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.shard.Grant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,12 +73,6 @@ class SuspendedAccountTest extends JobsRig {
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> toLeader(
       Route route, Method<Q, A> method, Q request) {
     return edge().shards().call(route.getShard(), method, request, Fleet.PATIENCE);
-  }
-
-  private NewJob keyed(String key) {
-    NewJob.Builder job = NewJob.newBuilder().setScript(JobScripts.parse(INCREMENT));
-    job.getRefBuilder().setAccount(account.account()).setLedgerShard(account.ledgerShard());
-    return job.setIdempotencyKey(key).setByTenant(true).build();
   }
 
   private void setSuspended(boolean suspended) {

@@ -136,7 +136,7 @@ public final class OperatorApi {
       throw Code.BAD_REQUEST.because("force must be true or false");
     }
     return accounts
-        .identify(call.get("org"))
+        .identifyForRemoval(call.get("org"), call.deadline())
         .thenCompose(account -> accounts.delete(account, force.equals("true"), call.deadline()))
         .thenApply(Views::account);
   }

@@ -116,11 +116,14 @@ public final class Auditor {
     RequestHead request = call.request();
     AuditEntry.Builder entry =
         call.audit()
-            .setRequestId(RequestLog.identify(context, request, response))
             .setAddress(request.address())
             .setMethod(request.method())
             .setPath(request.safePath(this::isShown))
             .setStatus(response.status());
+    if (entry.getRequestId().isEmpty()) {
+      entry.setRequestId(RequestLog.newId(context, request));
+    }
+    RequestLog.label(response, entry.getRequestId());
     addDetails(entry, request, body);
     String organization =
         entry.getOrganization().isEmpty()

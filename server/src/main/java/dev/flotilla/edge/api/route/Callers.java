@@ -42,7 +42,10 @@ public final class Callers {
           named.orElseThrow(() ->
               Code.BAD_REQUEST.because("with the admin token, add the parameter \"organization\""));
       call.audit().setOrganization(slug);
-      return () -> management.accounts().identify(slug);
+      return () ->
+          call.endpoint().method().equals("DELETE")
+              ? management.accounts().identifyForRemoval(slug, call.deadline())
+              : management.accounts().identify(slug);
     }
     Claims.Api account = management.authorize(call.token());
     if (named.filter(slug -> !slug.equals(account.slug())).isPresent()) {

@@ -7,10 +7,13 @@ import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.edge.http.RequestLog;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Sender;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.audit.AuditEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
@@ -98,6 +101,7 @@ public final class Routes {
 
   private static <B extends Record> B understand(
       ApiCall call, ByteString bytes, Class<B> bodyType) {
+    call.deadline().checkNotRefused();
     call.endpoint().check(call.request());
     return Bodies.read(bytes, bodyType);
   }
@@ -135,18 +139,32 @@ public final class Routes {
         body -> {
           Supplier<CompletableFuture<Response>> answer =
               () -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body));
-          return call.endpoint().is(Trait.HARMLESS) ? answer.get() : change(call, answer);
+          return call.endpoint().is(Trait.HARMLESS)
+              ? answer.get()
+              : change(clientLoop.context(), call, answer);
         });
   }
 
   private static CompletableFuture<Response> change(
-      ApiCall call, Supplier<CompletableFuture<Response>> answer) {
+      NodeContext context, ApiCall call, Supplier<CompletableFuture<Response>> answer) {
     Sender sender = call.request().sender();
     Deadline deadline = call.deadline();
     deadline.begin(sender::age);
+    // This loop may have to answer before the node's does, and both must give one id.
+    String id = RequestLog.newId(context, call.request());
+    call.audit().setRequestId(id);
     Supplier<CompletableFuture<Response>> verified =
-        () -> sender.verify().thenAccept(deadline::backdate).thenCompose(_ -> answer.get());
-    return call.endpoint().is(Trait.SLOW) ? verified.get() : deadline.keep(verified);
+        () ->
+            sender
+                .verify()
+                .thenAccept(deadline::backdate)
+                .exceptionally(thrown -> {
+                  deadline.refuse(Failure.of(thrown));
+                  return null;
+                })
+                .thenCompose(_ -> answer.get());
+    return (call.endpoint().is(Trait.SLOW) ? verified.get() : deadline.keep(verified))
+        .exceptionally(thrown -> RequestLog.label(Response.of(Failure.of(thrown)), id));
   }
 
   public static Service.Handler wrongMethod(RequestHead request, String allowed) {

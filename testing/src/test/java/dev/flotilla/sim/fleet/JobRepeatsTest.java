@@ -1,0 +1,107 @@
+package dev.flotilla.sim.fleet;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.job.JobCalls;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.JobStatus;
+import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.NewJob;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A migration comes to a database again, since the ledger does not know that it has been there. */
+class JobRepeatsTest extends JobsRig {
+  @Test
+  void oneThatItsOwnerHasUndoneMeanwhileStaysUndone() {
+    boot(1);
+    Instant before = pause();
+    AtomicBoolean losesOutcomes = new AtomicBoolean(true);
+    world.network().dropIf(it -> losesOutcomes.get() && it.body() instanceof JobTargets);
+    JobRecord job = create(INCREMENT, PLAIN);
+    pause();
+    assertThat(counters()).containsOnly(1L);
+    for (int i = 0; i < DATABASES; i++) {
+      world.await(restore(i, name(i), Optional.of(before)));
+    }
+    assertThat(call(JobCalls.GET, job.getRef()).getStarted()).isPositive();
+
+    losesOutcomes.set(false);
+
+    assertCounts(await(job), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(0L);
+  }
+
+  @Test
+  void aKeyedOneRunsOnceThoughItsLedgerShardIsLost() {
+    boot(new Globe(3, 3, 1), 1);
+    List<Machine> lost = membersOf(account.ledgerShard());
+    client = fleet.edges().stream().filter(it -> !lost.contains(it)).findFirst().orElseThrow();
+    List<Integer> elsewhere =
+        IntStream.range(0, DATABASES)
+            .filter(i ->
+                membersOf(databases.get(i).getRoute().getShard()).stream()
+                    .noneMatch(lost::contains))
+            .boxed()
+            .toList();
+    NewJob.Builder wanted = keyed("once").toBuilder();
+    elsewhere.forEach(i -> wanted.getSelectionBuilder().setByName(true).addNames(name(i)));
+    JobRecord first = await(call(JobCalls.CREATE, wanted.build()));
+    for (Machine member : lost) {
+      member.crash();
+      member.disk().wipe();
+    }
+    lost.forEach(Machine::restart);
+    world.runFor(ofSeconds(10));
+    world.await(edge().management().fleet().override(account.ledgerShard(), now()));
+    world.runFor(ofSeconds(10));
+
+    JobRecord repeat = await(call(JobCalls.CREATE, wanted.build()));
+
+    assertCounts(repeat, JobStatus.FINISHED, elsewhere.size(), 0, 0);
+    assertThat(elsewhere).map(i -> number(sql(i, "SELECT n FROM t"))).containsOnly(1L);
+    assertThat(repeat.getRef()).isEqualTo(first.getRef());
+  }
+
+  @Test
+  void callsWithOneKeyThatComeTogetherMakeOneJob() {
+    boot(1);
+    List<CompletableFuture<JobRecord>> calls =
+        Stream.generate(() -> send(JobCalls.CREATE, keyed("once"))).limit(5).toList();
+
+    assertThat(calls)
+        .map(it -> world.await(it).getRef())
+        .containsOnly(calls.getFirst().join().getRef());
+    assertCounts(await(calls.getFirst().join()), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void aRepeatMakesTheJobThatALostLeaderHadBegun() {
+    boot(1);
+    for (long round = 1; round <= 10; round++) {
+      Machine leader = coordinator();
+      client = fleet.edges().stream().filter(it -> !it.equals(leader)).findFirst().orElseThrow();
+      NewJob wanted = keyed("round " + round);
+      CompletableFuture<?> cutShort = send(JobCalls.CREATE, wanted).exceptionally(_ -> null);
+      world.runFor(ofMillis(4 * round));
+      leader.crash();
+      world.await(cutShort);
+      pause();
+
+      assertCounts(await(call(JobCalls.CREATE, wanted)), JobStatus.FINISHED, DATABASES, 0, 0);
+      leader.restart();
+      world.runFor(ofSeconds(10));
+      assertThat(counters()).containsOnly(round);
+    }
+  }
+}
