@@ -231,6 +231,35 @@ class StoredColumnsTest extends SessionFixture {
     assertThat(client.query("SELECT x FROM v LIMIT 1")).isEqualTo("1");
   }
 
+  @Test
+  void aReferenceThatIsAddedToAnOlderStoredValueIsNotOrphaned() throws IOException {
+    Client client = open("sqlite-3.40-drifting.db");
+    client.run(
+        "CREATE TABLE k (x PRIMARY KEY)",
+        "INSERT INTO k VALUES (2.68)",
+        "ALTER TABLE beside ADD COLUMN d AS (due) REFERENCES k");
+
+    assertThat(client.error("UPDATE beside SET note = 1")).contains("beside.due");
+    assertThat(client.query("SELECT count(*) FROM pragma_foreign_key_check")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PRAGMA integrity_check",
+        "PRAGMA quick_check",
+        "SELECT * FROM pragma_integrity_check"
+      })
+  void aCheckKeepsTheLastRowidAndTheCountOfChanges(String check) {
+    Client client = connect("CREATE VIRTUAL TABLE search USING fts4 (body)");
+
+    client.run("BEGIN", "INSERT INTO search (rowid, body) VALUES (6, 'a'), (7, 'b')", check);
+
+    assertThat(client.query("SELECT last_insert_rowid(), changes()")).isEqualTo("7|2");
+    client.run("COMMIT");
+    assertThat(client.query("SELECT rowid FROM search WHERE body MATCH 'b'")).isEqualTo("7");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"fts4", "fts5"})
   void droppingATriggerKeepsTheLastRowidAndTheCountOfChanges(String module) {

@@ -137,8 +137,7 @@ final class Freshness {
     if (misled) {
       // Full-text tables store what they hold in memory at a savepoint, and are then connected
       // anew.
-      connection.execute("SAVEPOINT " + SAVEPOINT);
-      connection.execute("RELEASE " + SAVEPOINT);
+      connection.executeFlushing("SAVEPOINT " + SAVEPOINT, "RELEASE " + SAVEPOINT);
       forget();
     }
     if (changed) {
