@@ -275,7 +275,12 @@ public final class Leader implements RaftRole {
         .ifPresent(millis -> raft.roundTripMillis = millis);
   }
 
+  /** A leader with no sound state removes nobody, since the leaver may have the only one. */
   private void takeStep(Membership next) {
+    if (raft.condition() != Condition.SOUND
+        && next.getVotersCount() < log.membership().getVotersCount()) {
+      return;
+    }
     awaitsScrub = dropsLastWitness(next);
     if (!awaitsScrub) {
       changeMembers(next);

@@ -191,17 +191,18 @@ final class HealingTest {
 
   @Test
   void aDamagedLeaderDoesNotRemoveTheOnlySoundCopy() {
-    rig.tally("c").member.avoidLeading();
-    rig.runSeconds(1);
+    rig.machine("c").crash();
     rig.driver("a").rebuild(SHARD);
     rig.driver("b").rebuild(SHARD);
-    rig.world.network().dropIf(message -> message.body() instanceof SnapshotChunk);
-    rig.runSeconds(1);
 
-    rig.world.await(rig.changeMembers(SHARD, List.of("a", "b")));
-    rig.runSeconds(5);
+    for (int i = 0; i < 12; i++) {
+      rig.changeMembers(SHARD, List.of("a", "b"));
+      rig.runSeconds(1);
+    }
+    rig.machine("c").restart();
+    rig.runSeconds(30);
 
-    assertThat(rig.state("c", SHARD)).isNotEmpty();
+    assertThat(rig.tally(rig.awaitLeader()).count()).isEqualTo(3);
   }
 
   @Test
