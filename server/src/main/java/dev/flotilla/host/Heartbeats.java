@@ -74,7 +74,7 @@ final class Heartbeats {
         .forEach((number, entries) -> {
           Shard shard = shards.get(number);
           if (shard != null) {
-            shard.follow(entries);
+            shard.follow(entries, reply.getDelivered());
           }
         });
   }

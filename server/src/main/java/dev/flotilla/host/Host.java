@@ -400,7 +400,7 @@ public final class Host {
     replicas.enterEra(follow.getShard(), follow.getEra());
     Shard shard = shard(follow.getShard(), Shard.class);
     return shard
-        .follow(follow.getEntriesList())
+        .follow(follow.getEntriesList(), follow.getDelivered())
         .thenApply(sequence -> {
           Cursor.Builder cursor =
               Cursor.newBuilder().setSequence(sequence).setIsStarting(shard.isStarting());

@@ -33,12 +33,13 @@ final class HeartbeatReceiver {
   Entries entries(EntriesQuery query) {
     return Entries.newBuilder()
         .addAllEntries(log.entriesOf(query.getShard(), query.getAfter(), MAX_ENTRIES))
+        .setDelivered(log.map().delivered())
         .build();
   }
 
   HeartbeatReply receive(String host, Heartbeat heartbeat) {
     heartbeats.increment();
-    HeartbeatReply.Builder reply = HeartbeatReply.newBuilder();
+    HeartbeatReply.Builder reply = HeartbeatReply.newBuilder().setDelivered(log.map().delivered());
     for (ShardDigest reported : heartbeat.getShardsList()) {
       int room = MAX_ENTRIES - reply.getMissedCount();
       List<Entry> missed = log.entriesOf(reported.getShard(), reported.getCursor(), room);

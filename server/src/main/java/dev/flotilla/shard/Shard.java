@@ -136,8 +136,10 @@ public abstract class Shard implements StateMachine {
   /**
    * Commits those of the published {@code entries} that continue the shard's feed, and gives the
    * cursor that results.
+   *
+   * @param delivered the shard has once committed its entries up to here
    */
-  public final CompletableFuture<Long> follow(List<Entry> entries) {
+  public final CompletableFuture<Long> follow(List<Entry> entries, long delivered) {
     if (!replica.isLeading()) {
       return failedFuture(replica.notLeader());
     }
@@ -158,7 +160,11 @@ public abstract class Shard implements StateMachine {
         proposeLevel();
         beforeFeedEntry(entry);
         proposedCursor = entry.getSequence();
-        ByteString command = Command.newBuilder().setEntry(entry).build().toByteString();
+        ByteString command =
+            Command.newBuilder()
+                .setEntry(entry.getSequence() <= delivered ? again(entry) : entry)
+                .build()
+                .toByteString();
         lastProposal =
             entry.hasDatabaseDeleted()
                 ? replica.proposeUnhurried(command)
@@ -167,7 +173,17 @@ public abstract class Shard implements StateMachine {
     }
     return obstacle == null
         ? lastProposal.thenApply(_ -> cursor)
-        : obstacle.thenCompose(_ -> follow(entries));
+        : obstacle.thenCompose(_ -> follow(entries, delivered));
+  }
+
+  /**
+   * Only a shard whose disks have gone back commits an entry again. A create then marks its
+   * database as lost, and does not make it anew without its writes.
+   */
+  private static Entry again(Entry entry) {
+    return entry.hasDatabaseCreated()
+        ? entry.toBuilder().setObjectRestored(entry.getDatabaseCreated()).build()
+        : entry;
   }
 
   /**

@@ -103,7 +103,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   void change(Account.Builder changed) {
     Entry.Builder entry = Entry.newBuilder().setShard(SHARD).setAccount(changed);
     entry.setPreviousInShard(ledger.cursor()).setSequence(ledger.cursor() + 1);
-    world.await(ledger.follow(List.of(entry.build())));
+    world.await(ledger.follow(List.of(entry.build()), 0));
   }
 
   void checkpoint() {

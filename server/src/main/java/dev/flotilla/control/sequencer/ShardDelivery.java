@@ -103,7 +103,12 @@ final class ShardDelivery {
     if (inFlight++ == 0 && !failing) {
       waitingSinceNanos = epoch.nanoTime();
     }
-    Follow follow = Follow.newBuilder().setShard(shard).addAllEntries(entries).build();
+    Follow follow =
+        Follow.newBuilder()
+            .setShard(shard)
+            .addAllEntries(entries)
+            .setDelivered(committed())
+            .build();
     CompletableFuture<Cursor> call = shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT);
     epoch.after(call, reply -> onReply(reply, through), _ -> retryAfter(committed.level()));
     return call;

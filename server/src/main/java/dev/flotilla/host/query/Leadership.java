@@ -664,7 +664,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     return services
         .routing()
         .call(RoutingCalls.ENTRIES, query, CATCH_UP_TIMEOUT)
-        .thenCompose(entries -> shard.follow(entries.getEntriesList()));
+        .thenCompose(entries -> shard.follow(entries.getEntriesList(), entries.getDelivered()));
   }
 
   @Override

@@ -1,0 +1,155 @@
+package dev.flotilla.sim.fleet;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimNetwork.Message;
+import dev.flotilla.sim.World;
+import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.routing.Entries;
+import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.shard.Follow;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** A shard on old disks is fed its entries again, before any witness has halted it. */
+class ReplayedFeedTest {
+  private static final List<Class<?>> FEEDS =
+      List.of(Follow.class, HeartbeatReply.class, Entries.class);
+
+  private final Fleet fleet = new Globe(1, 3, 1).boot(1);
+  private final World world = fleet.world();
+  private final List<Machine> hosts =
+      Stream.of("site-1-a", "site-2-a", "site-3-a").map(world::machine).toList();
+  private final Claims.Api account = createAccount();
+  private final Database source =
+      world.await(NewDatabases.create(edge(), account, NewDatabases.empty("source")));
+  private final List<Image> oldDisks = hosts.stream().map(it -> it.disk().copy()).toList();
+
+  @AfterEach
+  void close() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @FieldSource("FEEDS")
+  void aConfirmedDatabaseIsNotMadeAgainEmpty(Class<?> feed) {
+    Database written = createAndWrite();
+    world.runFor(ofSeconds(5));
+
+    setBackAndOverride(feed, written);
+
+    assertLost(written);
+  }
+
+  /** No routing replica knows yet that the shard had committed the create. */
+  @Test
+  @ExpectedToFail("a write to it")
+  void norIsOneFromTheLastMoment() {
+    Database written = createAndWrite();
+
+    setBackAndOverride(HeartbeatReply.class, written);
+
+    assertLost(written);
+  }
+
+  @ParameterizedTest
+  @FieldSource("FEEDS")
+  void aConfirmedBranchIsNotDeleted(Class<?> feed) {
+    Database branch = writeAndBranch();
+    world.runFor(ofSeconds(5));
+
+    setBackAndOverride(feed, branch);
+
+    assertNameIsTaken();
+    assertLost(branch);
+  }
+
+  @Test
+  void norIsABranchFromTheLastMoment() {
+    setBackAndOverride(HeartbeatReply.class, writeAndBranch());
+
+    assertNameIsTaken();
+  }
+
+  private Database createAndWrite() {
+    Database made = world.await(NewDatabases.create(edge(), account, NewDatabases.empty("app")));
+    world.await(Demand.write(edge(), made));
+    return made;
+  }
+
+  private Database writeAndBranch() {
+    world.await(Demand.write(edge(), source));
+    return world.await(
+        NewDatabases.create(edge(), account, NewDatabases.branch("app", "", "source")));
+  }
+
+  private void setBackAndOverride(Class<?> feed, Database asked) {
+    hosts.forEach(Machine::crash);
+    hosts.forEach(it -> it.disk().restore(oldDisks.get(hosts.indexOf(it))));
+    world
+        .network()
+        .dropIf(it ->
+            isOfWitness(it)
+                || (FEEDS.contains(it.body().getClass()) && !feed.isInstance(it.body())));
+    hosts.forEach(Machine::restart);
+    world.runFor(ofSeconds(10));
+    var _ = Demand.write(edge(), asked);
+    world.runFor(ofSeconds(2));
+    world.network().dropIf(ReplayedFeedTest::isOfWitness);
+    world.runFor(ofSeconds(5));
+    var _ = NewDatabases.delete(edge(), account, "source", "");
+    world.runFor(ofSeconds(5));
+    world.network().dropIf(_ -> false);
+    world.runFor(ofSeconds(10));
+    var api = edge().management().fleet();
+    world.await(api.status()).shards().forEach(it -> world.await(api.override(it.shard(), now())));
+    world.runFor(ofSeconds(5));
+  }
+
+  private static boolean isOfWitness(Message message) {
+    return message.method().equals(ReplicaCalls.CHECK_SIGHTING)
+        || message.method().equals(ReplicaCalls.RECALL_SIGHTINGS);
+  }
+
+  private void assertLost(Database database) {
+    var write = Demand.write(edge(), database);
+    world.runUntil(write::isDone);
+    assertThat(write).as("a write to it").isCompletedExceptionally();
+    assertThat(write.exceptionNow()).hasMessageContaining("lost");
+  }
+
+  private void assertNameIsTaken() {
+    assertThat(world.awaitFailure(NewDatabases.create(edge(), account, NewDatabases.empty("app"))))
+        .hasMessageContaining("exists");
+  }
+
+  private Claims.Api createAccount() {
+    var accounts = edge().management().accounts();
+    Account made =
+        world.await(accounts.create("acme", OptionalLong.empty(), OptionalLong.empty(), now()));
+    return new Claims.Api(made.getId(), "acme", made.getLedgerShard());
+  }
+
+  private Deadline now() {
+    return new Deadline(edge().context().loop());
+  }
+
+  private Edge edge() {
+    return fleet.edge(hosts.getFirst());
+  }
+}
