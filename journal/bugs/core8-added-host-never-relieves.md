@@ -1,8 +1,8 @@
 # An added host did not relieve one that lacked the room
 
 - **Promise:** O20, O4, F20
-- **State:** partly fixed
-- **Test:** `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail
+- **State:** fixed
+- **Test:** `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`, `FullDisksTest.andOfItsLedgersToo`
 - **Cost:** A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field.
 
 An independent test of [the fix for a full disk's catch-up](core5-catch-up-overfills-disk.md) added a host while another was held back on six shards. Two minutes later those still had two voters.
@@ -19,6 +19,7 @@ Before, a shard was still a copy short after 120 s. After, none was after 35 s.
 
 The first test's fake leaders now name the member, and its fake host says that it is short of room, as real ones do.
 
-**What is left.** A ledger reports no load, so its replica is not moved for room. The first test used to look at every shard, and `andOfItsLedgersToo` still does.
+**Ledgers** were left out at first, since they reported no load. Their leaders now name such members too, in a field of their own, so that no balancer takes a ledger for a place for databases.
+A sequencer of 0.4.0 ignores it. The test's hosts are fakes, and this was not run on real processes.
 
 **Beside it,** the same test saw [a shard that needed the held-back voter](core5-catch-up-overfills-disk.md), and [large deletes that filled a disk together](deletes-at-once-fill-disk.md).

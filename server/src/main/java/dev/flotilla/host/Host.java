@@ -59,6 +59,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.AwaitEntry;
@@ -448,7 +449,21 @@ public final class Host {
         .addAllLedEras(replicas.ledEras())
         .addAllShards(
             dataShards().stream().filter(DataShard::isServing).map(DataShard::load).toList())
+        .addAllLedgers(ledgerLoads())
         .build();
+  }
+
+  private List<ShardLoad> ledgerLoads() {
+    return shards.values().stream()
+        .filter(LedgerShard.class::isInstance)
+        .map(Shard::replica)
+        .filter(Replica::isLeading)
+        .map(it ->
+            ShardLoad.newBuilder()
+                .setShard(it.shard())
+                .addAllMembersWithoutRoom(it.membersWithoutRoom())
+                .build())
+        .toList();
   }
 
   private List<DataShard> dataShards() {

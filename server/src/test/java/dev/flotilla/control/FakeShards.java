@@ -105,7 +105,8 @@ final class FakeShards {
             HostSummary.newBuilder()
                 .setShortOfDisk(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE) == 0)
                 .setSpareBytes(spareBytes.getOrDefault(context.name(), Long.MAX_VALUE))
-                .addAllShards(loads(context.name()))
+                .addAllShards(loads(context.name(), /* ofLedgers= */ false))
+                .addAllLedgers(loads(context.name(), /* ofLedgers= */ true))
                 .build(),
         List::of,
         _ -> {});
@@ -143,9 +144,9 @@ final class FakeShards {
     return of(database).objects.containsKey(database.getRoute().getSequence());
   }
 
-  private List<ShardLoad> loads(String host) {
+  private List<ShardLoad> loads(String host, boolean ofLedgers) {
     return ledBy.get(host).stream()
-        .filter(shard -> !Shards.isLedger(shard))
+        .filter(shard -> Shards.isLedger(shard) == ofLedgers)
         .map(load::apply)
         .toList();
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Topologies;
@@ -102,7 +101,6 @@ class FullDisksTest {
   }
 
   @Test
-  @ExpectedToFail("shards on the full host")
   void andOfItsLedgersToo() {
     assertAnAddedHostRelieves(/* firstShard= */ 0);
   }

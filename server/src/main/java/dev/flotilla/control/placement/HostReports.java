@@ -2,6 +2,7 @@ package dev.flotilla.control.placement;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
@@ -157,7 +158,7 @@ public final class HostReports {
     streaks = next;
     summaries = answers;
     for (HostSummary host : answers.values()) {
-      for (ShardLoad load : host.getShardsList()) {
+      for (ShardLoad load : Iterables.concat(host.getShardsList(), host.getLedgersList())) {
         loads.put(load.getShard(), load);
         steadyBytes.merge(
             load.getShard(),
