@@ -42,9 +42,10 @@ A fix that changes no result belongs in SQLite's `UPDATE`, which picks the index
 
 Now it follows each parameter of a trigger by itself, starts where the program starts, and knows the order of a key's columns. Of virtual tables only the `value` of `json_each` and its kind counts, and a `CAST` to a number clears the call that it encloses.
 
+The listed program does not say how many arguments a call has, so JSON from the third of `min` or `max` was missed too. The longest such call in the statement or the schema now gives that number.
+
 **Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`. `JsonIndexCheckTest` has one case that is expected to fail for each of these points:
 
-- JSON from the third or a later argument of `min` or `max` is missed. The listed program does not say how many arguments a call has.
 - A generated column's JSON is missed if the statement passes it through `nullif`, `min` or `max`, or to a trigger while some trigger is called from two places. It cannot be told from what an index left in a register that is used again.
 - A `json_extract` or a `value` of `json_each` is refused even if it gives a number, which only running it would show.
 

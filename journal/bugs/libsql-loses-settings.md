@@ -2,7 +2,7 @@
 
 - **Promise:** P1, D3
 - **State:** fixed where the edge can give a URL
-- **Test:** `e2e/src/api/native-libsql.ts`, and "libSQL" in `e2e/src/host-names.test.ts`
+- **Test:** `e2e/src/api/native-libsql.ts`, and "libSQL" in `e2e/src/host-names.test.ts`; for what is left, `e2e/known/libsql-script-loses-setting.mjs`, expected to fail
 - **Cost:** a request of that client that changes the setting takes one more call to close its stream. Its `SAVEPOINT` outside a transaction is refused.
 
 **Found by** an independent tester of clients, in plain use.

@@ -7,6 +7,7 @@ import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
+import dev.flotilla.sql.text.ReadingPragmas;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
@@ -25,6 +26,8 @@ public final class PipelinePeek {
   private static final String[] ENDINGS = {"commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
   private static final String[] WITH = {"with"};
+  private static final String[] PRAGMA = {"pragma"};
+  private static final int MAX_PRAGMA_BYTES = 256;
 
   private final WireReader pipeline = new WireReader();
   private final WireReader request = new WireReader();
@@ -35,6 +38,7 @@ public final class PipelinePeek {
   private boolean sawWith;
   private boolean sawStatementAfterWith;
   private boolean leavesTransaction;
+  private boolean sawPragma;
 
   public boolean closesStream(Buffer requests) {
     return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
@@ -71,12 +75,15 @@ public final class PipelinePeek {
       return false;
     }
     boolean closes = closesStream(call.requests);
-    return onlyReads(/* closes= */ true) && (closes || (call.endsWithEdge && !leavesTransaction));
+    return onlyReads(/* closes= */ true)
+        && !sawPragma
+        && (closes || (call.endsWithEdge && !leavesTransaction));
   }
 
   /** Of the pipeline that was opened last. */
   private boolean onlyReads(boolean closes) {
     leavesTransaction = false;
+    sawPragma = false;
     sawWith = false;
     sawStatementAfterWith = false;
     for (pipeline.rewind(); pipeline.next(); ) {
@@ -185,6 +192,10 @@ public final class PipelinePeek {
     sawWith |= startsWithOneOf(at, WITH);
     if (startsWithOneOf(at, QUERIES)) {
       return true;
+    }
+    if (startsWithOneOf(at, PRAGMA)) {
+      sawPragma = true;
+      return at.until() - at.from() <= MAX_PRAGMA_BYTES && ReadingPragmas.include(at.string());
     }
     leavesTransaction = startsWithOneOf(at, BEGIN);
     return closes && startsWithOneOf(at, TRANSACTIONS);

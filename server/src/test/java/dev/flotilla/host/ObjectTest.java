@@ -67,9 +67,27 @@ class ObjectTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the other's commit")
   void norDoesAPragmaThatOnlyReads() {
     assertAnsweredBesideASlowCommit("PRAGMA user_version");
+  }
+
+  @Test
+  void norOneThatDescribesATable() {
+    assertAnsweredBesideASlowCommit("PRAGMA main.table_info(t)");
+  }
+
+  @Test
+  @ExpectedToFail("the other's commit")
+  void norAReadTransactionThatStaysOpen() {
+    rig.run(database, COUNT);
+    world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
+    world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
+    CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
+    world.runFor(Duration.ofMillis(20));
+
+    rig.run(rig.open(database, "BEGIN", COUNT));
+
+    assertThat(write).as("the other's commit").isNotDone();
   }
 
   private void assertAnsweredBesideASlowCommit(String read) {

@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ public final class WrittenJson {
   private static final Pattern GIVES_JSON =
       Pattern.compile("(json(?!_(array_length|error_position|pretty|type|valid))(_\\w+)?|->)\\(.*");
   private static final Pattern GIVES_FIRST_ARGUMENT = Pattern.compile("(nullif|min|max)\\(.*");
-  private static final Pattern GIVES_SECOND_ARGUMENT = Pattern.compile("(min|max)\\(.*");
+  private static final Pattern GIVES_ANY_ARGUMENT = Pattern.compile("(min|max)\\(.*");
 
   /** The column {@code value} of {@code json_each} and {@code json_tree}. */
   private static final int VALUE_COLUMN = 1;
@@ -59,6 +61,7 @@ public final class WrittenJson {
   private final List<Row> rows = new ArrayList<>();
   private final Map<Integer, Cursor> cursors = new HashMap<>();
   private final boolean readsJsonTable;
+  private final Supplier<Integer> mostChoices;
 
   /** For each call of a trigger or a foreign key's action, the JSON among its parameters. */
   private final List<Map<Integer, Source>> calls = new ArrayList<>();
@@ -72,13 +75,19 @@ public final class WrittenJson {
 
   private int step;
 
-  private WrittenJson(Map<Integer, Source> parameters, boolean readsJsonTable) {
+  private WrittenJson(
+      Map<Integer, Source> parameters, boolean readsJsonTable, Supplier<Integer> mostChoices) {
+    this.mostChoices = mostChoices;
     this.parameters = parameters;
     this.readsJsonTable = readsJsonTable;
   }
 
-  /** The program names no virtual table, so the caller says if one is like {@code json_each}. */
-  public static List<Row> in(Statement write, boolean readsJsonTable) {
+  /**
+   * The program names no virtual table, so the caller says if one is like {@code json_each}. Nor
+   * does it count a call's arguments, so {@code mostChoices} bounds those of min and max.
+   */
+  public static List<Row> in(
+      Statement write, boolean readsJsonTable, Supplier<Integer> mostChoices) {
     List<List<Op>> programs = programsOf(write);
     // Programs are listed in the order of their first calls, and a call does not name its program.
     // So if any is called twice, each is given the parameters of all calls.
@@ -94,7 +103,9 @@ public final class WrittenJson {
       for (int at = 0; at < programs.size(); at++) {
         WrittenJson found =
             new WrittenJson(
-                at == 0 || eachIsCalledOnce ? calls.get(at) : ofAllCalls, readsJsonTable);
+                at == 0 || eachIsCalledOnce ? calls.get(at) : ofAllCalls,
+                readsJsonTable,
+                mostChoices);
         found.follow(programs.get(at));
         rows.addAll(found.rows);
         calls.addAll(found.calls);
@@ -147,11 +158,13 @@ public final class WrittenJson {
     }
   }
 
-  /** The program does not show how many arguments a call has, but min and max have two or more. */
   private void call(Op call, Source caller) {
     if (call.calls(GIVES_JSON)
         || (call.calls(GIVES_FIRST_ARGUMENT) && json.get(call.p2) == caller)
-        || (call.calls(GIVES_SECOND_ARGUMENT) && json.get(call.p2 + 1) == caller)) {
+        || (call.calls(GIVES_ANY_ARGUMENT)
+            && !json.isEmpty()
+            && IntStream.range(0, mostChoices.get())
+                .anyMatch(at -> json.get(call.p2 + at) == caller))) {
       mark(call.p3, caller);
     }
   }

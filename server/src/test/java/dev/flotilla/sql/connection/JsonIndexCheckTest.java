@@ -171,9 +171,12 @@ class JsonIndexCheckTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("missing from index")
   void jsonFromTheThirdArgumentOfMaxStaysInTheIndex() {
-    Client client = connect(PAIRS + "INSERT INTO t VALUES (1, max('', '', json_array()))");
+    Client client = connect(PAIRS);
+
+    assertThat(client.error("INSERT INTO t VALUES (1, max('', '', json_array()))"))
+        .contains("t.b as JSON");
+    client.run("INSERT INTO t VALUES (1, max('', '', json_array()) || '')");
 
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
   }
