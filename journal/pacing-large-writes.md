@@ -61,3 +61,19 @@ Both cases ran again on real processes, once each for 25 s, on a busy machine. S
 | 24 MB with nothing broken | 0.3 to 0.4 s | 0.5 to 0.6 s |
 
 The last three rows of the new build had unit tests on their cores, and those of 0.4.0 did not. The window shrinks only once an entry has come late, so the first burst after a link turns lossy still queues.
+
+## The outside checker under loss
+
+Both of its programs ran with their large writes, with seed 1, 0.5% loss, and 12 to 20 ms between sites. Each ran once, on four shared cores.
+
+| Run | Result |
+|---|---|
+| The high rate's, at 300 queries a second | Of 194,064 operations, two broke a rule. All 5,644 changes were in time, and no answer was wrong. Two writes got `SQLITE_BUSY` after 32 s, behind two commits of 17 MB that came within a second to one database. |
+| The same on 0.4.0 | It held, in 128,176 operations. Its longest wait was 11 s, against 33 s. The seed does not fix when those large commits come. |
+| The many rules', with eight workloads | **Not judged.** Five minutes after its first fault, the two hosts of the slowest link were still behind each other, and we stopped it. |
+| The same, with uploads, restores and moves taking turns too | Still not clean after about 160 s. That prototype was dropped. |
+
+The first program offers 1.5 MB a second whatever is answered, and the slowest link carried about 1 MB. Alone on such links, a commit of 17 MB takes 11.2 to 12.2 s, against 9.9 to 11.2 s on 0.4.0.
+
+We guessed that copies filled the link in the third run, and the fourth speaks against that. Commits under 32 KiB are the next suspect: in the simulator they alone leave a follower behind.
+Large entries also keep half of a full link, which is too much if unpaced ones take the other half. Neither was traced in the real run.
