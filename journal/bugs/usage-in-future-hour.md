@@ -2,15 +2,15 @@
 
 - **Promise:** U7
 - **State:** fixed, but for a limit
-- **Test:** `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`
-- **Cost:** none
+- **Test:** `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo`
+- **Cost:** In that case usage is late until the sequencer's first poll, for at most 10 s.
 
 An independent tester of the core found it. One host's clock was 6 h ahead, a second was down, and the third restarted.
 
 **Cause.** Two clocks that differ leave a span of doubt, and the ledger took its latest end.
 
-**Fix.** Within the span, the sequencer's clock decides.
+**Fix.** Within the span, the sequencer's clock decides. That alone left 2 of the script's 11 writes in the future, so a host that has just started also waits for that clock.
 
 **Rejected.** Taking the earliest end. A slow clock would then change an hour that is over.
 
-**The limit.** A host that has not heard from a sequencer since its start still takes the latest end.
+**The limit.** A host that has not heard from a sequencer 10 s after its start still takes the latest end.

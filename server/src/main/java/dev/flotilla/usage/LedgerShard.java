@@ -91,6 +91,9 @@ public final class LedgerShard extends Shard {
   /** How long the data shards get to report again. One that is down cannot be waited for. */
   private static final Duration RECOUNT = Duration.ofSeconds(3);
 
+  /** How long a host that has started may take to hear the sequencer's time. */
+  private static final Duration FIRST_POLL = Duration.ofSeconds(10);
+
   // Together they take about 5 MiB.
   private static final int CACHED_BALANCES = 4_096;
   private static final int CACHED_TOTALS = 16_384;
@@ -111,6 +114,7 @@ public final class LedgerShard extends Shard {
   private final JobChanges jobChanges;
   private final AgreedClock clock;
   private final Supplier<CommitTime> hostTime;
+  private final long openedNanos;
   private CompletableFuture<Void> clockCheck = completedFuture(null);
   private int level;
   private long leaderships;
@@ -123,6 +127,7 @@ public final class LedgerShard extends Shard {
   public LedgerShard(NodeContext context, Replica replica, Supplier<CommitTime> hostTime) {
     super(context, replica);
     this.hostTime = hostTime;
+    this.openedNanos = context.loop().nanoTime();
     byte[] storedLevel = context.store().get(Space.STATE, key(replica.shard(), LEVEL).bytes());
     this.level = storedLevel == null ? Release.FIRST_LEVEL : Ints.fromByteArray(storedLevel);
     this.clock = new AgreedClock(context, 0);
@@ -330,7 +335,17 @@ public final class LedgerShard extends Shard {
   /** Where the members leave a doubt, the host may have seen which of their clocks jumped. */
   private long nowMillis() {
     CommitTime span = clock.now();
-    return Math.clamp(hostTime.get().latestMillis(), span.earliestMillis(), span.latestMillis());
+    CommitTime hosts = hostTime.get();
+    if (isInDoubt(span)
+        && isInDoubt(hosts)
+        && context.loop().nanoTime() - openedNanos < FIRST_POLL.toNanos()) {
+      throw Code.UNAVAILABLE.because("the ledger's host has just started, and the clocks disagree");
+    }
+    return Math.clamp(hosts.latestMillis(), span.earliestMillis(), span.latestMillis());
+  }
+
+  private static boolean isInDoubt(CommitTime time) {
+    return !AgreedClock.agree(time.earliestMillis(), time.latestMillis());
   }
 
   CompletableFuture<QuotaUpdate> quotas(long version) {

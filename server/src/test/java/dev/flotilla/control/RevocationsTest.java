@@ -15,6 +15,9 @@ import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.shard.AwaitEntry;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +89,27 @@ class RevocationsTest {
   }
 
   @Test
+  void andOneThatIsMadeWhileTheDeleteWaits() {
+    isStoreUp = true;
+    Database source = branched("old", "first");
+    Set<Long> awaited = new HashSet<>();
+    rig.world
+        .network()
+        .dropIf(it -> {
+          if (it.body() instanceof AwaitEntry asked && asked.getBackedUp()) {
+            awaited.add(asked.getSequence());
+            rig.shards.isBackupBehind = awaited.size() > 1;
+          }
+          return false;
+        });
+
+    CompletableFuture<?> delete = rig.send(rig.deleting("old"));
+    branch(source, "second");
+
+    assertThat(rig.world.awaitFailure(delete)).hasMessageContaining("lacks a new branch");
+  }
+
+  @Test
   void theNextSequencerKnowsOfThatBranch() {
     rig.world
         .context(node)
@@ -118,6 +142,11 @@ class RevocationsTest {
 
   private Database branched(String name, String branch) {
     Database source = rig.create(name);
+    branch(source, branch);
+    return source;
+  }
+
+  private void branch(Database source, String branch) {
     Route route = source.getRoute();
     Seed.Builder seed =
         Seed.newBuilder()
@@ -125,7 +154,6 @@ class RevocationsTest {
             .setLayer(route.getSequence())
             .setParentId(route.getId());
     rig.world.await(rig.send(rig.creating(branch).setSeed(seed)));
-    return source;
   }
 
   private void assertInDoubt(CompletableFuture<?> call, String words) {

@@ -93,6 +93,20 @@ class HoursTest {
     assertThat(usage(0, 1).getWrites()).isEqualTo(5);
   }
 
+  @Test
+  void andWaitsForThatIfItsHostIsInDoubtToo() {
+    tellTime(rig.host);
+    rig.world.machine("host").jumpWallClock(Duration.ofHours(2));
+    rig.members = List.of("ledger", "host", "other-host");
+    rig.hostsDoubt = Duration.ofHours(2);
+    Report report = Report.newBuilder().addTotals(total(1000, ACCOUNT, 1, 5, 0)).build();
+    assertThat(rig.world.awaitFailure(rig.ledger.report(report))).hasMessageContaining("disagree");
+
+    rig.world.runFor(Duration.ofSeconds(10));
+    rig.world.await(rig.ledger.report(report));
+    assertThat(rig.usage(ACCOUNT).getWrites()).isEqualTo(5);
+  }
+
   private static void tellTime(NodeContext host) {
     new HourClock(host).start();
   }

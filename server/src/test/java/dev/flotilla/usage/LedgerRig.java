@@ -53,6 +53,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   long index;
   long era;
   Duration replication = Duration.ZERO;
+  Duration hostsDoubt = Duration.ZERO;
   List<String> members = List.of("ledger");
 
   /** The state at the last checkpoint, and the commands since then, by index. */
@@ -135,7 +136,14 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     forEachRecord(store, (key, _) -> loss.delete(Space.STATE, key));
     store.write(loss);
     store.write(checkpointed);
-    ledger = new LedgerShard(context, this, () -> CommitTime.at(context.loop().wallMillis()));
+    ledger =
+        new LedgerShard(
+            context,
+            this,
+            () ->
+                new CommitTime(
+                    context.loop().wallMillis(),
+                    context.loop().wallMillis() + hostsDoubt.toMillis()));
     log.forEach((at, command) -> apply(store, at, command));
   }
 

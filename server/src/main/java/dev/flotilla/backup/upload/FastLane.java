@@ -31,7 +31,7 @@ final class FastLane {
   /** The end of an object in the store, and a way to ask whether that object is still there. */
   record Footing(Position end, BooleanSupplier isThere) {}
 
-  /** It stores at least the entries up to {@code index}. */
+  /** It stores at least the entries up to {@code index}, or none if they are too many. */
   private record Upload(long index, long startedNanos, CompletableFuture<Void> outcome) {}
 
   private final Archive archive;
@@ -41,6 +41,9 @@ final class FastLane {
 
   /** The oldest first. It belongs to the loop. */
   private final List<Upload> underWay = new ArrayList<>();
+
+  /** More than one object's worth follows it, so the uploader must first get further. */
+  private volatile @Nullable Position tooFarBack;
 
   private volatile @Nullable Footing uploaders;
   private final AtomicReference<@Nullable Footing> own = new AtomicReference<>();
@@ -79,6 +82,7 @@ final class FastLane {
     long now = calls.onLoop().loop().nanoTime();
     Footing from = footing();
     if (from == null
+        || from.end().equals(tooFarBack)
         || !source.isCurrent()
         || underWay.size() == MAX_AT_ONCE
         || (last != null && now - last.startedNanos() < SPACING.toNanos())) {
@@ -108,7 +112,8 @@ final class FastLane {
     long bytes = 0;
     while (reached.getIndex() < last) {
       if (bytes >= Uploader.MAX_OBJECT_BYTES) {
-        throw Code.UNAVAILABLE.because("the backup is too far behind");
+        tooFarBack = from.end();
+        return;
       }
       BackedUpLog.Stretch stretch = calls.readAfter(reached);
       entries.addAll(stretch.entries());

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -196,7 +197,11 @@ final class Uploader {
           return true;
         }
         upload = upload.or(() -> fastLane.upload(index, threads));
-        return upload.map(CompletableFuture::isDone).orElse(lastFailedStep > earlierSteps);
+        upload = upload.filter(it -> it.state() != Future.State.SUCCESS);
+        return canRestore(index)
+            || upload
+                .map(CompletableFuture::isCompletedExceptionally)
+                .orElse(lastFailedStep > earlierSteps);
       }
     };
   }

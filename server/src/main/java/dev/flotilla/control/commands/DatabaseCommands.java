@@ -267,12 +267,6 @@ public final class DatabaseCommands {
   }
 
   public void delete(AdmittedCall<DeletedDatabase> request, DeleteDatabase delete) {
-    // An organization that is being deleted keeps no branch either.
-    delete(request, delete, /* awaitsBranches= */ !delete.getDespiteProtection());
-  }
-
-  private void delete(
-      AdmittedCall<DeletedDatabase> request, DeleteDatabase delete, boolean awaitsBranches) {
     String name = delete.getName();
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
@@ -306,10 +300,11 @@ public final class DatabaseCommands {
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()
         && !delete.getDespiteProtection()) {
       refuse.accept(Code.FORBIDDEN.because(name + " has delete protection on"));
-    } else if (awaitsBranches && youngBranches.areOf(Changes.database(latest))) {
+    } else if (!delete.getDespiteProtection() && youngBranches.areOf(Changes.database(latest))) {
+      // An organization that is being deleted keeps no branch, and so need not wait.
       epoch.after(
           youngBranches.backUp(Changes.database(latest)),
-          _ -> request.decide(() -> delete(request, delete, /* awaitsBranches= */ false)),
+          _ -> request.decide(() -> delete(request, delete)),
           request.answer()::completeExceptionally);
     } else if (MoveCommands.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));

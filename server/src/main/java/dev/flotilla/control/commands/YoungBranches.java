@@ -92,18 +92,30 @@ final class YoungBranches {
     return bySource.containsRow(source.getRoute().getId());
   }
 
-  /** Completes once the backup has a source's present branches, or fails with a refusal. */
+  /** Completes once the backup has a source's branches, even those made meanwhile, or refuses. */
   CompletableFuture<Void> backUp(Database source) {
-    Map<Integer, List<Branch>> byShard =
-        bySource.row(source.getRoute().getId()).values().stream()
-            .collect(Collectors.groupingBy(it -> it.route().getShard()));
     Failure refusal =
         Code.UNAVAILABLE.because(
             "the backup lacks a new branch of " + source.getName() + ", so nothing was deleted");
+    long begunNanos = epoch.nanoTime();
     CompletableFuture<Void> uploads =
-        Futures.all(byShard.values().stream().map(this::upload).toList())
+        Futures.whileTrue(
+                () -> areOf(source) && epoch.nanoTime() - begunNanos < PATIENCE.toNanos(),
+                () -> uploadPresent(source))
+            .thenRun(() -> {
+              if (areOf(source)) {
+                throw refusal;
+              }
+            })
             .exceptionallyCompose(_ -> failedFuture(refusal));
     return Futures.within(epoch.context.loop(), PATIENCE, uploads, () -> refusal);
+  }
+
+  private CompletableFuture<Void> uploadPresent(Database source) {
+    Map<Integer, List<Branch>> byShard =
+        bySource.row(source.getRoute().getId()).values().stream()
+            .collect(Collectors.groupingBy(it -> it.route().getShard()));
+    return Futures.all(byShard.values().stream().map(this::upload).toList());
   }
 
   private CompletableFuture<Void> upload(List<Branch> ofOneShard) {

@@ -104,6 +104,21 @@ class UploaderTest {
   }
 
   @Test
+  void oneBehindALargeWriteIsAwaitedUntilThatIsStored() {
+    run(2);
+    source.append();
+    source.append();
+    source.isFirstLarge = true;
+
+    var isDone = uploader.hurry(2, Runnable::run);
+    assertThat(isDone.getAsBoolean()).isFalse();
+    assertThat(uploader.step()).isTrue();
+
+    assertThat(isDone.getAsBoolean()).isTrue();
+    assertThat(uploader.canRestore(2)).isTrue();
+  }
+
+  @Test
   void anAwaitedEntryDoesNotWaitForAnEarlierUpload() {
     run(2);
     List<Runnable> hung = new ArrayList<>();
@@ -717,6 +732,8 @@ class UploaderTest {
     /** It finds that out only when it asks. */
     boolean isDeposed;
 
+    boolean isFirstLarge;
+
     long catalogId;
     final CatalogWatch watch = new CatalogWatch(backup.catalog(), _ -> OptionalLong.of(catalogId));
 
@@ -794,6 +811,10 @@ class UploaderTest {
 
     @Override
     public Stretch read(Position after) {
+      if (isFirstLarge && after.getIndex() == 0) {
+        ByteString large = ByteString.copyFrom(new byte[Uploader.MAX_OBJECT_BYTES]);
+        return new Stretch(List.of(large), entries.getFirst());
+      }
       return new Stretch(contents().subList((int) after.getIndex(), entries.size()), last());
     }
 

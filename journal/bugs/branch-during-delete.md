@@ -1,0 +1,14 @@
+# A branch that was made while its source's delete waited could be lost
+
+- **Promise:** A source is deleted only once the backup has its new branches
+- **State:** fixed
+- **Test:** `RevocationsTest.andOneThatIsMadeWhileTheDeleteWaits`
+- **Cost:** A source that is branched without a pause gets 503 for its delete.
+
+The tester of the operator's tools found it in [the fix for renames](restore-loses-renamed.md).
+
+**Cause.** The delete waited only for the branches that it had found at first.
+
+**Fix.** It waits until none is left, within the same 1.2 s.
+
+The same tester showed that a leader of release 0.4.0 answers without uploading. Refusing then would bar such deletes for 30 s throughout an upgrade, so that release's behaviour stays until its hosts are gone.
