@@ -2,7 +2,7 @@
 
 - **Promise:** B10, C3, C12, C32
 - **State:** fixed
-- **Test:** OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer
+- **Test:** OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer, and `e2e/src/override-delete.test.ts`, which replaces the tester's script
 - **Cost:** After an override or a restore, a data shard answers 503 until a sequencer answers it. The time was not measured.
 
 The manual admitted it (known bug 1.3), and an independent test of disk faults showed it: with the centre down, a query after the override returned a row of a deleted database.
