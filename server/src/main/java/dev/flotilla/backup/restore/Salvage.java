@@ -48,8 +48,8 @@ public final class Salvage {
 
   /** The database that was written last comes first. */
   public static List<Salvaged> toFolder(Path copy, Path folder) throws IOException {
-    read(copy, _ -> {}); // No file is written from a damaged copy.
     try (ScratchStore store = ScratchStore.in(emptyFolder(folder))) {
+      read(copy, _ -> {}); // No file is written from a damaged copy.
       Salvage salvage = new Salvage(store, folder);
       read(copy, salvage::load);
       salvage.lastRecords().forEach(salvage::write);
