@@ -2,7 +2,7 @@
 
 - **Promise:** K1
 - **State:** fixed where the regions have enough replicas
-- **Test:** `LostRegionsTest.oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage` and `twoOfThreeRegionsStillOutlastAPowerCut`
+- **Test:** `LostRegionsTest.oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage` and `twoOfThreeRegionsStillOutlastAPowerCut`; for what is left, `soMayOneOfThreeRegionsWithOneReplicaEach`, expected to fail
 - **Cost:** While one of three regions is away, the other two can spare fewer replicas.
 
 An independent test of the control plane found it. One of three regions lost its votes, and returned while the control nodes were down. When another region was lost, no sequencer could start.

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -92,6 +93,10 @@ class LostRegionsTest {
   @CsvSource({"3 1 1", "3 3 3", "3 9 1"})
   void oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage(String layout) {
     start(layout);
+    assertAReturnedRegionStandsIn();
+  }
+
+  private void assertAReturnedRegionStandsIn() {
     machines(2).forEach(Machine::crash);
     rig.runSeconds(20);
     List<Machine> controls = rig.controls.stream().map(world::machine).toList();
@@ -104,6 +109,13 @@ class LostRegionsTest {
     rig.runSeconds(6);
 
     assertServes();
+  }
+
+  @Test
+  @ExpectedToFail("to contain a value")
+  void soMayOneOfThreeRegionsWithOneReplicaEach() {
+    start(1, "1 1 1");
+    assertAReturnedRegionStandsIn();
   }
 
   @ParameterizedTest(name = "sites {0}")
@@ -195,7 +207,11 @@ class LostRegionsTest {
   }
 
   private void start(String layout) {
-    rig = new CatalogRig(1, Topologies.regions(2, numbers(layout)), 3_000).withAccount();
+    start(2, layout);
+  }
+
+  private void start(int perSite, String layout) {
+    rig = new CatalogRig(1, Topologies.regions(perSite, numbers(layout)), 3_000).withAccount();
     world = rig.world;
     rig.runSeconds(3);
   }

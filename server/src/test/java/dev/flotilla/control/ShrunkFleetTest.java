@@ -23,7 +23,6 @@ class ShrunkFleetTest {
 
   @BeforeEach
   void shrink() {
-    rig.reachNewestLevel();
     created = rig.create("app");
     fleet.drain(FORGOTTEN);
     for (String node : FORGOTTEN) {
@@ -34,6 +33,7 @@ class ShrunkFleetTest {
 
   @Test
   void theyAreRefilledThoughTheirFileNamesTheForgotten() {
+    rig.reachNewestLevel();
     startEmptyWith(fleet.world.topology());
     assertRefilled();
   }

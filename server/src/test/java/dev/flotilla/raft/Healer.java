@@ -11,7 +11,7 @@ import dev.flotilla.wire.raft.Stamp;
  * Plays a sequencer that heals a shard whenever it may. It waits for no earlier attempt, and no
  * host hears of an era from the catalog unless it asks.
  */
-record Healer(Rig rig, int shard) {
+record Healer(Rig rig, int shard, boolean namesHeirs) {
   void attemptFrom(String node) {
     Placement surveyed = rig.placement(shard).build();
     rig.steps(node)
@@ -34,7 +34,8 @@ record Healer(Rig rig, int shard) {
   /** Whether a leader of this era may serve. Only some of the healings are ever closed. */
   boolean admits(long era) {
     Placement.Builder placement = rig.placement(shard);
-    if (era == placement.getEra() && (!placement.getPending().getHeals() || era % 3 == 0)) {
+    if (era == placement.getEra()
+        && (Shards.namedHeir(placement.build()).isEmpty() || era % 3 == 0)) {
       placement.clearPending();
     }
     return era <= Shards.ledEra(placement.build())
@@ -50,7 +51,10 @@ record Healer(Rig rig, int shard) {
             .build();
     Placement.Builder opened =
         copies.placement().toBuilder().setEra(copies.nextEra(0)).setPending(healing);
-    copies.nameHeir(opened, 0);
+    var _ = copies.heir(healing);
+    if (namesHeirs) {
+      copies.nameHeir(opened, 0);
+    }
     return Entry.newBuilder()
         .setPlacement(rig.placement(shard).clear().mergeFrom(opened.build()))
         .build();

@@ -68,6 +68,15 @@ final class RandomFaultsTest {
     play(run);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void staysSafeWhileHealingsServeBeforeTheyAreClosed(long seed) {
+    Run run = new Run(2 * seed + 1, /* movesNodes= */ true);
+    run.hasHealer = true;
+    run.namesHeirs = true;
+    play(run);
+  }
+
   private static void play(Run run) {
     try {
       run.play();
@@ -98,6 +107,7 @@ final class RandomFaultsTest {
 
     private boolean hasBackup;
     private boolean hasHealer;
+    private boolean namesHeirs;
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -165,7 +175,8 @@ final class RandomFaultsTest {
     }
 
     private void load(Tally tally) {
-      if (tally.isLeading() && new Healer(rig, tally.member.shard()).admits(tally.member.era())) {
+      if (tally.isLeading()
+          && new Healer(rig, tally.member.shard(), namesHeirs).admits(tally.member.era())) {
         tally.read();
         if (hasBackup && random.nextInt(40) == 0 && tally.member.leader() != null) {
           tally.member.leader().release(tally.member.raft.log.applied());
@@ -179,7 +190,7 @@ final class RandomFaultsTest {
     private void attemptHealing() {
       Machine sequencer = world.machine(nodes.get(random.nextInt(nodes.size())));
       if (sequencer.isUp() && !sequencer.isPaused()) {
-        SHARDS.forEach(shard -> new Healer(rig, shard).attemptFrom(sequencer.name()));
+        SHARDS.forEach(shard -> new Healer(rig, shard, namesHeirs).attemptFrom(sequencer.name()));
       }
     }
 
