@@ -1,7 +1,7 @@
 // Expected: after a push of @tursodatabase/sync, the server has what the replica has.
 // With --control, the replica makes each change in another way.
-import { connect } from "@tursodatabase/sync";
-import { CONTROL, repro, up, work } from "./lib/cluster.mjs";
+import { CONTROL, repro, up } from "./lib/cluster.mjs";
+import { push } from "./lib/push.mjs";
 
 const SETUP = `
   CREATE TABLE notes (id INTEGER PRIMARY KEY, a, b); INSERT INTO notes VALUES (1, 0, 0);
@@ -38,20 +38,8 @@ await repro(async () => {
       "DELETE FROM notes; INSERT INTO notes VALUES (2, 0, 0)",
     ],
   ]) {
-    await org.create(name);
-    await org.pipeline(name, { requests: [{ type: "sequence", sql: SETUP }, { type: "close" }] });
-    const db = await connect({
-      path: `${work}/${name}.db`,
-      url: org.url(name),
-      authToken: org.jwt,
-    });
-    await db.exec(CONTROL ? control : trigger);
-    const outcome = await db.push().then(
-      () => "in silence",
-      () => "with an error",
-    );
-    const [local] = Object.values(await (await db.prepare(query)).get());
-    if (String(local) !== (await org.must(name, query))[0][0]) differing.push(`${name} ${outcome}`);
+    const { refused, same } = await push(org, name, SETUP, CONTROL ? control : trigger, query);
+    if (!same) differing.push(`${name} ${refused ? "with an error" : "in silence"}`);
   }
   return [!differing.length, `these differ: ${differing.join(", ") || "none"}`];
 });

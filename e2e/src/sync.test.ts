@@ -21,7 +21,6 @@ const BODIES = "SELECT body FROM notes ORDER BY id";
 const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
 const upsert = (id: number, body: string) =>
   `INSERT INTO notes VALUES (${id}, '${body}') ON CONFLICT (id) DO UPDATE SET body = excluded.body`;
-const MANY_NOTES = "INSERT INTO notes SELECT -value, '' FROM generate_series(1, 3000)";
 
 /** A few pages, of a database that has over a thousand. */
 const SMALL_SYNC_BYTES = 5 * 4096;
@@ -275,23 +274,55 @@ describe("a push", () => {
     });
   }
 
-  it("upserts the rows that its replica has pulled or pushed, also after a move", async () => {
-    const database = await cluster.newDatabase(`${SETUP}; ${MANY_NOTES}`);
+  it("upserts a parent with an integer key if transform makes that an UPDATE", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; ${TAGS}; INSERT INTO tags VALUES ('x', 1)`,
+    );
+    const options = { path: await newFile(), url: database.url(), authToken: database.token };
+    const plain = await connect(options);
+    await plain.exec(upsert(1, "A"));
+    await assert.rejects(plain.push(), /would overwrite/);
+    await plain.close();
+    const client = await connect({
+      ...options,
+      transform: ({ tableName, id, before, after }) =>
+        tableName === "notes" && before && after
+          ? {
+              operation: "rewrite",
+              stmt: {
+                sql: "UPDATE notes SET body = ? WHERE id = ?",
+                values: [after["body"], id],
+              },
+            }
+          : null,
+    });
+    await client.push();
+    assert.deepEqual(await database.column("SELECT body FROM notes JOIN tags"), ["A"]);
+  });
+
+  it("does not overwrite a row that has taken the id of one which it had", async () => {
+    const database = await cluster.newDatabase(`${SETUP}; ${add("old")}`);
     const replica = await openTurso(database, await newFile());
-    await replica.write(`${upsert(1, "A")}; ${upsert(-1500, "-")}; ${add("b")}`);
-    await database.column(add("c"));
-    await replica.write(upsert(2, "B"));
-    await replica.sync();
-    await moveElsewhere(database);
-    await replica.write(upsert(3, "C"));
-    assert.deepEqual((await database.column(BODIES)).filter(Boolean), ["-", "A", "B", "C"]);
+    await replica.write("DELETE FROM notes WHERE id = 2");
+    await database.column(add("theirs"));
+    await assert.rejects(replica.write(add("mine")), /would overwrite/);
+    assert.deepEqual(await database.column(BODIES), ["a", "theirs"]);
+  });
+
+  it("arrives under a trigger that tidies one of its values", async () => {
+    const tidy = "UPDATE notes SET body = lower(NEW.body) WHERE id = NEW.id";
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE TRIGGER tidy AFTER INSERT ON notes BEGIN ${tidy}; END`,
+    );
+    await (await openTurso(database, await newFile())).write(add("B"));
+    assert.deepEqual(await database.column(BODIES), ["a", "b"]);
   });
 
   it("does not overwrite a row that only another replica has", async () => {
     const database = await cluster.newDatabase(SETUP);
     const first = await openTurso(database, await newFile());
     const second = await openTurso(database, await newFile());
-    await second.write(upsert(1, "A"));
+    await second.write("UPDATE notes SET body = 'A'");
     await first.write(add("b"));
     await first.sync();
     await openTurso(database, await newFile());
@@ -299,11 +330,11 @@ describe("a push", () => {
     assert.deepEqual(await database.column(BODIES), ["A", "b"]);
   });
 
-  it("needs one pull if it cannot be told from that of a replica without the row", async () => {
+  it("upserts a row with an integer key after a pull", async () => {
     const database = await cluster.newDatabase(SETUP);
     await (await openTurso(database, await newFile())).write(add("b"));
     const replica = await openTurso(database, await newFile());
-    await assert.rejects(replica.write(upsert(2, "B")), /pull and push again/);
+    await assert.rejects(replica.write(upsert(2, "B")), /would overwrite/);
     await replica.sync();
     await replica.write("SELECT 1");
     assert.deepEqual(await database.column(BODIES), ["a", "B"]);
@@ -557,6 +588,14 @@ describe("sync", () => {
     );
     await configure(database, { quota: { egress_bytes: 6_000_000 } });
     await assertSyncs(replica, "a");
+  });
+
+  it("serves a libSQL replica that was first opened while its name had no database", async () => {
+    const first = await cluster.newDatabase(SETUP);
+    const path = await newFile();
+    ok(await first.account.tryDelete("app"));
+    await assert.rejects(async () => (await openLibsql(first, path)).sync(), /404/);
+    await assertSyncs(await openLibsql(await first.account.create("app", SETUP), path), "a");
   });
 
   it("gives a generation whatever the rate limit, since libSQL asks only once", async () => {

@@ -1,15 +1,34 @@
-# Harmless pushes were refused, and held up the later ones
+# Harmless pushes are refused, and hold up the later ones
 
 - **Promise:** a program that follows the manual of 0.4.0 keeps working
-- **State:** fixed
-- **Test:** "upserts the rows that its replica has pulled or pushed" and the two after it in `e2e/src/sync.test.ts`; `PushTest.aTriggerMayTidyAValueThatThePushGives`
-- **Cost:** from level 5 on, a pull that brings something writes one entry to the shard's log, and an upsert reads earlier versions. Not measured.
+- **State:** open
+- **Test:** `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts`
+- **Cost:** one look-up for a pushed update that sets only its key. Not measured.
 
-**Found by** testers of [the fix to pushes](sync-push-half-commits.md). An upsert of an existing row with an `INTEGER PRIMARY KEY` was refused. So was an insert under a trigger such as `SET email = lower(NEW.email)`.
+**Found by** testers of [the fix to pushes](sync-push-half-commits.md), and of [the later refusals](sync-push-differs-from-replica.md).
 
-**Cause.** The client sends a new row and an upsert in one form, so every taken id was held to be another client's row. And any trigger that read a column which it set was held to be a counter.
+| Push | It looks like | State |
+|---|---|---|
+| An insert under a trigger such as `SET email = lower(NEW.email)` | A counter | Fixed. A `NEW` value that the push gives is what the replica's trigger saw. |
+| `SET k = 'Ann'` on the `NOCASE` key `'ann'` | `UPDATE OR REPLACE` of a key | Fixed. `ChangedKeys` passes a key that gets another spelling. |
+| The save of a whole row whose columns are all in its key | The same | Fixed for two or more columns, like any other save of a row |
+| An upsert of an existing row with an `INTEGER PRIMARY KEY` | A new row with another client's id | Open. A `transform` can send it as an `UPDATE`. |
+| A delete and an insert of one key, under a delete trigger that writes | A `REPLACE`, which fires no such trigger | Open |
+| A parent's delete, and the insert of an equal row under another rowid | A change of its rowid | Open |
 
-**Fix.** The shard logs what each pull has brought. `KnownRows` looks for the row in the oldest version that the pushing replica may have, and a later row is its own if the commit that inserted it also moved its mark.
-A row that is the same before and after is never refused. A `NEW` value that the push itself gives is what the replica's trigger saw, so it does not count as doubled.
+The open ones stay refused because their look-alikes lose rows in silence.
 
-**What is left.** A push has only the client's count of pulls, and not its revision. If another replica with that count lacks the row, the upsert is refused until the next pull.
+**Tried for upserts, and undone.** The shard logged what each pull had brought. A push has only the client's count of pulls, so the host took the oldest version of any replica with that count, and looked for the row there.
+A later row was the replica's own if its commit had also moved the replica's mark. A row that the push left as it was always passed. A tester then overwrote acknowledged rows in six ways:
+
+| Case | Wrong guess |
+|---|---|
+| Two replicas insert `'Untitled'` under one id, and one edits its row | Equal rows are the same row. |
+| The replica deletes its last row, and two clients reuse the id. Or only an older replica had that id. | A rowid names one row for good. |
+| A pull's answer is lost, or the pull meets a conflict | The client counts the pulls that we count. |
+| The replica began offline | Every replica that pushes is in the log. |
+
+The first five could be mended, by asking that the row has lived without a gap since the oldest version of any replica. One abandoned replica would then bring the refusals back.
+The last cannot, since that push has the same count as one from a replica that has just been filled. So all of it was taken out. "Does not overwrite a row that has taken the id of one which it had" in `e2e/src/sync.test.ts` failed before that.
+
+The error used to advise a pull. That replays the upsert as a delete and an insert, which is refused for good if the row has children. It now advises the `transform`, which gets a `before` for such an upsert, and none for a new row.

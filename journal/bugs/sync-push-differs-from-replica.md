@@ -1,8 +1,8 @@
 # An accepted push gave the server other rows than the replica had
 
 - **Promise:** both of Turso's clients work, and acknowledged writes survive
-- **State:** fixed
-- **Test:** `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`
+- **State:** partly fixed
+- **Test:** `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail
 - **Cost:** one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too.
 
 **Found by** an independent tester of replicas. The fixer found the last four with the real client, 0.7.1, and by reading the first fix.
@@ -12,8 +12,9 @@
 | A `REPLACE` | A delete trigger ran. With a `NOCASE` key, the children were deleted. | It is sent as a delete and an insert. Only foreign keys were checked, and keys were compared as bytes. | `ReplacedRows`, which compares the two rows in each unique index |
 | A row got another key | Its children were deleted. | The same form, or the app's own delete and insert, as the manual advised. The child's update then found no row. | `ReplacedRows`, if the other columns are the same, and `FailedRows` |
 | A trigger took the first free row, or shifted two columns | It did so twice. | Only a column that was computed from itself counted as doubled. | `DoubledWrites`, for whatever the trigger has read before it writes it |
+| A trigger counted through a view, or through a second trigger (found by the fix's tester) | It counted twice. | Only the texts of one event's triggers were read. | `DoubledWrites`, which follows views, and the triggers that set one off |
 | A change of a row with a `NULL` key | Nothing | It is sent as `WHERE key = NULL`. | `PushedRowids` |
-| `UPDATE OR REPLACE` of a key | Nothing | It is sent as `SET key = 2 WHERE key = 2`. | `Push`, if it sets nothing else |
+| `UPDATE OR REPLACE` of a key | Nothing | It is sent as `SET key = 2 WHERE key = 2`. | `ChangedKeys`, unless it [looks like a harmless one](sync-harmless-push-refused.md) |
 | A delete under `INTEGER PRIMARY KEY DESC` | Another row was deleted. | The client sends its rowid for that column. | `PushedRowids` |
 | An update, and then `DROP COLUMN` | The update landed in the next column. | The client names a change's columns only when it pushes. | `ShiftedColumns` |
 | A delete, and then a rename of its table | It went by the replica's rowid. | The client no longer knows that table's key. | `Push`, unless it drops the table |
@@ -22,4 +23,6 @@
 **Set aside.** To serve a `REPLACE` with triggers off: an app's own `DELETE` and `INSERT` had the very same steps in a run, since the client lost the trigger's row. Only the mark's number differed, and a commit between the two moves it as well.
 To find a `NULL` key by `IS`: several rows may have one.
 
-**What is left.** An `UPDATE OR REPLACE` that sets a key and another column looks like an app's save of a whole row. A row that gets another rowid and other values at once looks like a delete and an unrelated insert. See also [the clients' own faults](clients-own-faults.md).
+**What is left.** An `UPDATE OR REPLACE` that sets a key and another column looks like an app's save of a whole row. A row that gets another rowid and other values at once looks like a delete and an unrelated insert.
+A trigger's change comes before the update that fired it. With `WHEN new.at = old.at`, the save of a whole row then puts the old stamp back, and the server's trigger does not fire. The run showed two plain updates, as from an app that touches a row and then saves it, so refusing them would refuse that too.
+See also [the clients' own faults](clients-own-faults.md).

@@ -9,6 +9,10 @@
 
 **Cause.** That client keeps one stream, where `@libsql/client`, which it stands in for, closes the script's. So the transaction stayed open.
 
-**Fix.** If such a client's script fails in a transaction that it has begun, the transaction is lost, as at a limit. Later statements fail until a `ROLLBACK`, and say so.
+**Fix.** If such a client's script fails in a transaction that it has begun, later statements fail until a `ROLLBACK` or a `ROLLBACK TO`, and say so.
+
+**First try.** It rolled the transaction back at once, which broke the usual `ROLLBACK TO a; RELEASE a`. It also asked only at the script's start whether a transaction was open, and so missed `ROLLBACK; BEGIN; …`. A tester found both, and the two tests after that one show them.
+
+**Left as it is.** A `batch` with the app's own `BEGIN` and a failed step leaves its transaction open, as separate statements do in SQLite.
 
 **Set aside.** A plain rollback would let the later writes through. But the `ROLLBACK` that the manual of 0.4.0 advises would then fail, and an app that goes on with the transaction would run its rest in autocommit.

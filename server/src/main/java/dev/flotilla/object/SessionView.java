@@ -9,7 +9,6 @@ import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.connection.Backing;
-import dev.flotilla.sql.connection.Past;
 import dev.flotilla.sql.connection.Rebuilds;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
@@ -25,7 +24,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -268,11 +266,6 @@ final class SessionView implements Backing {
     committedBytes += commit.version().weightBytes;
     latest = commit.version();
     beginRead();
-  }
-
-  @Override
-  public Optional<Past> past() {
-    return Optional.of(new StoredPast(database));
   }
 
   @Override

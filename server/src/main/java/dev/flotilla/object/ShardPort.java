@@ -13,7 +13,6 @@ import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +35,6 @@ public interface ShardPort {
 
   /** Whether an edge listens to the database's commits. For any thread. */
   boolean hasListeners(long sequence);
-
-  /** See {@link dev.flotilla.sql.connection.Past#versionAfterPulls}. For any thread. */
-  OptionalLong versionAfterPulls(long sequence, long pulls);
-
-  /** The floor of the database's history. For any thread. */
-  long oldestVersion(long sequence);
 
   /** Whether {@link #confirmLeadership} would complete at once. For any thread. */
   boolean leadsAlone();

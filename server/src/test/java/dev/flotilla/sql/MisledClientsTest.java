@@ -179,6 +179,33 @@ final class MisledClientsTest extends SessionFixture {
     assertThat(client.query("SELECT * FROM t")).isEqualTo("1");
   }
 
+  @Test
+  void norIfTheScriptHasEndedAnotherFirst() {
+    Client client = connect("CREATE TABLE t (x UNIQUE); BEGIN");
+
+    assertThat(
+            errorIfTracked(
+                client, Requests.sequence("ROLLBACK; BEGIN; INSERT INTO t VALUES (1), (1)")))
+        .contains("UNIQUE");
+    assertThat(errorIfTracked(client, "INSERT INTO t VALUES (2)")).contains("send ROLLBACK");
+  }
+
+  @Test
+  void itMayGoBackToASavepointOfItsFailedScript() {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+
+    assertThat(
+            errorIfTracked(
+                client,
+                Requests.sequence(
+                    "SAVEPOINT a; INSERT INTO t VALUES (1); INSERT INTO t VALUES (1)")))
+        .contains("UNIQUE");
+    assertThat(errorIfTracked(client, "ROLLBACK TO b")).contains("no such savepoint");
+    assertThat(errorIfTracked(client, "RELEASE a")).contains("send ROLLBACK");
+    client.run("ROLLBACK TO a", "RELEASE a", "INSERT INTO t VALUES (2)");
+    assertThat(connect().query("SELECT * FROM t")).isEqualTo("2");
+  }
+
   private static String errorIfTracked(Client client, String sql) {
     return errorIfTracked(client, Requests.execute(sql));
   }

@@ -173,6 +173,8 @@ final class PushTest extends SessionFixture {
           true  | UPDATE log SET id = (SELECT max(a) FROM n); UPDATE n SET a = new.id
           true  | UPDATE n SET a = new.id WHERE id = (SELECT min(id) FROM n WHERE a = 0)
           true  | UPDATE n SET a = m.a + 1 FROM n AS m WHERE m.id = n.id
+          true  | UPDATE n SET a = (SELECT max(z) + 1 FROM outer_view)
+          true  | UPDATE child SET name = (SELECT max(a) FROM n); END; CREATE TRIGGER "t 2" AFTER UPDATE ON child BEGIN UPDATE n SET a = new.name + 1
           true  | DELETE FROM n WHERE id = (SELECT min(id) FROM n)
           true  | UPDATE n SET a = 5; END; CREATE TRIGGER u AFTER INSERT ON parent BEGIN UPDATE n SET b = a
           false | UPDATE n SET a = new.id; UPDATE n SET b = a
@@ -185,6 +187,8 @@ final class PushTest extends SessionFixture {
             + """
             CREATE TABLE n (id INTEGER PRIMARY KEY, a, b);
             INSERT INTO n VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0);
+            CREATE VIEW inner_view AS SELECT a AS z FROM n;
+            CREATE VIEW outer_view AS SELECT z FROM inner_view;
             CREATE TRIGGER t AFTER INSERT ON parent BEGIN %s; END
             """
                 .formatted(body));
@@ -262,13 +266,30 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
+  void aKeyMayBeSpelledAnewOrSavedWithItsWholeRow() {
+    connect(
+        """
+        CREATE TABLE names (k TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO names VALUES ('ann');
+        CREATE TABLE links (a, b, PRIMARY KEY (a, b)); INSERT INTO links VALUES (1, 2)
+        """);
+    Stmt.Builder respell = stmt("UPDATE names SET k = ? WHERE k = ?", "Ann", "Ann");
+    assertApplied(respell);
+    assertRefused("new primary key", respell);
+    assertApplied(
+        stmt("UPDATE links SET a = ?, b = ? WHERE a = ? AND b = ?", 1, 2, 1, 2), mark(0, 1));
+    assertRefused("new primary key", stmt("UPDATE links SET b = ? WHERE a = ? AND b = ?", 2, 1, 2));
+  }
+
+  @Test
   void aRowidOfTheReplicasNeverHitsAnothersRow() {
     connect(SCHEMA + "CREATE TABLE days (id INT PRIMARY KEY); INSERT INTO days VALUES (1)");
     String upsert =
         "(\"id\") VALUES (?) ON CONFLICT(\"id\") DO UPDATE SET \"id\" = excluded.\"id\"";
     assertRefused("no primary key", stmt("DELETE FROM \"child\" WHERE rowid = ?", 1));
     assertRefused("would overwrite", upsertParent(1, "b"));
-    assertApplied(upsertParent(1, "a"), upsertParent(3, "c"), upsertParent(3, "d"));
+    assertRefused("would overwrite", stmt("INSERT INTO \"parent\"" + upsert, 1));
+    assertRefused("would overwrite", upsertParent(1, "a"));
+    assertApplied(upsertParent(3, "c"), upsertParent(3, "d"));
     assertApplied(
         stmt("INSERT INTO \"parent\"" + upsert, 2), stmt("INSERT INTO \"days\"" + upsert, 1));
   }
@@ -291,7 +312,7 @@ final class PushTest extends SessionFixture {
         deleteParent(2),
         upsertParent(3, "c"));
     assertThat(reader.query("SELECT group_concat(id || name) FROM parent")).isEqualTo("1a,3c");
-    assertRefused("UNIQUE", upsertParent(3, "a"), deleteParent(3));
+    assertRefused("would overwrite", upsertParent(3, "a"), deleteParent(3));
   }
 
   @Test

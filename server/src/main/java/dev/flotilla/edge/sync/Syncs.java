@@ -57,7 +57,7 @@ public final class Syncs {
   public CompletableFuture<SyncPlan> planPull(
       Access access, PulledRevision revision, Duration patience) {
     PlanSync.Builder request = PlanSync.newBuilder().setContent(revision.content());
-    if (edge.context().level().get() >= PULLERS_LEVEL || revision.puller().hasPlace()) {
+    if (edge.context().level().get() >= PULLERS_LEVEL || revision.puller().getPatchedCount() > 0) {
       request.setPuller(revision.puller());
     }
     CompletableFuture<Void> commit =

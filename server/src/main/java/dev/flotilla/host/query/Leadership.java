@@ -71,7 +71,6 @@ import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -220,21 +219,6 @@ public final class Leadership implements ShardPort, ShardLeader {
   @Override
   public void countEgress(Database database, long bytes) {
     billing.countEgress(database, bytes);
-  }
-
-  @Override
-  public OptionalLong versionAfterPulls(long sequence, long pulls) {
-    return state.syncSteps.versionAfterPulls(sequence, pulls);
-  }
-
-  @Override
-  public long oldestVersion(long sequence) {
-    return state
-        .records
-        .stored
-        .get(sequence)
-        .map(it -> it.getVolume().getFloor().getVersion())
-        .orElse(Long.MAX_VALUE);
   }
 
   @Override

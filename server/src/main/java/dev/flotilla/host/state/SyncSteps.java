@@ -14,17 +14,12 @@ import dev.flotilla.wire.sync.SyncStep;
 import dev.flotilla.wire.sync.SyncStepList;
 import dev.flotilla.wire.sync.WalPlace;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * What a database's embedded replicas have been sent. One of libSQL whose last step has been
- * forgotten gets the whole database again, so the steps can have a fixed amount of room.
+ * What a database's libSQL replicas have been sent. A replica whose last step has been forgotten
+ * gets the whole database again, so the steps can have a fixed amount of room.
  *
  * <pre>
  * y sequence slot   a SyncStepList, for the generations whose upper bits are the slot
@@ -62,34 +57,6 @@ public final class SyncSteps {
     List<SyncStep> lastTwo =
         notLeftBy(sequence, steps -> steps.stream().filter(it -> isLeft(it, steps)).toList());
     return lastTwo.size() < MAX_MOVED_STEPS ? lastTwo : notLeftBy(sequence, steps -> steps);
-  }
-
-  /**
-   * The oldest version that a replica may have if it counts so many pulls. A push says no more of
-   * which replica it is from. Ours is another count if a pull has failed, or if the replica was not
-   * filled by its first pull, so any replica may be meant if none has that count. For any thread.
-   */
-  public OptionalLong versionAfterPulls(long sequence, long pulls) {
-    Map<Integer, SyncStep> lastOfEach = new HashMap<>();
-    Set<Integer> further = new HashSet<>();
-    try (View.Scan scan = store.scanPrefix(STATE, prefix(sequence).bytes())) {
-      while (scan.next()) {
-        for (SyncStep step : Records.parse(SyncStepList.parser(), scan.value()).getStepsList()) {
-          if (step.getEnd().getFrames() > pulls) {
-            further.add(step.getEnd().getGeneration());
-          } else if (step.getIsPull()) {
-            lastOfEach.put(step.getEnd().getGeneration(), step);
-          }
-        }
-      }
-    }
-    List<SyncStep> exact =
-        lastOfEach.values().stream()
-            .filter(it ->
-                it.getEnd().getFrames() == pulls && !further.contains(it.getEnd().getGeneration()))
-            .toList();
-    return (exact.isEmpty() ? lastOfEach.values() : exact)
-        .stream().mapToLong(it -> it.getContent().getVersion()).min();
   }
 
   /** {@code received} picks the steps of a slot by which a replica counts as having gone on. */

@@ -9,15 +9,12 @@ import dev.flotilla.host.sync.PageDiffer.Difference;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.Puller;
 import dev.flotilla.wire.sync.SyncPlan;
-import dev.flotilla.wire.sync.SyncStep;
-import dev.flotilla.wire.sync.WalPlace;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Plans one pull of Turso's sync engine, and logs what the replica then has.
+ * Plans one pull of Turso's sync engine.
  *
  * <p>The pages always hold the table of {@link PushMarks}. A client that has to make it takes on
  * the new schema before its pull has committed, and can read nothing more if that pull then fails.
@@ -26,13 +23,11 @@ final class PullPlanner {
   private final SyncSource source;
   private final PlanSync request;
   private final RestoreSql sql;
-  private final RandomGenerator random;
 
-  PullPlanner(SyncSource source, PlanSync request, RestoreSql sql, RandomGenerator random) {
+  PullPlanner(SyncSource source, PlanSync request, RestoreSql sql) {
     this.source = source;
     this.request = request;
     this.sql = sql;
-    this.random = random;
   }
 
   CompletableFuture<SyncPlan.Builder> plan() {
@@ -44,7 +39,7 @@ final class PullPlanner {
         .thenCompose(difference -> {
           SyncPlan.Builder plan = source.plan(withLastPatchUndone(difference));
           return request.hasPuller()
-              ? patch(difference).thenCompose(pages -> log(plan, pages))
+              ? patch(difference).thenApply(pages -> withPatch(plan, pages))
               : completedFuture(plan);
         });
   }
@@ -77,25 +72,12 @@ final class PullPlanner {
                             .orElse(Map.of())));
   }
 
-  private CompletableFuture<SyncPlan.Builder> log(
-      SyncPlan.Builder plan, Map<Integer, byte[]> patch) {
-    WalPlace from = request.getPuller().getPlace();
-    WalPlace.Builder end =
-        request.getPuller().hasPlace()
-            ? from.toBuilder().setFrames(from.getFrames() + 1)
-            : WalPlace.newBuilder().setGeneration(random.nextInt(1, Integer.MAX_VALUE));
-    Puller.Builder puller = Puller.newBuilder().setPlace(end);
+  private static SyncPlan.Builder withPatch(SyncPlan.Builder plan, Map<Integer, byte[]> patch) {
+    Puller.Builder puller = Puller.newBuilder();
     patch.forEach((number, bytes) -> {
       puller.addPatched(number);
       plan.addPatch(ByteString.copyFrom(bytes));
     });
-    SyncStep step =
-        SyncStep.newBuilder()
-            .setFromFrames(from.getFrames())
-            .setEnd(end)
-            .setContent(plan.getContent())
-            .setIsPull(true)
-            .build();
-    return source.log(step).thenApply(_ -> plan.setPuller(puller));
+    return plan.setPuller(puller);
   }
 }

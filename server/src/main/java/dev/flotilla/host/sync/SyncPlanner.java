@@ -20,14 +20,12 @@ import java.util.concurrent.CompletableFuture;
 public final class SyncPlanner {
   private final ShardLeader leader;
   private final Snapshots snapshots;
-  private final NodeContext context;
   private final RestoreSql sql;
   private final WalPlanner wals;
 
   public SyncPlanner(
       NodeContext context, ShardLeader leader, Snapshots snapshots, AwakeDatabases awake) {
     this.sql = new RestoreSql(context.loop(), awake.workers, awake.library);
-    this.context = context;
     this.leader = leader;
     this.snapshots = snapshots;
     this.wals = new WalPlanner(context, leader);
@@ -43,7 +41,7 @@ public final class SyncPlanner {
         })
         .thenCompose(source ->
             switch (request.getReplicaCase()) {
-              case CONTENT -> new PullPlanner(source, request, sql, context.random()).plan();
+              case CONTENT -> new PullPlanner(source, request, sql).plan();
               case NEW_GENERATION -> wals.firstFile(source, request.getNewGeneration());
               case PLACE -> wals.frames(source, request.getPlace());
               case REPLICA_NOT_SET -> completedFuture(source.nothingToSend());

@@ -8,7 +8,6 @@ import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,11 +85,6 @@ public interface Backing extends DiskUser {
   /** Only where statements can write do the sessions need to share it. */
   default Rebuilds rebuilds() {
     return new Rebuilds();
-  }
-
-  /** Only a database's leader has it. */
-  default Optional<Past> past() {
-    return Optional.empty();
   }
 
   /** Whether somebody is to be told which rows each commit changes. */

@@ -15,7 +15,6 @@ import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -105,10 +104,6 @@ public final class PipelineTerms {
 
   @Nullable WriteKey writeKey() {
     return backing.writeKey();
-  }
-
-  public Optional<Past> past() {
-    return backing.past();
   }
 
   Tenant tenant() {

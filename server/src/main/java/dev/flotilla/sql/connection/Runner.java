@@ -65,6 +65,9 @@ public final class Runner {
   private final RightsCheck rights;
   private @Nullable SqlFailure lost;
 
+  /** Why the transaction takes only a ROLLBACK, or a ROLLBACK TO. */
+  private @Nullable SqlFailure halted;
+
   /** Whether the statement that compiles is in a transaction that has yet to read or write. */
   private boolean compilesUnpinned;
 
@@ -541,6 +544,9 @@ public final class Runner {
         if (lost != null) {
           throw lost;
         }
+        if (halted != null && !prepared.kind().rollsBack()) {
+          throw halted;
+        }
         sandbox.terms().checkBeforeStatement();
         file.checkTemporaryEdition();
       }
@@ -612,6 +618,7 @@ public final class Runner {
     Prepared prepared = execution.prepared();
     if (lost != null) {
       lost = null;
+      halted = null;
       prepared.release();
       execution.end();
       return true;
@@ -650,6 +657,7 @@ public final class Runner {
       sandbox.relax();
     }
     if (finished) {
+      halted = null;
       file.onFinished();
       keepEffect(/* mayHaveUncountedRows= */ false);
       tally.follow(prepared.traits());
@@ -762,6 +770,14 @@ public final class Runner {
                 .formatted(cause.getMessage()));
   }
 
+  /** Fails the transaction's later statements, until the client rolls all or a part of it back. */
+  public void halt(SqlFailure cause) {
+    halted =
+        TRANSACTION_LOST.because(
+            "the script that began this transaction has failed (%s); send ROLLBACK to carry on"
+                .formatted(cause.getMessage()));
+  }
+
   /** Whether the client has a transaction to end, which may be a lost one. */
   public boolean inTransaction() {
     return lost != null || !connection.isAutocommit();
@@ -769,6 +785,7 @@ public final class Runner {
 
   public void rollBack() {
     lost = null;
+    halted = null;
     if (!connection.isAutocommit()) {
       freshness.onRolledBack();
       file.onRollingBack();

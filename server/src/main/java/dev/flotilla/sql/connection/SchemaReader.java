@@ -86,12 +86,13 @@ final class SchemaReader {
     if (backing.pageCount() > 0) {
       byte[] header = backing.header();
       hasher.putBytes(Header.settings(header).asReadOnlyByteBuffer());
-      walk(
-          1,
-          row -> {
-            hasher.putInt(row.remaining()).putBytes(row.duplicate());
-            definitions.accept(readSchemaRow(row, header));
-          });
+      Charset charset =
+          switch (Header.textEncoding(header)) {
+            case 2 -> UTF_16LE;
+            case 3 -> UTF_16BE;
+            default -> UTF_8;
+          };
+      walk(1, row -> definitions.accept(readSchemaRow(row, charset)));
     }
   }
 
@@ -132,13 +133,8 @@ final class SchemaReader {
   }
 
   /** A row starts with its type, name, table and root page, and ends with its SQL. */
-  static Definition readSchemaRow(ByteBuffer row, byte[] header) {
-    Charset charset =
-        switch (Header.textEncoding(header)) {
-          case 2 -> UTF_16LE;
-          case 3 -> UTF_16BE;
-          default -> UTF_8;
-        };
+  private Definition readSchemaRow(ByteBuffer row, Charset charset) {
+    hasher.putInt(row.remaining()).putBytes(row.duplicate());
     int type = (int) varint(row);
     int name = type + lengthOf(varint(row));
     int table = name + lengthOf(varint(row));

@@ -3,6 +3,7 @@ package dev.flotilla.sql.pipeline;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import com.google.common.base.Ascii;
+import com.google.common.graph.Traverser;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.SetClause;
@@ -81,20 +82,22 @@ final class DoubledWrites {
   }
 
   private void noteTriggers(Firing firing) {
+    List<Definition> schema = definitions.get();
     List<Definition> fired =
-        definitions.get().stream()
+        schema.stream()
             .filter(it -> it.type().equals("trigger") && firing.triggers().contains(it.name()))
             .toList();
+    Traverser<Definition> order =
+        Traverser.forGraph(later -> fired.stream().filter(it -> mayRunBefore(it, later)).toList());
     for (Definition trigger : fired) {
       TriggerText text = TriggerText.of(trigger.sql());
-      TriggerReads reads = new TriggerReads();
+      TriggerReads reads = new TriggerReads(schema);
       reads.addQueries(text.head());
-      // The triggers for one event run in no set order.
-      fired.stream()
-          .filter(it -> !it.equals(trigger) && Ascii.equalsIgnoreCase(it.table(), trigger.table()))
-          .map(it -> TriggerText.of(it.sql()))
-          .filter(it -> it.event().equals(text.event()))
-          .forEach(reads::addAll);
+      for (Definition other : order.breadthFirst(trigger)) {
+        if (!other.equals(trigger)) {
+          reads.addAll(TriggerText.of(other.sql()));
+        }
+      }
       for (String statement : text.statements()) {
         reads.addInputs(statement);
         writesOf(statement).stream()
@@ -106,6 +109,18 @@ final class DoubledWrites {
         reads.addCondition(statement);
       }
     }
+  }
+
+  /** The triggers for one event run in no set order, and after any trigger that sets them off. */
+  private static boolean mayRunBefore(Definition first, Definition second) {
+    TriggerText text = TriggerText.of(first.sql());
+    String event = TriggerText.of(second.sql()).event();
+    return (Ascii.equalsIgnoreCase(first.table(), second.table()) && text.event().equals(event))
+        || text.statements().stream()
+            .flatMap(it -> writesOf(it).stream())
+            .anyMatch(it ->
+                it.kind().name().equals(event)
+                    && Ascii.equalsIgnoreCase(it.table(), second.table()));
   }
 
   private static List<Write> writesOf(String statement) {

@@ -68,7 +68,7 @@ final class Pipeline {
   private int bodyAt;
   private int batchAt = NOWHERE;
   private @Nullable Script script;
-  private boolean scriptBeganInAutocommit;
+  private boolean scriptWasInAutocommit;
   private @Nullable CompoundStatement compound;
   private @Nullable Push push;
   private boolean waiting;
@@ -324,14 +324,14 @@ final class Pipeline {
     if (script == null) {
       statement.read(request);
       script = statement.script();
-      scriptBeganInAutocommit = !session.inTransaction();
+      scriptWasInAutocommit = false;
     }
     try {
       return runScript(script);
     } catch (SqlFailure failure) {
-      if (scriptBeganInAutocommit && session.inTransaction() && isServerless()) {
+      if (scriptWasInAutocommit && session.inTransaction() && isServerless()) {
         // Its app may not know of the transaction, in which its later writes would never commit.
-        session.runner().lose(failure);
+        session.runner().halt(failure);
       }
       throw failure;
     }
@@ -350,6 +350,7 @@ final class Pipeline {
   }
 
   private boolean startNext(Script text) {
+    scriptWasInAutocommit |= !session.inTransaction();
     try {
       if (!session.runner().startNext(text)) {
         return false;

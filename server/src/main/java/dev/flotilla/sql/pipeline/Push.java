@@ -46,6 +46,7 @@ public final class Push {
   private final Map<String, PushedTable> tables = new HashMap<>();
   private final FailedRows failed = new FailedRows();
   private final PushedRowids rowids;
+  private final ChangedKeys keys;
   private final Optional<PushMark> mark;
 
   /** The tables whose rows could not be read. They must be dropped before the commit. */
@@ -65,7 +66,8 @@ public final class Push {
     this.sql = new OwnStatements(runner, terms);
     this.doubled = new DoubledWrites(runner::definitions);
     this.replaced = new ReplacedRows(sql);
-    this.rowids = new PushedRowids(sql, terms, mark);
+    this.rowids = new PushedRowids(sql);
+    this.keys = new ChangedKeys(sql);
   }
 
   static boolean isSecondStep(WireReader step) {
@@ -90,7 +92,8 @@ public final class Push {
       shifted.beforeDrop(change.columns().getFirst(), table());
     }
     if (change.changesRow()) {
-      rowids.before(change, table());
+      rowids.check(change, table());
+      keys.before(change, table());
       if (change.findsByRowid() && !change.key().equals(table().key())) {
         // The client does not know the key of a table that it has since dropped or renamed.
         unfilled.add(change.table());
@@ -140,18 +143,13 @@ public final class Push {
   }
 
   private void afterRow(boolean wasFound, boolean hadSideEffect) {
-    if (wasFound ? change.setsOnlyKey() : change.setsKey()) {
-      throw SQLITE_CONSTRAINT.because(
-          "a row of %s has got a new primary key, and the replica does not send its old one"
-              .formatted(change.table()));
-    }
-    rowids.after(change);
     failed.onApplied(change);
     if (change.kind() == Kind.INSERT) {
       replaced.afterInsert(change, table());
     } else if (change.kind() == Kind.DELETE && hadSideEffect) {
       failed.onCascade(writtenTables);
     } else if (change.kind() == Kind.UPDATE && !wasFound) {
+      keys.onMissed(change);
       failed.onMissed(change);
     }
   }
@@ -197,7 +195,6 @@ public final class Push {
       return !hasRun
           && runner.inTransaction()
           && runner.numbers().getTotalChanges() == changesBefore
-          && !rowids.isAtUnseenRow()
           && failed.add(change, failure);
     }
     return Set.of(Kind.DROP, Kind.DROP_COLUMN, Kind.DROP_TABLE).contains(change.kind())

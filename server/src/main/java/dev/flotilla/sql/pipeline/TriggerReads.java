@@ -2,9 +2,13 @@ package dev.flotilla.sql.pipeline;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.SetClause;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TriggerText;
@@ -24,6 +28,12 @@ final class TriggerReads {
   /** By table, the columns that are read from the very rows that a statement changes. */
   private final SetMultimap<String, String> ofChangedRows = HashMultimap.create();
 
+  private final List<Definition> views;
+
+  TriggerReads(List<Definition> schema) {
+    this.views = schema.stream().filter(it -> it.type().equals("view")).toList();
+  }
+
   /** With no column, it asks whether the table has been queried. Names are in lower case. */
   boolean has(String table, String column) {
     return ofChangedRows.containsEntry(table, column)
@@ -42,11 +52,20 @@ final class TriggerReads {
   }
 
   private void addQuery(Set<Name> names) {
-    queried.add(
+    Set<String> direct =
         names.stream()
             .filter(it -> !Set.of("new", "old").contains(it.qualifier()))
             .map(Name::name)
-            .collect(toSet()));
+            .collect(toSet());
+    queried.add(ImmutableSet.copyOf(Traverser.forGraph(this::namesInView).breadthFirst(direct)));
+  }
+
+  private List<String> namesInView(String name) {
+    return views.stream()
+        .filter(it -> Ascii.equalsIgnoreCase(it.name(), name))
+        .flatMap(it -> namesFrom("SELECT", it.sql()).stream())
+        .map(Name::name)
+        .toList();
   }
 
   /** What can give a statement another result on its own output: its queries and its values. */

@@ -2,9 +2,7 @@ package dev.flotilla.sql.schema;
 
 import dev.flotilla.pages.Header;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Reads the records of a b-tree in SQLite's file format, in their order. Where the pages make no
@@ -36,40 +34,6 @@ public final class BTreeReader {
   /** Each record starts at 0 in its buffer, which lasts only for the call. */
   public void forEach(int rootPage, Consumer<ByteBuffer> records) {
     walk(rootPage, 0, records);
-  }
-
-  /** The record of a table's row, which is read only if it is asked for. */
-  public Optional<Supplier<ByteBuffer>> find(int rootPage, long rowid) {
-    int number = rootPage;
-    for (int depth = 0; depth + 1 < DEPTHS; depth++) {
-      ByteBuffer page = pages.read(number, depth);
-      if (page.get(0) != TABLE_INTERIOR) {
-        return page.get(0) == TABLE_LEAF ? findInLeaf(page, rowid, depth) : Optional.empty();
-      }
-      number = childWith(rowid, page);
-    }
-    throw new IndexOutOfBoundsException(DEPTHS);
-  }
-
-  private static int childWith(long rowid, ByteBuffer page) {
-    for (int cell = 0; cell < page.getChar(3); cell++) {
-      int child = page.position(page.getChar(12 + 2 * cell)).getInt();
-      if (rowid <= varint(page)) {
-        return child;
-      }
-    }
-    return page.getInt(8);
-  }
-
-  private Optional<Supplier<ByteBuffer>> findInLeaf(ByteBuffer page, long rowid, int depth) {
-    for (int cell = 0; cell < page.getChar(3); cell++) {
-      int start = page.getChar(8 + 2 * cell);
-      varint(page.position(start));
-      if (varint(page) == rowid) {
-        return Optional.of(() -> recordOf(page.position(start), /* hasRowid= */ true, depth));
-      }
-    }
-    return Optional.empty();
   }
 
   private void walk(int number, int depth, Consumer<ByteBuffer> records) {
