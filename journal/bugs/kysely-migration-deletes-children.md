@@ -16,5 +16,7 @@
 | Refuse each `DROP` that cascades | On paper: it breaks dropping all tables one by one. |
 | Refuse it if the table was copied since such a `PRAGMA` | Chosen, as `StrandedPragma`. |
 
+The first guard refused too much, as its tester showed. A job's own `PRAGMA` armed it, and a subquery or a view counted as a copy. Now any write or transaction with foreign keys off disarms it, and only a statement's own `SELECT` copies.
+
 **Left.** The leader keeps that note in memory. A sleep, a change of leader, or another client's `PRAGMA foreign_keys = ON` in the middle of the migration takes it away. So does another stream's work with foreign keys off.
-A migration's own `DELETE` or `REPLACE` still cascades, since it looks like any other client's.
+A source that follows a comma is missed. A migration's own `DELETE` or `REPLACE` still cascades, since it looks like any other client's.

@@ -19,4 +19,6 @@ A `public_url` with `http` and a port now counts as sure, since no TLS can end o
 
 **A wrong try.** We gave the URL in a cursor's answer too. There the client appends its path after the query, and its next request got 400.
 
+**A slip.** We believed that this client cannot tie its stream, since it rejects temporary tables. The fix's tester did so with `defer_foreign_keys`, and the setting was lost again. The edge now reads it from such a baton too.
+
 **Left.** With no sure URL, a script that turns foreign keys off and does other work has that setting for itself, as in 0.4.0. To refuse it would refuse every dump.

@@ -23,6 +23,12 @@ const WAYS: Record<string, (client: Libsql.Database, setting: string) => unknown
     client.exec(`PRAGMA ${setting}; BEGIN`);
     client.prepare("COMMIT").run();
   },
+  "a script with another setting": (client, setting) =>
+    client.exec(`PRAGMA defer_foreign_keys = ON; PRAGMA ${setting}`),
+  "pragma() after another setting": (client, setting) => {
+    client.pragma("defer_foreign_keys = ON");
+    client.pragma(setting);
+  },
   "a script that fails": (client, setting) => {
     const script = `PRAGMA ${setting}; SELECT absent; PRAGMA foreign_keys = OFF`;
     assert.throws(() => client.exec(script), /no such column/);

@@ -16,15 +16,30 @@ public final class NamedTables {
     return Optional.of(next(tokens));
   }
 
-  /** Each that directly follows a {@code FROM}. */
+  /** Those from which an {@code INSERT} or a {@code CREATE TABLE} selects its rows. */
   public static void forEachSource(String sql, Consumer<String> action) {
+    if (!selectsRows(sql)) {
+      return;
+    }
     for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
-      if (tokens.skip("FROM")) {
-        action.accept(next(tokens));
-      } else {
+      boolean namesSource = tokens.isAtAny("FROM", "JOIN");
+      do {
         tokens.next();
+      } while (tokens.isAt("("));
+      if (namesSource) {
+        action.accept(next(tokens));
       }
     }
+  }
+
+  private static boolean selectsRows(String sql) {
+    SqlTokens tokens = new SqlTokens(sql);
+    while (!tokens.isAtAny("", "SELECT", "VIEW", "TRIGGER")) {
+      if (tokens.next().equals("(")) {
+        TableText.skipRestOfBracket(tokens);
+      }
+    }
+    return tokens.isAt("SELECT");
   }
 
   private static String next(SqlTokens tokens) {

@@ -128,8 +128,8 @@ final class LibsqlClient {
           .getErrorBuilder()
           .setCode(Code.BAD_REQUEST.name())
           .setMessage(
-              "the transaction was rolled back, since this client keeps only those that start with"
-                  + " BEGIN; send that before a SAVEPOINT");
+              "the transaction was rolled back, since this client keeps none that a SAVEPOINT or a"
+                  + " query begins; execute a BEGIN first");
     } else if (baton.isEmpty()) {
       return answer;
     } else {
@@ -148,15 +148,21 @@ final class LibsqlClient {
   }
 
   private Optional<String> urlFor(String baton) {
-    return canTakeUrl() && tellsSetting(baton) && BatonMarks.carriesKeysOff(baton) != hasKeysOff
+    return canTakeUrl() && tellsSetting(baton) && hasKeysOffIn(baton) != hasKeysOff
         ? url.map(base -> hasKeysOff ? base : base + "?" + KEYS + "=off")
         : Optional.empty();
   }
 
-  /** A tied stream's does not, nor does a transaction's after a cursor or a description. */
+  /** That of a transaction or a tied stream does not, after a cursor or a description. */
   private static boolean tellsSetting(String baton) {
-    BatonMarks marks = BatonMarks.in(baton);
-    return BatonMarks.parse(baton).hasState() || (marks.isTracked() && !marks.isTied());
+    Baton parsed = BatonMarks.parse(baton);
+    return parsed.hasState() || (BatonMarks.in(baton).isTracked() && !parsed.getSecret().isEmpty());
+  }
+
+  /** A tied stream has it only in its bequest. */
+  private static boolean hasKeysOffIn(String baton) {
+    return BatonMarks.carriesKeysOff(baton)
+        || BatonMarks.parse(baton).getBequest().getForeignKeysOff();
   }
 
   /** It has each statement described before it runs it. */
@@ -179,7 +185,7 @@ final class LibsqlClient {
 
   /** Whether foreign keys would be on again without that baton's stream. */
   private boolean keepsSettingIn(String baton) {
-    return !hasKeysOff && BatonMarks.carriesKeysOff(baton);
+    return !hasKeysOff && hasKeysOffIn(baton);
   }
 
   private boolean canTakeUrl() {
