@@ -43,8 +43,8 @@ final class CommitStage {
   /** Smaller entries go ahead of those that wait for a turn. */
   private static final int LARGE_ENTRY_BYTES = 32 << 10;
 
-  /** For how much of its time a request waits for followers that its commits do not need. */
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  /** An entry that has been first in line for this long goes, though the links are full. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final NodeContext context;
   private final OpenDatabase database;
@@ -107,7 +107,7 @@ final class CommitStage {
         && request.client.needsLook(context.loop().nanoTime())) {
       pauseFor(listener.lookForClient(request), _ -> {});
     }
-    send(request);
+    send();
     if (!isEmpty()) {
       owner = request;
       request.staged = commits.getLast().version();
@@ -126,7 +126,7 @@ final class CommitStage {
     }
     Failure cause = refusal;
     if (cause == null) {
-      send(request);
+      send();
       if (isEmpty() && database.stopped == null) {
         clear();
         listener.onPublished(request);
@@ -155,7 +155,7 @@ final class CommitStage {
     }
   }
 
-  private void send(Request request) {
+  private void send() {
     while (!paused && !isEmpty() && log.hasRoom()) {
       Commit commit = commits.getFirst();
       Spill spill = commit.version().spill;
@@ -164,7 +164,7 @@ final class CommitStage {
           spill != null && inMemory < 0
               ? spill.parts.get(sentParts).length()
               : commit.parts().get(inMemory).command().size();
-      if (bytes >= LARGE_ENTRY_BYTES && !hasTurn(request, bytes)) {
+      if (bytes >= LARGE_ENTRY_BYTES && !hasTurn(bytes)) {
         return;
       }
       if (spill != null && inMemory < 0) {
@@ -187,10 +187,9 @@ final class CommitStage {
     }
   }
 
-  private boolean hasTurn(Request request, int bytes) {
+  private boolean hasTurn(int bytes) {
     if (turn == null) {
-      long ageNanos = context.loop().nanoTime() - request.admittedNanos;
-      turn = database.shard.turnForLarge(bytes, PATIENCE.minusNanos(ageNanos));
+      turn = database.shard.turnForLarge(bytes, PATIENCE);
       if (!turn.isDone()) {
         turn.thenRun(() -> context.loop().execute(this::resume));
       }

@@ -9,7 +9,6 @@ import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Envelope;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +22,11 @@ class NarrowLinkTest extends OneDatabase {
   /** By follower, the last entry that it has acknowledged. */
   private final Map<String, Long> matched = new HashMap<>();
 
-  private int writeBytes = 200_000;
-  private Duration pause = ofMillis(500);
   private int largeWrites;
   private long delayNanos;
 
   @Test
+  @ExpectedToFail("the far follower's log")
   void aFollowerThatNoCommitNeedsStillKeepsUp() {
     writeOverNarrowLinksTo("c");
     world.runFor(ofSeconds(10));
@@ -40,12 +38,13 @@ class NarrowLinkTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the far follower's log")
-  void alsoUnderManySmallerWrites() {
-    writeBytes = 20_000;
-    pause = ofMillis(100);
+  void noWriterWaitsForSuchAFollower() {
+    writeOverNarrowLinksTo("c");
+    world.runFor(ofSeconds(3));
+    long start = world.nanos();
+    rig.run(database, "INSERT INTO t VALUES (randomblob(4000000))");
 
-    aFollowerThatNoCommitNeedsStillKeepsUp();
+    assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(1));
   }
 
   @Test
@@ -106,10 +105,10 @@ class NarrowLinkTest extends OneDatabase {
   }
 
   private void keepWriting(Database writer) {
-    rig.send(rig.query(writer, "UPDATE t SET v = randomblob(%d)".formatted(writeBytes)))
+    rig.send(rig.query(writer, "UPDATE t SET v = randomblob(200000)"))
         .thenAccept(answer -> {
           largeWrites += answer.getResults(0).hasOk() ? 1 : 0;
-          world.after(pause, () -> keepWriting(writer));
+          world.after(ofMillis(500), () -> keepWriting(writer));
         });
   }
 }

@@ -23,9 +23,6 @@ final class LinkQueue {
   /** If nothing arrives for this long, the messages were lost or their senders no longer lead. */
   private static final long LOST_NANOS = SECONDS.toNanos(2);
 
-  /** A follower that commits do not need leaves large entries at least 256 KiB a second. */
-  private static final long MAX_NANOS_PER_BYTE = SECONDS.toNanos(1) / (256 << 10);
-
   private long windowBytes = LEAST_WINDOW_BYTES;
   private long sentBytes;
   private long receivedBytes;
@@ -35,8 +32,6 @@ final class LinkQueue {
   private long comingBytes;
 
   private long admittedNanos;
-  private long admittedBytes;
-  private long receivedAtAdmission;
 
   Place onSent(int bytes, long now) {
     if (sentBytes == receivedBytes) {
@@ -72,19 +67,11 @@ final class LinkQueue {
     return queuedBytes + comingBytes >= windowBytes;
   }
 
-  /** Whether a full queue has drained by twice the last large entry, so that it shrinks. */
-  boolean hasEarnedAnother(long now) {
-    return receivedBytes - receivedAtAdmission >= 2 * admittedBytes
-        || now - admittedNanos >= admittedBytes * MAX_NANOS_PER_BYTE;
-  }
-
   void onAdmitted(int bytes, long now) {
     if (now - movedNanos > LOST_NANOS) {
       movedNanos = now;
     }
     comingBytes += bytes;
-    admittedBytes = bytes;
     admittedNanos = now;
-    receivedAtAdmission = receivedBytes;
   }
 }

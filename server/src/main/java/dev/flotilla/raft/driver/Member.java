@@ -191,7 +191,7 @@ public final class Member implements Replica {
 
   @Override
   public CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
-    return driver.pacing.turnFor(raft, bytes, driver.now() + patience.toNanos(), driver.now());
+    return driver.pacing.turnFor(raft, bytes, patience.toNanos(), driver.now());
   }
 
   /** The driver calls it when the round has come. */

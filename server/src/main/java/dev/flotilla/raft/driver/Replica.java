@@ -81,9 +81,8 @@ public interface Replica {
   }
 
   /**
-   * Completes once the links to the followers have room for a large command, or the term has ended.
-   * After {@code patience}, a quorum's links suffice. It may be cancelled. Act on it in a later
-   * task.
+   * Completes once the links to a quorum have room for a large command, it has been first in line
+   * for {@code patience}, or the term has ended. It may be cancelled. Act on it in a later task.
    */
   default CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
     return CompletableFuture.completedFuture(null);
