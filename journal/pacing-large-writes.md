@@ -77,3 +77,14 @@ The first program offers 1.5 MB a second whatever is answered, and the slowest l
 
 We guessed that copies filled the link in the third run, and the fourth speaks against that. Commits under 32 KiB are the next suspect: in the simulator they alone leave a follower behind.
 Large entries also keep half of a full link, which is too much if unpaced ones take the other half. Neither was traced in the real run.
+
+## Waiting only for a quorum
+
+All the runs above waited for every follower. An independent tester then gave one follower 1% loss at 40 ms, beside two sound members. Of 16 transactions of 2 MB on one database, 10 got `SQLITE_BUSY`, where 0.4.0 serves all in a second.
+Each `COMMIT` was a new request, and held the write lock for its own 5 s. That is the first design's mistake again: a commit must not hold the lock for a follower that it does not need.
+
+So an entry now waits only for a quorum's links, and the share for catching up is gone. Other shards may keep such a link full, so the first in line goes after a second in any case.
+
+The tester's 16 transactions now take 0.9 s, and `NarrowLinkTest.noWriterWaitsForSuchAFollower` holds that. With both followers far, all 43 changes succeeded, the slowest in 2.0 s.
+With one near, 4,034 large writes passed, and the far one was behind in 21 of 24 looks, as on 0.4.0. The outside checker was not run again.
+To slow writers for such a follower, the wait would have to come before they take the lock.

@@ -19,3 +19,5 @@ outlive its token.
 node's port with this fix, three of them the leader's, did not show it: 12 s into each, writes at that edge and at another succeeded.
 
 The script failed before the fix, and holds with it.
+
+That lead was [looked for again](../unexplained-failures.md), and did not show.

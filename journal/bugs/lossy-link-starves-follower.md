@@ -2,8 +2,8 @@
 
 - **Promise:** C5
 - **State:** partly fixed
-- **Test:** `NarrowLinkTest`; for what is left, `alsoUnderManySmallerWrites`, expected to fail
-- **Cost:** large writes go no faster than the narrowest follower's link. With one near follower and one lossy link, 150 writes of 200 KB passed in 25 s, against 4,051. With nothing broken, an insert of 24 MB took 0.5 to 0.6 s, against 0.3 to 0.4
+- **Test:** `NarrowLinkTest`; for what is left, `aFollowerThatNoCommitNeedsStillKeepsUp`, expected to fail
+- **Cost:** on lossy links, large writes take about a tenth longer. With nothing broken, an insert of 24 MB took 0.5 to 0.6 s on busier cores, against 0.3 to 0.4
 
 The tester of [the last check](../last-check.md) found it. With 0.5% loss and 20 ms, a TCP connection carries about 1.3 MB a second.
 
@@ -11,6 +11,6 @@ The tester of [the last check](../last-check.md) found it. With 0.5% loss and 20
 
 **First fix.** [Pacing large entries](../pacing-large-writes.md) at the followers' speed mended this, and was taken back, since one follower's slow disk then made writes fail.
 
-**Fix.** The [second design](../pacing-large-writes.md#the-second-design) paces by what a follower has received, not by what it has stored, and bounds a request's wait for a follower that its commit does not need.
+**Fix.** The [second design](../pacing-large-writes.md#the-second-design) paces by what a follower has received, not by what it has stored, and only by the links that a commit needs. Changes are then answered in time.
 
-**What is left.** Commits under 32 KiB, uploads, restores and moves take no turns. If they fill the link, the follower still stays behind. The [outside checker's runs](../pacing-large-writes.md#the-outside-checker-under-loss) do not pass yet.
+**What is left.** A follower that no commit needs still stays behind. Waiting for it [was tried, and failed writes](../pacing-large-writes.md#waiting-only-for-a-quorum). The [outside checker's runs](../pacing-large-writes.md#the-outside-checker-under-loss) do not pass yet.

@@ -24,10 +24,7 @@ public interface ShardPort {
   /** Completes, in order, once the commit is on a majority's disks and in this node's store. */
   CompletableFuture<Void> replicate(ByteString entry);
 
-  /**
-   * Completes once the links to the shard's followers have room for a large entry. After {@code
-   * patience}, a quorum's links suffice. It may be cancelled. Act on it in a later task.
-   */
+  /** See {@link dev.flotilla.raft.driver.Replica#turnForLarge}. */
   CompletableFuture<Void> turnForLarge(int bytes, Duration patience);
 
   /** Whether a stored commit of the database has this idempotency key. */
