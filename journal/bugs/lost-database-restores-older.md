@@ -12,3 +12,6 @@ The restore then concluded that the database had not yet come to the shard, and 
 
 **Fix.** A database is lost whenever the shard has followed the feed past its arrival and has no record of it. Its last state then comes from the era before.
 The test failed without the fix.
+
+The tester of that fix found one more case. The override's copy was from the middle of a move, and its record of the arrival passed for a move that had not ended.
+The restore now applies the removal of that record, and so sees the loss (`norForOneWhoseHandoverAnOverrideLost`).

@@ -158,11 +158,20 @@ public final class DatabaseRestore {
       }
       if (record.isPresent()
           || layer > Math.max(shard.cursor(), shard.state.summary().getLostThrough())
-          || shard.state.records.get(layer).filter(ObjectRecord::hasArrival).isPresent()) {
+          || isArriving(shard)) {
         return Optional.empty();
       }
     }
     return Optional.of(writeFromBeforeLoss(snapshot));
+  }
+
+  private boolean isArriving(ShardReplay shard) {
+    return shard
+        .state
+        .records
+        .get(stay.route().getSequence())
+        .filter(ObjectRecord::hasArrival)
+        .isPresent();
   }
 
   /** The shard was founded anew without the database, whose last state is in an earlier era. */
@@ -212,6 +221,10 @@ public final class DatabaseRestore {
       }
     } else if (Changes.ending(ShardReplay.feedEntryOf(command)).equals(stay.route())) {
       hasStayEnded = true;
+      if (ShardReplay.feedEntryOf(command).hasObjectRemoved() && isArriving(shard)) {
+        // An override has lost the handover, so the arrival does not show that none took place.
+        shard.apply(entry.index(), command);
+      }
       return false;
     }
     shard.apply(entry.index(), command);

@@ -285,6 +285,32 @@ class RestoreTest {
 
   @Test
   void earlierStayNeverStandsInForOneThatWasLost() {
+    Entry started = moveToShard1001();
+    ArchivedLog target = new ArchivedLog(backup.shard(1001));
+    foundAnew(target, 60_000);
+    target.add(61_000, follow(started));
+
+    assertThatThrownBy(this::lastState).hasMessageContaining("shard 1001 had lost the database");
+  }
+
+  @Test
+  void norForOneWhoseHandoverAnOverrideLost() {
+    Entry started = moveToShard1001();
+    Database moved = APP.toBuilder().setRoute(started.getMoveStarted().getMovingTo()).build();
+    Entry catchUp = started.toBuilder().setPreviousInShard(started.getSequence()).build();
+    ArchivedLog target = new ArchivedLog(backup.shard(1001));
+    target.term = NEXT_ERA;
+    target.snapshot(60_000);
+    target.add(
+        61_000,
+        follow(started),
+        follow(catchUp.toBuilder().setRepeat(true).setObjectRemoved(moved).build()),
+        follow(catchUp.toBuilder().setObjectRestored(moved).build()));
+
+    assertThatThrownBy(this::lastState).hasMessageContaining("shard 1001 had lost the database");
+  }
+
+  private Entry moveToShard1001() {
     Route there = APP.getRoute().toBuilder().setShard(1001).setSequence(3).build();
     Entry started =
         entry(3).setShard(1001).setMoveStarted(APP.toBuilder().setMovingTo(there)).build();
@@ -293,11 +319,7 @@ class RestoreTest {
             .setDatabase(APP.toBuilder().setRoute(there))
             .setVacated(APP.getRoute());
     catalog.add(5_000, started.toByteString(), entry(4).setMoveEnded(ended).build().toByteString());
-    ArchivedLog target = new ArchivedLog(backup.shard(1001));
-    foundAnew(target, 60_000);
-    target.add(61_000, follow(started));
-
-    assertThatThrownBy(this::lastState).hasMessageContaining("shard 1001 had lost the database");
+    return started;
   }
 
   @Test
