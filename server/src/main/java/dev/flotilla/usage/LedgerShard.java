@@ -481,7 +481,7 @@ public final class LedgerShard extends Shard {
     }
     for (Correction correction : report.getCorrectionsList()) {
       Balance before = balance(correction.getAccount());
-      if (correction.hasInMonth()) {
+      if (correction.hasBeforeMonth()) {
         correctMonth(index, correction, batch);
       } else if (sizeAudits.tryClear(correction, batch)
           && !before.getExcess().equals(correction.getExcess())) {
@@ -525,7 +525,8 @@ public final class LedgerShard extends Shard {
     if (monthAudits.tryClear(correction, batch)
         && before.hasInMonth()
         && before.getMonth() == correction.getMonth()) {
-      Usage missed = Usages.countsBeyond(correction.getInMonth(), before.getInMonth());
+      Usage inMonth = Usages.countsBeyond(before.getUsage(), correction.getBeforeMonth());
+      Usage missed = Usages.countsBeyond(inMonth, before.getInMonth());
       Balance after =
           before.toBuilder().setInMonth(Usages.sum(before.getInMonth(), missed)).build();
       settle(index, correction.getAccount(), after, batch);

@@ -15,14 +15,15 @@ import java.util.function.LongToIntFunction;
 
 /**
  * Counts an account's month again from its data shards' hours. A ledger shard that was founded anew
- * hears all past usage at once, and cannot tell how much of it a quota covers.
+ * hears all past usage at once, and cannot tell how much of it a quota covers. It finds the part
+ * from before the month, which is the same however late the shards' reports are.
  */
 record MonthAudit(LongFunction<List<Integer>> sources, LongToIntFunction monthOf)
     implements Audits.Inquiry {
   @Override
   public CompletableFuture<Correction> audit(Correction doubt, ShardClient shards) {
     int month = monthOf.applyAsInt(doubt.getAccount());
-    BreakdownQuery.Builder query = BreakdownQuery.newBuilder().setLimit(1);
+    BreakdownQuery.Builder query = BreakdownQuery.newBuilder().setLimit(1).setWithTotal(true);
     query
         .getPeriodBuilder()
         .setAccount(doubt.getAccount())
@@ -36,7 +37,9 @@ record MonthAudit(LongFunction<List<Integer>> sources, LongToIntFunction monthOf
         .thenApply(_ -> {
           List<Breakdown> parts = answers.stream().map(CompletableFuture::join).toList();
           Usage counts = UsageRanking.join(query.build(), parts, Set.of()).getSum();
-          return doubt.toBuilder().setMonth(month).setInMonth(counts).build();
+          Usage total = parts.stream().map(Breakdown::getTotal).reduce(Usages.NONE, Usages::sum);
+          Usage before = Usages.countsBeyond(total, counts);
+          return doubt.toBuilder().setMonth(month).setBeforeMonth(before).build();
         });
   }
 }

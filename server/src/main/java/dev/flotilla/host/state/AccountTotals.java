@@ -122,7 +122,7 @@ public final class AccountTotals {
   }
 
   /** All zeros if the account has no total here. */
-  Usage of(long account) {
+  public Usage of(long account) {
     Running total = cache.get(account);
     return total == null ? Usages.NONE : total.toTotal().getUsage();
   }

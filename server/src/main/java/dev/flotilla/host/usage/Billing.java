@@ -210,8 +210,14 @@ public final class Billing {
   }
 
   private CompletableFuture<Breakdown> scan(BreakdownQuery query) {
-    return runLatest(
-        () -> new StayScan(query, context.store(), leader.state(), unlogged(query))::run);
+    return runLatest(() -> {
+      StayScan scan = new StayScan(query, context.store(), leader.state(), unlogged(query));
+      if (!query.getWithTotal()) {
+        return scan::run;
+      }
+      var total = leader.state().totals.of(query.getPeriod().getAccount());
+      return () -> scan.run().toBuilder().setTotal(total).build();
+    });
   }
 
   /** Makes a scan on the loop, once it is sure to see every commit, and runs it off the loop. */
@@ -226,7 +232,7 @@ public final class Billing {
     gatherActivity();
     PeriodQuery period = query.getPeriod();
     boolean open = period.getFromHour() <= hour() && hour() < period.getToHour();
-    return open ? reads.unflushed() : Map.of();
+    return open && !query.getWithTotal() ? reads.unflushed() : Map.of();
   }
 
   private void sweepSome() {

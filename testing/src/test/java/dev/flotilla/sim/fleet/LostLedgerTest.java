@@ -15,6 +15,7 @@ import dev.flotilla.wire.control.UpdateAccount;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,22 @@ class LostLedgerTest {
     }
 
     assertThat(rowsAfterWriting(2)).isEqualTo(quota - 1);
+    assertThat(rowsAfterWriting(1)).isEqualTo(quota);
+    assertThat(world.awaitFailure(Demand.write(edge, app)).code()).isEqualTo(Code.QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void writesThatAreReportedAfterTheMonthsRecountCountOnce() {
+    long quota = rowsAfterWriting(10) + 7;
+    loseLedger();
+    world.network().dropIf(it -> it.method().name().endsWith(".report"));
+    assertThat(rowsAfterWriting(5)).isEqualTo(quota - 7);
+    limitRowsWritten(quota);
+    world.runFor(ofSeconds(10));
+    world.network().dropIf(_ -> false);
+    world.runFor(ofSeconds(10));
+
+    assertThat(rowsAfterWriting(1)).isEqualTo(quota - 1);
     assertThat(rowsAfterWriting(1)).isEqualTo(quota);
     assertThat(world.awaitFailure(Demand.write(edge, app)).code()).isEqualTo(Code.QUOTA_EXCEEDED);
   }

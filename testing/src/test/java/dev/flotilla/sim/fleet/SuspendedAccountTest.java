@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
@@ -68,6 +69,16 @@ class SuspendedAccountTest extends JobsRig {
     setSuspended(false);
     assertThat(world.await(toLeader(route, CopyCalls.SNAPSHOT, export)).getRoute())
         .isEqualTo(route);
+  }
+
+  @Test
+  @ExpectedToFail("the databases that it has migrated")
+  void theOperatorsJobStillRuns() {
+    setSuspended(true);
+
+    assertThat(run(INCREMENT, PLAIN).getDone())
+        .as("the databases that it has migrated")
+        .isEqualTo(DATABASES);
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> toLeader(
