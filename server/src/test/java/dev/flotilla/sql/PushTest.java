@@ -260,8 +260,7 @@ final class PushTest extends SessionFixture {
     String setKey = "UPDATE \"parent\" SET \"id\" = ? WHERE \"id\" = ?";
     assertRefused("new primary key", stmt(setKey, 2, 2));
     assertRefused("new primary key", stmt(setKey, 2, 2), deleteParent(2));
-    // That is all that an UPDATE OR REPLACE sends.
-    assertRefused("new primary key", stmt(setKey, 1, 1));
+    assertApplied(stmt(setKey, 1, 1));
     assertApplied(stmt("UPDATE parent SET id = ?, name = ? WHERE id = ?", 1, "b", 1));
   }
 

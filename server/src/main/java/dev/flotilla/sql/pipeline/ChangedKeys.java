@@ -23,7 +23,11 @@ final class ChangedKeys {
   void before(PushedChange change, PushedTable table) {
     boolean savesRow =
         table.columns().size() > 1 && change.columns().size() == table.columns().size();
-    if (change.setsOnlyKey() && !savesRow && isSpelledSo(change.keyValues(), table)) {
+    // The client cannot send an update of a rowid, so that one is as the app has written it.
+    if (change.setsOnlyKey()
+        && !table.hasRowidAsKey()
+        && !savesRow
+        && isSpelledSo(change.keyValues(), table)) {
       refuse(change);
     }
   }
