@@ -155,6 +155,9 @@ Each file gives the state of things when it was written, under the names that th
 - [Regular expressions, and editions of the functions](regular-expressions.md)
 - [Pacing large writes](pacing-large-writes.md)
 - [Telling a starved host from a busy one](starved-hosts.md)
+- [Asking the witnesses before a vote](asking-the-witnesses.md)
+- [Five failures that nobody had explained](unexplained-failures.md)
+- [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 
 ### Measuring, checking and the code
 

@@ -8,16 +8,14 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 533 files: 468 fixed, 16 that leave only a limit which the manual states, 29 partly fixed and 20 open. Some share a cause.
+There are 581 files: 505 fixed, 27 that leave only a limit which the manual states, 30 partly fixed and 19 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
-| [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | open | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten`, expected to fail | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
-| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | open | none in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | none |
 | [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
@@ -26,16 +24,18 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [Turso's clients lose or misread data by faults of their own](clients-own-faults.md) | P1, E1 | open | the scripts in `e2e/known` that the table names, expected to fail | none |
 | [A copy of a libSQL replica's files can stay wrong](copied-replica-stays-wrong.md) | a sync brings every acknowledged write | open | `e2e/known/copied-replica-files.mjs`, expected to fail | none |
 | [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | open | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
-| [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | open | none | none |
-| [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | open | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate`, expected to fail | none |
-| [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | open | `NarrowLinkTest`, expected to fail | none |
 | [A keyed transaction that is run again shows rowids that are rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | open | `e2e/known/rerun-shows-other-rowid.mjs`, expected to fail | none |
-| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | open | CatchUpTest.branchKeepsTheDataOfASourceThatWasDeletedSince, expected to fail | none |
-| [Four fixes refuse more than they need to](needless-refusals.md) | With nothing broken, every call is served | open | none | none |
+| [A push does not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | open | `pull-overwrites-anothers-row`, `push-during-pull-repeats`, `push-lands-in-another-column` and `push-reaches-next-database` in `e2e/known`, expected to fail | none |
+| [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | open | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
+| [The operator's job fails in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | open | `SuspendedAccountTest.theOperatorsJobStillRuns`, expected to fail | none |
+| [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
+| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | open | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | one look-up for a pushed update that sets only its key. Not measured. |
+| [A delete that waits for a silent read region holds up its shard's other changes](silent-read-region-holds-feed.md) | C5 | open | `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete`, expected to fail | none |
+| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates. None for queries in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | the creates that are now served take CPU from queries. Not measured; when they were first refused, with other changes, queries came back about 7 s sooner |
+| [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | partly fixed | `NarrowLinkTest`; for what is left, `aFollowerThatNoCommitNeedsStillKeepsUp`, expected to fail | on lossy links, large writes take about a tenth longer. With nothing broken, an insert of 24 MB took 0.5 to 0.6 s on busier cores, against 0.3 to 0.4 |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
-| [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | partly fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`; for what is left, `FullDisksTest.andOfItsLedgersToo`, expected to fail | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | partly fixed | `HealingTest`, `RandomFaultsTest.staysSafeWhileASequencerHealsSecondFaults`; for a fleet of three nodes, `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | one of two voters that reboots also needs the third member, or a quorum of routing replicas |
 | [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | partly fixed | `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail | a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
@@ -45,7 +45,6 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
-| [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | partly fixed | `UnsureClientsTest`, `DeliveryTest.aHostCanHaveTheEdgeLookForAHangUpThatDoesNotShow`; for what is left, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited over 100 ms for the lock, from a client that pipelines or has shut down its sending side, takes a round trip to that client more, and others may pass it meanwhile. Two new fields between nodes |
 | [One JSON column left a trigger's copy unprotected, and makes an UPDATE be refused](sql11-json-guess-unprotects.md) | D4, O19, P19 | partly fixed | `StoredColumnsTest.aTriggersCopyIsProtectedBesideWhatMayBeWrittenJson`; `anyUpdateWorksBesideAnInputThatOnlyLooksLikeJson`, expected to fail | such a table [refuses](last8-stored-column-refusals.md) an `UPDATE` of a stale row if a trigger may read a stored column, as other tables do |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `sql.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`, `aRunThatNothingCouldStopMeetsOnlyShortValues`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | a statement of over 500 calls in a row has a lower limit on values; a program of over 32 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
@@ -53,14 +52,17 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [A busy WebSocket with no open stream was cut at a clean stop, with no goodbye](streams10-open-loop-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail | no socket runs anything new in a stop's last second |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `sql.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
-| [The audit list could lack a confirmed call](audit-misses-calls.md) | the audit list has every management call but a `GET` | partly fixed | `AuditTest.aSavedCallOutlastsAPowerCut`; for what is left, `AuditTest.theListShowsThatACutOffEdgesCallsAreMissing`, expected to fail | a management call that succeeds waits for a sync of its edge's disk, for at most 100 ms |
-| [A read that began with a comment waited for another request's commit](core-read-waits-for-stalled-write.md) | A read does not wait for another request's commit | partly fixed | `ObjectTest.aLoneReadDoesNotWaitForAnothersCommit`; for what is left, `norDoesAPragmaThatOnlyReads`, expected to fail | none |
+| [A read that began with a comment waited for another request's commit](core-read-waits-for-stalled-write.md) | A read does not wait for another request's commit | partly fixed | `ObjectTest.aLoneReadDoesNotWaitForAnothersCommit`, `norDoesAPragmaThatOnlyReads`; for what is left, `norAReadTransactionThatStaysOpen`, expected to fail | none |
 | [One clock that was under a second off gave a wrong past](core-skewed-clock-wrong-past.md) | A branch from a past time has every write that was acknowledged before that time, and none that was sent after it | partly fixed | `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` | none |
 | [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed, but for words that a trigger computes | `EditionUpgradeTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
 | [A node deleted confirmed writes that no other node had](fork-loser-deleted.md) | Never lose data that was confirmed as saved | partly fixed | `raft.SetAsideTest`, `e2e/src/set-aside.test.ts` | A member whose copy is given up after an override or a restore first writes the whole shard to a file. That takes time and room, and with no room it does not rejoin. |
 | [An override marked creates that were under way as lost, though no disk was lost](override-loses-unconfirmed-create.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail | If the proof fails only after the fence, the override takes a second attempt. |
-| [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | partly fixed | `StarvationTest` and `CpuShareTest` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
 | [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed for restores; open for a name that is used again | "is not sent again after a restore" in `e2e/src/sync.test.ts`; for what is left, `e2e/known/push-reaches-next-database.mjs`, expected to fail | a restore reads the schema while its database is stopped, and copies the marks if there are any |
+| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | partly fixed | `MisledClientsTest.aRebuildWhosePragmaWasOnAnotherStreamTakesNoChildWithIt`, `e2e/src/orms/kysely.ts`; for what is left, `aRebuildKeepsItsChildrenThoughAnotherClientTurnsKeysOnMeanwhile`, expected to fail | such a migration fails at its `DROP`, and leaves its copy behind |
+| [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
+| [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | partly fixed | `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail | one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too. |
+| [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | fixed, but for a limit | `UnsureClientsTest`, `DeliveryTest`, `late-changes.test.ts`; for the limit, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited or run for over 100 ms, from a client that pipelines much or has shut down its sending side, keeps the lock for one round trip to that client. Three new fields between nodes |
+| [The audit list could lack a confirmed call](audit-misses-calls.md) | the audit list has every management call but a `GET` | fixed, but for a limit | `AuditTest.aSavedCallOutlastsAPowerCut`, `AuditTest.theListShowsThatACutOffEdgesCallsAreMissing` | a management call that succeeds waits for a sync of its edge's disk, for at most 100 ms. A page of the list costs a call to every edge and control node, and waits up to 2 s for a silent one. |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | fixed, but for a limit | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `raft.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
 | [A bit that flipped in memory could spread by snapshot, and outvote the sound copy](flipped-record-spreads.md) | B8, F14 | fixed, but for a limit | `HealingTest.aFlippedRecordThatSpreadsBySnapshotDoesNotOutvoteTheSoundCopy` and the three after it, `MemoryFlipTest` and `OverlayTest`; for what is left, `raft.KnownBugsTest.aFlippedRecordDoesNotSpreadWhenBothOtherCopiesNeedASnapshot`, expected to fail | A shard that replaces a second member before its next scrub first scrubs, at 10 MiB a second for each node and a second or more for each shard. A flip in the third copy, between a snapshot and the next scrub, now needs an operator, where it used to heal. Not timed. |
 | [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | fixed, but for a stated limit | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; `StaleIndexesTest.aListedFullTextIndexIsNotSearchedUnderAnyNameUntilItIsRebuilt`; for what is left, `sql.KnownBugsTest`, expected to fail | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
@@ -77,6 +79,22 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [A listener got one `{}` more than its table had commits](listen-gives-extra-event.md) | `beta/listen` gives each commit once, with its counts or none | a stated limit | `CommitNoticesTest.aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesIsUnknown` | none |
 | [A rotated group token worked at a cut-off edge for as long as the partition lasted](rotated-token-at-cut-off-edge.md) | S8 | fixed, but for a limit | `StaleRoutingTest.anEdgeThatReachesOnlyAHostHearsOfARotationThroughIt` | An edge with no current replica calls the hosts that it has used, and six more, once a second. A query of an account that was idle can wait 1 s for that. The fix needs level 5. |
 | [A suspended machine carried out an expired change, or read under an expired lease](stopped-clock-outlasts-deadline.md) | C2, and reads are never stale | fixed, but for a limit | `LateOrdersTest.anOrderExpiresWhileItsReceiversMonotonicClockStandsStill` and `andWhileItsSendersDoes`, `DatabasesTest.aChangeIsNotSentAfterItsEdgeHasSleptThroughItsTime`, `ReadRegionsTest.andThoughAllOfThemDo` | When a wall clock jumps ahead, the changes that its node has under way can get 503 or 504, and its leases end early. |
+| [A shard on old disks served until a control node polled it](old-disks-serve-until-polled.md) | B8, B9 | fixed, but for a limit | `WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard`, `aMachineThatIsRestoredWithItsMemoryHaltsTheShard` and `twoOldDisksDoNotFollowTheLeaderThatTheyHadReplaced`; for what is left, `oldDisksServeNothingThoughNoWitnessRemembersMore`, expected to fail | A voter that has just started votes up to 1 s later while a witness is silent. An idle fleet of seven hosts sends 941 messages a second, of which four more witnesses' polls account for 48. |
+| [A keyed migration ran twice once its ledger had lost it](keyed-job-after-lost-ledger.md) | A repeat with the same key gives the same job | fixed, but for a limit | `JobRepeatsTest.aKeyedOneRunsOnceThoughItsLedgerShardIsLost`; the two tests after it guard rival and leftover drafts | The same key and body no longer run a migration anew once its job has been dropped. |
+| [An edge that was cut off from the ledger served a suspended organization's exports](suspension-at-cut-off-edge.md) | Q9 | fixed, but for a limit | `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` | A grant has one more field, which release 0.4.0 ignores. |
+| [One node's fault excused nearly every failed call](one-fault-excuses-too-much.md) | B7. The checker was too lax. | fixed, but for a limit | `ExcusesTest` | None |
+| [A fleet's restore kept a delete and lost the copy that a restore in place had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest` | With a backup, a restore from another database waits for an upload, for at most 3 s. |
+| [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
+| [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 10 s. |
+| [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
+| [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
+| [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
+| [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | none in CI, which has no cores for such a load; `bin/load full 20000 memory` measures it | none |
+| [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | fixed | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep` | a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings |
+| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | fixed | RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts` | With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload. |
+| [Some fixes refuse more than they need to](needless-refusals.md) | With nothing broken, every call is served | fixed | `LimitsTest.norIsOneOfComputedRows`, `butOneWhoseRowsAllWorkOnOneLongArgumentIs` | none |
+| [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`, `FullDisksTest.andOfItsLedgersToo` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
+| [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | fixed | `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
 | [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | fixed | `BirthTimeTest.andItDatesAnExpiryByThemToo` | none |
 | [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | fixed | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`; `andWhileTheLastIs` is its control | none |
 | [A create got 200, though an override had marked its database as lost](create-confirmed-though-lost.md) | A database can be queried once its create is acknowledged | fixed | `OverrideTest.aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade`, `norIsABranchOrADatabaseThatWasLostAfterAMove` | A branch takes one more round trip, from its edge to its shard's leader. Not timed. |
@@ -195,7 +213,7 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [The first host of a fleet that had grown refused to refill a corrupt store](disk-corrupt-old-file.md) | O22, O6 | fixed | `RecoveryTest.whatTheShardsShowedOverrulesTheFleetFile` | One more small file in the data folder |
 | [An export broke off when its database changed leader or moved](disk-export-failover.md) | P23, C29, F21, U26 | fixed | `HeldHistoryTest.anExportOutlasts`, `theHistoryOfAnExportWhoseEdgeIsSilentGoesInTheEnd` | an export of over 512 KiB makes a call every 5 s, and two small log entries. After a failover or a move during an export, that database keeps all its history for a minute. A new call, two new commands and a field of the volume. |
 | [A node trusted a disk that it had left](disk-known-old-mark.md) | B8, B9, F3, F16 | fixed, or refused loudly | `RestartRuleTest.aDiskThatItsNodeHasLeftElectsNobodyThoughItsMachineVouchesForIt`, `RandomFaultsTest.staysSafeAndHealsWhenNodesReturnToMachinesThatTheyLeft`; for what is left, which the [witness](../witness.md) now halts, `sim.fleet.WitnessTest.aMachineThatIsRestoredWithItsMemoryHaltsTheShard` | Up to 7 bytes in each Raft message once a replica has recovered, and one sync on each peer for a recovery. Not timed. |
-| [The override brought a deleted database back](disk-known-override-delete.md) | B10, C3, C12, C32 | fixed | OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer | After an override or a restore, a data shard answers 503 until a sequencer answers it. The time was not measured. |
+| [The override brought a deleted database back](disk-known-override-delete.md) | B10, C3, C12, C32 | fixed | OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer, and `e2e/src/override-delete.test.ts`, which replaces the tester's script | After an override or a restore, a data shard answers 503 until a sequencer answers it. The time was not measured. |
 | [A leader whose clock stood still in a pause answered a stale read](disk-known-stopped-clock.md) | B9, D1 | fixed | `ElectionTest.aLeaderWhoseClockStoodStillConfirmsNoRead`, `aReadWaitsForAQuorumButNotForAHeartbeat` | Each read takes a round trip to a follower, and none is answered off the node's loop. Over loopback, against 923f892 in alternating runs: 21% fewer queries a second with 32 clients, as many with 256, 14% fewer hot reads, and a read's p50 of 2.1 ms for 0.76. A warm read allocates about 2,000 bytes, not under 500. |
 | [In a locale with digits of its own, a restart set every store aside](disk-locale-digits.md) | B8, D2, F1, O22 | fixed | `RecoveryTest.localeWithDigitsOfItsOwnChangesNothing`, `logThatWasNamedInOtherDigitsOpens` | One more listing and three folder syncs at each start; not measured |
 | [A deleted database's space did not come back after a restart soon after the delete](disk-space-after-restart.md) | O21, O20 | fixed | `DiskSpaceTest.deletedRecordsGiveTheirSpaceBack`, with `afterRestart` | One more small record in a checkpoint that deletes something; not measured |
@@ -258,7 +276,7 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [Going over the storage limit ended other clients' streams](late4-limit-ends-reads.md) | B17, U14, D18, D19 | fixed | `LateCommitsTest.otherStreamsOutliveACommitThatIsLost` and `theNextCommitsTakeThePlaceOfOneThatIsLost` | a deferred transaction that first reads while a large commit is being sent does not wait for it, so its later write gets `SQLITE_BUSY_SNAPSHOT` |
 | [Two leads about streams, both closed by other fixes](leads-of-streams.md) | S18, D22 | fixed | `SqlFuzzTest`, `DeduplicatorTest.norDoesAHandOverThatWasGivenUpBringItBack` | none |
 | [On a full disk, deletes were judged by what they could do](ledger-delete-blocked-on-full-disk.md) | O20, F20, B17 | fixed | `UsageTest.fullDiskJudgesADeleteByWhatItDid` | not measured |
-| [History stayed far over its bound after the account's storage fell](ledger-history-keeps-old-bound.md) | U25 | fixed | `HistoryTest.theBoundFallsWithTheAccountsStorage` | None seen |
+| [History stayed far over its bound after the account's storage fell](ledger-history-keeps-old-bound.md) | U25 | fixed | `e2e/src/history-cut.alone.ts` and `HistoryBoundsTest` | None seen |
 | [After the override of a ledger shard, usage and blocks were wrong for good](ledger-override-of-ledger.md) | B11, B13, B15, B16, U2, U12, O25 | fixed | OverrideTest.anOverriddenLedgerShardGetsItsTotalsBackAndFreesWhomItHadBlocked, OverrideTest.anOverriddenLedgerShardNeverGivesOutWhatItsOldCopyHad | For 3 s after the override or restore of a ledger shard, its calls for usage wait and its blocks do not change. |
 | [After the override of a data shard, later writes were not counted](ledger-override-uncounted-writes.md) | B11, B12, B15, U1, U2, U12 | fixed | OverrideTest.writesBeforeAndAfterAnOverrideAreEachCountedOnce | Once in each new era, a data shard has every ledger shard scan its totals. Not measured. |
 | [A ledger shard that was founded anew never got its totals back](ledger-recount-never-sent.md) | O25, B11, B13, U2, U10 | fixed | OverrideTest.anOverriddenLedgerShardGetsItsTotalsBackAndFreesWhomItHadBlocked, LongOutageTest.aLedgerShardThatIsFoundedAnewCountsAndBlocksAgain | See the main entry. |
@@ -341,7 +359,7 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [An export broke off when its client paused, or its leader was killed](record-export-loses-history.md) | U26, P23 | fixed | `HeldHistoryTest.anExportOutlasts` | see [disk-export-failover](disk-export-failover.md) |
 | [A keyed write ended its stream at a failover, and whenever it was repeated](record-keyed-write-ends-stream.md) | D17, D24 | fixed | `DeduplicatorTest.aStreamGoesOnFromTheAnswerToARepeat` | none |
 | [A database's 513th waiting writer got 429](record-lock-queue-full.md) | D9, D12 | fixed | `WriteLockTest.transactionsWaitInTheirThousandsAndNeverTakeTheRoomOfBriefWrites` | one hot database can take 3,276 of its account's 4,096 places on a host, where it took 1,024 |
-| [A drain refused writes that had run for over 40 ms](record-long-request-at-handover.md) | D9, F21 | fixed | `DeliveryTest.aHeavyRequestIsSentAgainIfItsLeaderOutlivedIt`, `StreamHandoffTest.aLeaderThatStepsDownWithAWriteInDoubtSaysThatItLives` | none |
+| [A drain refused writes that had run for over 40 ms](record-long-request-at-handover.md) | D9, F21 | fixed | `DeliveryTest.aHeavyRequestIsSentAgainIfItsLeaderOutlivedIt` and `aLeaderThatWasOnlySilentForAWhileHasOutlivedIt`, "a leader that was only paused" in `e2e/src/crash.test.ts`, `StreamHandoffTest.aLeaderThatStepsDownWithAWriteInDoubtSaysThatItLives` | under a leader that stays paused, the 503 comes up to 3 s later |
 | [A drain ended streams with stored SQL once the idle ones passed 1 MiB](record-many-idle-streams.md) | D17, D18, C30, F21 | fixed | `ManyIdleStreamsTest.allStoredSqlFollowsAMove`, `allStoredSqlFollowsAHandOver` | a move or a hand-over holds requests for one more round trip for each 4 MiB of stored SQL; two new fields in the protocol of moves |
 | [A keyed write that was repeated at once got 503](record-repeat-dies-with-first.md) | D9, D6 | fixed | `WaitingRequestsTest.aRepeatOutlivesAFirstRequestWhoseClientHasGone` | none |
 | [A short restore in place refused the queries that were under way](record-restore-refuses-queries.md) | C22 | fixed | `RestoreTest.aWriteThatWaitsForTheLockIsToBeSentAgainAndThenRuns` | a long read that a restore stops runs again from its start |
@@ -484,7 +502,7 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [`vector_top_k` could search an index that was listed as stale](vector-search-uses-stale-index.md) | O19 | fixed, and never released | `VectorSearchTest.searchIsRefusedOnlyThroughAnIndexThatMayBeStale` | none unless the database has a listed index |
 | [The backup stayed stopped after the right disks were put back](backup-stays-stopped.md) | O27, O36 | fixed | UploaderTest.theBackupGoesOnOnceTheRightDisksAreBack, aLeaderThatWasSetBackWithItsMemoryStaysStoppedOnceItHasPassedTheBackup, `e2e/src/backup-old-disks.test.ts` | A fork's note now holds a term's id, which older releases never read |
 | [A `DELETE` that was compiled with `foreign_keys` off passes the size limit](cached-delete-passes-limit.md) | growth through a trigger is refused over the limit | fixed | `CachedTraitsTest` | none |
-| [A migration that turned foreign keys off inside its transaction deleted child rows](clients-compat-migrate-deletes-children.md) | P1 | fixed | `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored` | such a migration fails, also if it would have dropped the children's table later |
+| [A migration that turned foreign keys off inside its transaction deleted child rows](clients-compat-migrate-deletes-children.md) | P1 | fixed | `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored` | such a migration fails |
 | [Listeners were given a part of a table's changes as the whole, and missed `ALTER COLUMN`](clients-listen-misses-uncounted.md) | no commit is missed, and uncounted changes give `{}` | fixed | `CommitNoticesTest.eachCommitNamesItsTables` | a trigger that empties a table deletes its rows one by one |
 | [A listener that opened during a rotation stayed open](clients-listener-outlives-rotation.md) | a rotation and `block_reads` end a stream at once | fixed | `LateListenersTest` | just after `block_reads` is lifted, an edge that has not heard of that may still refuse a listener |
 | [A rate limit stopped a new libSQL replica for good, and made a committed write throw](clients-replica-opened-in-refusal.md) | E1, E7 | fixed | "gives a generation whatever the rate limit" and "do not throw for a rate limit" in `e2e/src/sync.test.ts` | up to five calls of a sync for each query pass the limits uncounted, and 40 can be saved up. Their pages count as egress. |
@@ -524,14 +542,14 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [A change that got 400 called a move off](refused-change-ends-move.md) | A refused call changes nothing | fixed | `MovesTest.aChangeThatIsRefusedLeavesAMoveAlone` | none |
 | [`\pL` misses the letters that are newer than 2010](regexp-misses-letters.md) | V9 | fixed at level 5 | `RegularExpressionsTest.matches`, `randomPatternsFindWhatTheJdkFinds` | as for [the wrong case](regexp-wrong-case.md) |
 | [A pattern that ignores case never ends](regexp-never-ends.md) | V9, U19 | fixed | `RegularExpressionsTest.matches`, `noLetterHangsAFleetThatIsNotYetFinalized` | none |
-| [`REGEXP` confuses `Y` with `[Yy]`](regexp-wrong-case.md) | V7, V9 | fixed at level 5 | `RegularExpressionsTest.matches`, `randomPatternsFindWhatTheJdkFinds`, `EditionUpgradeTest` | indexes on regular expressions are checked or rebuilt once; alternatives no longer share their start |
+| [`REGEXP` confuses `Y` with `[Yy]`](regexp-wrong-case.md) | V7, V9 | fixed at level 5 | `RegularExpressionsTest.matches`, `randomPatternsFindWhatTheJdkFinds`, `EditionUpgradeTest` | indexes on regular expressions are checked or rebuilt once |
 | [A drill counted writes twice if the old fleet deleted the organization meanwhile](restore-drill-counts-twice.md) | O33 | fixed | RestoreTest.usageStaysOfAnAccountThatMayHaveBeenDeletedPastTheCatalog | none |
 | [A restore to a time gave a deleted organization's data to the later owner of its name](restore-earlier-organization.md) | O30 | fixed | RestoreTest.earlierOrganizationOfTheNameIsReachedOnlyByItsId, laterOrganizationCountsBeforeTheBackupHasIt | While the catalog's backup is behind, a restore needs `--from-org-id` |
 | [After the runbook's repair of a log, deleted data outstayed the retention](restore-mended-log-never-expires.md) | O34 | fixed | UploaderTest.dataLeavesInTimeAfterTheSnapshotsOfAnIdleLogWereDeleted | Two more listings for each leader and oldest snapshot |
 | [A shard's older backup place passed for a deleted database's last state](restore-older-place-passes-for-last.md) | O29, O38 | fixed | RestoreTest.placeThatTheShardHasLeftDoesNotPassForItsEnd, VerifierTest.anEarlierPlaceIsCheckedAndTheGapAfterItIsNamed | `verify` also reads the places that a shard has left |
 | [The override founded a shard empty when a region's backup disk was not mounted](restore-override-passes-region-place.md) | O25 | fixed | ShardPlacesTest.norIsAPlaceWhoseDiskIsNotMounted | If a region's place is really lost, the operator must move the shard's notes away, or discard the backup |
 | [After a region's restore, `backup restore` said that the pinned group was gone](restore-region-group-gone.md) | O30 | fixed | `e2e/src/region-restore.test.ts` | none |
-| [An organization's region did not keep its ledger shard there](restore-region-ledger-leaves.md) | An organization with a region has its usage, limits and jobs kept there | fixed | `PinsTest.anAccountsRegionHoldsItsLedgerThroughDrainsAndLossesUntilItIsDeleted` | Such a region's shards wait with two replicas while it has no spare host. The fix needs level 5, and organizations from before that have no stored region. |
+| [An organization's region did not keep its ledger shard there](restore-region-ledger-leaves.md) | An organization with a region has its usage, limits and jobs kept there | fixed | `PinsTest.anAccountsRegionHoldsItsLedgerThroughDrainsAndLossesUntilItIsDeleted` | Such a region's shards wait with two replicas while it has no spare host. Organizations that release 0.4.0 created have no stored region. |
 | [A region's restore lost a database that had just moved](restore-region-loses-moved.md) | O39, A4 | fixed | ShardPlacesTest.theSnapshotsOfAllPlacesComeInOrderAndEachPlaceIsReadInItsTurn, RestoreTest.databaseThatWasLostWithItsRegionHasItsLastStateInTheEarlierPlace | none |
 | [A region's restore gave the region's copies up before it found the backup damaged](restore-region-unchecked-backup.md) | A3 | fixed | `e2e/src/region-restore.test.ts` | The backup is read twice. While the first reading takes over 10 s, the call gets 503 and must be repeated, which the command does. |
 | [A repeated `backup restore shop shop` gave an empty database](restore-repeat-gives-empty.md) | O30 | fixed | RestoreTest.importThatFailedDoesNotHideItEither, `e2e/src/backup.test.ts` | One more replay of a shard for each failed import of that name |
@@ -540,11 +558,41 @@ There are 533 files: 468 fixed, 16 that leave only a limit which the manual stat
 | [A new database showed the slowest statements of a deleted one](slow-statements-by-name.md) | a name's next owner gets nothing of the earlier one's | fixed | `e2e/src/api/periods.ts`, "the slowest statements" | a database that moves starts its list afresh |
 | [A burst of calls for insights ran a node out of memory](stress-insights-kill-node.md) | it is the database that took a resource that goes without | fixed | `BudgetTest.reportsThatAreBeingGatheredCountAgainstTheirTenant` | an organization's calls take turns at an edge, 12 at a time, and get 429 after waiting for 5 s |
 | [Listeners with long lists of tables ran a node out of memory](stress-listeners-tables-kill-node.md) | an edge holds its limit of listeners, and gives the next 429 | fixed | `ListenerRoundsTest` | a listener with a large request counts as several |
-| [`migrate()` on a libSQL replica deleted the children of a rebuilt table](sync-migrate-deletes-children.md) | both of Turso's clients work, and acknowledged writes survive | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. The migration is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address. |
+| [`migrate()` on a libSQL replica deleted the children of a rebuilt table](sync-migrate-deletes-children.md) | both of Turso's clients work, and acknowledged writes survive | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. Outside `migrate()`, the `PRAGMA` is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address. |
 | [A move under steady writes sent a libSQL replica the whole database](sync-move-resends-database.md) | a sync sends only the changed pages, also across a failover and a move | fixed | `SyncPlansTest.aMoveInTheMiddleOfASyncCostsNoWholeDownload` | a move takes two steps along for each replica, while they fit |
 | [A push that failed in one row committed the others, and triggers wrote their rows twice](sync-push-half-commits.md) | a transaction commits whole or not at all; past a limit, nothing is changed | fixed | `PushTest`; "a push" in `e2e/src/sync.test.ts` | a push runs on a worker, and its connection is not used again. Not measured. A refused change holds up a replica's later ones until the app's `transform` leaves it out. |
 | [A libSQL replica could not write again after a lost answer, or once its name was used again](sync-replica-stuck.md) | a fault suspends availability only while it lasts and 10 s more; after a reused name, the app need do nothing | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | see [the migration's](sync-migrate-deletes-children.md) |
 | [A database with its own `request_millis` fails all statements after an upgrade](upgrade-locks-out-limited-database.md) | O19, O16 | fixed | `EditionUpgradeTest.aDatabaseWithAShortLimitOfItsOwnOpensThoughTheWorkDoesNotFit`, `onlyAPatternThatMayMatchOtherwiseIsInDoubt` | none |
+| [A migration that its owner had undone ran again](undone-migration-runs-again.md) | A database has a migration exactly once | fixed | `JobRepeatsTest.oneThatItsOwnerHasUndoneMeanwhileStaysUndone` | A mark takes two more bytes. The fix needs level 5. |
+| [An edge took no detour if it reached only the last of a shard's members](no-detour-by-third-member.md) | D37 | fixed | `DetourOrderTest` | none |
+| [A lost ledger's recount counted some writes twice against a quota](month-counted-twice.md) | B11, B14 | fixed | `LostLedgerTest.writesThatAreReportedAfterTheMonthsRecountCountOnce` | none |
+| [One host's wrong clock ended a monthly quota](quota-follows-one-clock.md) | Q1, Q4, Q6 | fixed | `DatabaseQuotasTest.oneFastClockDoesNotEndTheMonth` | none |
+| [JSON was refused for an index that has none, and a dump for duplicates that it did not have](json-check-blames-plain-index.md) | D8, P24 | fixed | `JsonIndexCheckTest.aVirtualColumnThatNoIndexHasMayEmbedJson`, `ConversionTest.aStringThatNamesAnIndexedColumnMakesNoDuplicates` | none |
+| [A large write made the delete of a branched source fail at once](large-write-refuses-delete.md) | With nothing broken, every call is served | fixed | `UploaderTest.oneBehindALargeWriteIsAwaitedUntilThatIsStored` | none |
+| [A restore could bring back an organization whose delete had been confirmed](deleted-organization-returns.md) | B10, N5 | fixed | "shards whose three disks are lost" in `e2e/src/backup.test.ts` | The operator's delete of or in an unknown organization gets 503 while the centre is down, and 504 while the backup is behind. |
+| [A write that a quota refused ended its WebSocket's stream](quota-ends-socket-stream.md) | a stream with temporary tables or settings goes on outside a transaction | fixed | "outlasts a write that a quota refuses" in `e2e/src/api/sockets.ts` | none |
+| [A regular expression with many alternatives timed out](regexp-alternatives-time-out.md) | a program for 0.4.0 keeps working | fixed | `PatternReaderTest`, `RegularExpressionsTest.listsWithCommonStartsFindWhatTheJdkFinds` | none |
+| [Events' ids told a token for tables how many commits the database had](event-ids-count-commits.md) | a token for tables learns nothing of other tables | fixed | "gives a token for tables ids that tell nothing" in `e2e/src/changes.test.ts` | one HMAC for each such event, from level 5 on. Not measured. |
+| [A database's first listener got a reset in place of a change of the schema](first-listener-gets-reset.md) | an event names the tables that have changed | fixed | `CommitNoticesTest.aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesNamesItsTable` | every commit that changes the schema reads it twice, also with no listener. Not measured. |
+| [The `libsql` package lost its `foreign_keys`, and its savepoints](libsql-loses-settings.md) | P1, D3 | fixed where the edge can give a URL | `e2e/src/api/native-libsql.ts`, and "libSQL" in `e2e/src/host-names.test.ts`; for what is left, `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | a request of that client that changes the setting takes one more call to close its stream. Its `SAVEPOINT` outside a transaction is refused. |
+| [A libSQL replica that was first opened while its database was deleted never synced](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | fixed | "serves a libSQL replica that was first opened while its name had no database" in `e2e/src/sync.test.ts` | `/info` answers 200 for a database that does not exist |
+| [A keyed job that a suspension had refused ran when it was repeated](keyed-job-after-suspension.md) | C6 | fixed | `SuspendedAccountTest.aKeyedJobKeepsItsFirstAnswerThoughASuspensionBeginsOrEnds`, `e2e/src/quotas.test.ts` | Such a refusal takes an entry of the ledger's log, and an account keeps the hashes of its last 1,000. The fix needs level 5. |
+| [A region that returned during a central outage could not stand in for another](control-returned-region-has-no-vote.md) | K1 | fixed where the regions have enough replicas | `LostRegionsTest.oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage` and `twoOfThreeRegionsStillOutlastAPowerCut`; for what is left, `soMayOneOfThreeRegionsWithOneReplicaEach`, expected to fail | While one of three regions is away, the other two can spare fewer replicas. |
+| [A ledger shard that had missed a group's delete held back the catalog's trimming](group-delete-holds-trimming.md) | The catalog stays bounded | fixed | `TrimmingTest.norDoesALedgerShardThatHasMissedTheDeleteOfAGroup` | none |
+| [The audit list kept a clock's jump after the clock was right again](audit-time-stays-ahead.md) | S26, S29 | fixed | `AuditTest.aClockThatIsPutRightDatesLaterCallsRightly` | none |
+| [A leader with no state removed the member that had the only copy](damaged-leader-removes-only-copy.md) | B8 | fixed | `raft.core.HealingTest.aDamagedLeaderDoesNotRemoveTheOnlySoundCopy` | A removal waits until the leader has a sound state. |
+| [A database that an override lost is restored with an older state](lost-database-restores-older.md) | a restore from a backup gives the last state, or says what is missing | fixed | `backup.upload.RestoreTest.databaseThatAnOverrideLostHasItsLastStateFromTheEraBefore` | none |
+| [The simulator's judge took a lost candidacy for a vote](judge-counts-dead-candidacy.md) | None. The judge was wrong. | fixed | `ConfirmedAnswersTest` | None |
+| [A branch that was made while its source's delete waited could be lost](branch-during-delete.md) | A source is deleted only once the backup has its new branches | fixed | `RevocationsTest.andOneThatIsMadeWhileTheDeleteWaits` | A source that is branched without a pause gets 503 for its delete. |
+| [A push that was sent again was applied twice](sync-push-applied-twice.md) | a push's changes are applied once | fixed | "is applied once if its request is sent twice" in `e2e/src/sync.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain` | two look-ups in each push. Not measured. |
+| [After an override during a move, the loss of one site stopped the shard](override-in-move-needs-site.md) | F8, B7 | fixed | `OverrideStepsTest.anHeirThatWasJoiningMayFailTogetherWithTheLeaverInItsSite` | none |
+| [The audit list missed calls that were answered late](audit-misses-late-calls.md) | The audit list has every management call but a `GET`, even one that was refused | fixed | `DeadlineTest.theAuditListHasItUnderTheIdThatItsCallerGot`, `e2e/src/late-changes.test.ts` | none |
+| [A migration waited for the write lock of a database that it was to skip](skipped-database-needs-lock.md) | A database with another `user_version` is skipped | fixed | `JobsTest.aDatabaseAtAnotherVersionIsSkippedWithoutItsWriteLock` | One more statement on each database. |
+| [A salvage leaves out databases that the copy holds](salvage-omits-databases.md) | the runbook's "A copy that was set aside" | fixed | `backup.SalvageTest` | the copy is read twice, and the folder also gets databases that were deleted shortly before it was set aside. |
+| [An integrity check lost the last rowid and the count of changes](integrity-check-zeroes-rowid.md) | D16, P1 | fixed | `StoredColumnsTest.aCheckKeepsTheLastRowidAndTheCountOfChanges` | none |
+| [One machine's wrong clock counted twice, and refused restores to a time](one-machine-refuses-past.md) | C17 | fixed | BirthTimeTest.aWrongClockThatTheSequencerSharesWithOneHostRefusesNoPast | none |
+| [Writes after a failed script succeeded, and never committed](writes-after-failed-script.md) | acknowledged writes survive | fixed | `MisledClientsTest.noWriteSlipsIntoTheTransactionOfItsFailedScript` | `@tursodatabase/serverless` can no longer commit the first half of a script that began a transaction and failed |
+| [A pull after a conflict left the replica unreadable](sync-pull-breaks-replica.md) | both of Turso's clients work | fixed | "gets past a conflict that a pull … has met" in `e2e/src/sync.test.ts`; `PushTest.aRowThatFailsMayBeDeletedOrWrittenAgain` | from level 5 on, a pull from a database that has had no push runs SQLite on a worker, and sends a few more pages. Not measured. |
 
 ## Independent tests
 
@@ -655,8 +703,15 @@ The first round's scripts were lost with their machine; the project's tests rema
 | | Replicas, restores and SQL | 7 | 54,000 patterns against 0.4.0; odd imports | Restores across regions' places; faults under load |
 | | The catalog, backups, history and indexes | 5 | Load under faults in fleets of both releases; keyed repeats; delivery through a follower | An override as a healing in a mixed fleet; a region's restore that a host of 0.4.0 reads |
 | For 15 minutes | Pacing, clocks and clients | 6 | Load under pauses, starvation and clock jumps | Read regions' leases after a sleep; whether a starved host really hands over |
+| Second, on a23e7db7, cut short | The core, the clients and the operator's tools | 21 | | Their scripts were lost with their machine, so each fix began with a new reproduction |
+| Third, on c9cb7047, 28 to 47 minutes each | The core and the record | 5 | 1,476,520 requests under 87 faults, with no lost write or stale read. Of 399 promises, 167 held, many judged only in part; 9 were broken by the finds, and 15 on time or availability | 208 promises were not judged |
+| | The clients | 6 | 5,313 commits under 48 faults; listeners; Kysely's and Drizzle's migrations | Prisma; partitions; an index on `subtype()` that once missed a row |
+| | The operator's tools | 5 | Rolling from 0.4.0 and back; 11 restores | Partitions; regions' places; a starved host |
+| Their fixes, 9 to 28 minutes each | Replicas | 5 | 205 random histories of three replicas | A failover during a push |
+| | Witnesses, healings and restores | 1 | 27 rounds of two old disks; healings without the centre | Slow links to witnesses; a deleted database that is exported with an override's older state |
+| | Ledgers, SQL and pacing | 6 | A rolling upgrade and 14 faults; 59,992 patterns | Pacing during moves and drains |
 
-The testers judged four changes of tests to be weaker: seed 80 is expected to fail, `UnsureClientsTest` holds the lock for less time, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
+The first testers judged four changes of tests to be weaker: seed 80 is expected to fail, `UnsureClientsTest` holds the lock for less time, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
 
 ## What 0.2.0 had admitted
 
