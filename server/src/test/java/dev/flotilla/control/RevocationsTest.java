@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -16,6 +17,7 @@ import dev.flotilla.wire.control.DeleteDatabase;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.shard.AwaitEntry;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +112,24 @@ class RevocationsTest {
   }
 
   @Test
+  @ExpectedToFail("lacks a new branch")
+  void aStreamOfBranchesDoesNotBarTheDelete() {
+    isStoreUp = true;
+    Database source = branched("old", "first");
+
+    CompletableFuture<?> delete = rig.send(rig.deleting("old"));
+    for (int i = 0; !delete.isDone(); i++) {
+      var _ = sendBranch(source, "branch-" + i);
+      // The rig's upload takes only a round trip, and branches must come faster than that.
+      rig.world.runFor(Duration.ofNanos(250_000));
+    }
+
+    rig.world.await(delete);
+    rig.runSeconds(10);
+    assertThat(rig.shards.holds(source)).isFalse();
+  }
+
+  @Test
   void theNextSequencerKnowsOfThatBranch() {
     rig.world
         .context(node)
@@ -147,13 +167,17 @@ class RevocationsTest {
   }
 
   private void branch(Database source, String branch) {
+    rig.world.await(sendBranch(source, branch));
+  }
+
+  private CompletableFuture<?> sendBranch(Database source, String branch) {
     Route route = source.getRoute();
     Seed.Builder seed =
         Seed.newBuilder()
             .setShard(route.getShard())
             .setLayer(route.getSequence())
             .setParentId(route.getId());
-    rig.world.await(rig.send(rig.creating(branch).setSeed(seed)));
+    return rig.send(rig.creating(branch).setSeed(seed));
   }
 
   private void assertInDoubt(CompletableFuture<?> call, String words) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
@@ -70,6 +71,25 @@ class JobRepeatsTest extends JobsRig {
     assertCounts(repeat, JobStatus.FINISHED, elsewhere.size(), 0, 0);
     assertThat(elsewhere).map(i -> number(sql(i, "SELECT n FROM t"))).containsOnly(1L);
     assertThat(repeat.getRef()).isEqualTo(first.getRef());
+  }
+
+  @Test
+  @ExpectedToFail("the restored database's counter")
+  void aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase() {
+    boot(1);
+    Instant before = pause();
+    JobRecord first = await(call(JobCalls.CREATE, keyed("once")));
+    world.await(restore(0, name(0), Optional.of(before)));
+    for (int i = 0; i < 101; i++) {
+      run("SELECT 1", READ_ONLY);
+    }
+    pause();
+    assertThat(tryCall(JobCalls.GET, first.getRef())).isEmpty();
+
+    JobRecord again = await(call(JobCalls.CREATE, keyed("once")));
+
+    assertCounts(again, JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters().getFirst()).as("the restored database's counter").isOne();
   }
 
   @Test
