@@ -9,6 +9,7 @@ const SETUP = `
   INSERT INTO items VALUES ('x', 1);
   CREATE TABLE tags (id TEXT PRIMARY KEY, n); INSERT INTO tags VALUES ('a', 1), ('b', 2);
   CREATE TABLE notes (id TEXT PRIMARY KEY, body, edits); INSERT INTO notes VALUES ('n', '', 0);
+  CREATE TABLE names (k TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO names VALUES ('ann');
   CREATE TRIGGER t AFTER DELETE ON tags BEGIN UPDATE notes SET edits = 1; END`;
 
 await repro(async () => {
@@ -32,6 +33,12 @@ await repro(async () => {
       "SELECT id FROM carts",
       "BEGIN; DELETE FROM carts; INSERT INTO carts VALUES (2, 'ann'); COMMIT",
       "BEGIN; INSERT INTO carts VALUES (2, 'ann'); DELETE FROM carts WHERE id = 1; COMMIT",
+    ],
+    [
+      "respelled-key",
+      "SELECT k FROM names",
+      "UPDATE names SET k = 'Ann'",
+      "BEGIN; DELETE FROM names; INSERT INTO names VALUES ('Ann'); COMMIT",
     ],
   ]) {
     const { refused, same } = await push(org, name, SETUP, CONTROL ? control : trigger, query);

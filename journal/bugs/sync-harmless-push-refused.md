@@ -3,20 +3,24 @@
 - **Promise:** a program that follows the manual of 0.4.0 keeps working
 - **State:** open
 - **Test:** `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts`
-- **Cost:** one look-up for a pushed update that sets only its key. Not measured.
+- **Cost:** none
 
 **Found by** testers of [the fix to pushes](sync-push-half-commits.md), and of [the later refusals](sync-push-differs-from-replica.md).
 
 | Push | It looks like | State |
 |---|---|---|
 | An insert under a trigger such as `SET email = lower(NEW.email)` | A counter | Fixed. A `NEW` value that the push gives is what the replica's trigger saw. |
-| `SET k = 'Ann'` on the `NOCASE` key `'ann'` | `UPDATE OR REPLACE` of a key | Fixed. `ChangedKeys` passes a key that gets another spelling. |
-| The save of a whole row whose columns are all in its key | The same | Fixed for two or more columns, like any other save of a row |
+| `SET k = 'Ann'` on the `NOCASE` key `'ann'` | `UPDATE OR REPLACE` of a key | Open |
+| The save of a whole row whose columns are all in its key | The same | Open |
 | An upsert of an existing row with an `INTEGER PRIMARY KEY` | A new row with another client's id | Open. A `transform` can send it as an `UPDATE`. |
 | A delete and an insert of one key, under a delete trigger that writes | A `REPLACE`, which fires no such trigger | Open |
 | A parent's delete, and the insert of an equal row under another rowid | A change of its rowid | Open |
 
 The open ones stay refused because their look-alikes lose rows in silence.
+
+**Tried for keys, and undone.** An update of only the key passed if it respelled the key, set every column, or set a rowid. A tester of that change moved a key to one that another row had, by `UPDATE OR REPLACE` or beside another client's insert.
+The push was confirmed, the old row stayed, and the other row could be respelled. The client sends no old key, so every update of only the key is refused again.
+`PushTest.aKeyThatChangesToAnotherRowsIsRefused` failed before that. The harmless cases are `aKeyMayBeSpelledAnewOrSavedWithItsWholeRow` and `aRowidMayBeSetToItself`, both expected to fail.
 
 **Tried for upserts, and undone.** The shard logged what each pull had brought. A push has only the client's count of pulls, so the host took the oldest version of any replica with that count, and looked for the row there.
 A later row was the replica's own if its commit had also moved the replica's mark. A row that the push left as it was always passed. A tester then overwrote acknowledged rows in six ways:

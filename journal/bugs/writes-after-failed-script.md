@@ -13,6 +13,10 @@
 
 **First try.** It rolled the transaction back at once, which broke the usual `ROLLBACK TO a; RELEASE a`. It also asked only at the script's start whether a transaction was open, and so missed `ROLLBACK; BEGIN; …`. A tester found both, and the two tests after that one show them.
 
+**Second try.** It kept every such transaction, with its write lock, and each refused statement renewed the idle limit. A tester of that change saw another writer wait 30 s and get `SQLITE_BUSY`.
+Now a transaction with no savepoint is lost at once. One with a savepoint is lost at its first statement after `idle_transaction_millis`, so refused statements keep the lock for at most twice that.
+In `MisledClientsTest`, `aFailedScriptWithNoSavepointFreesTheWriteLock` and the test after it failed before that.
+
 **Left as it is.** A `batch` with the app's own `BEGIN` and a failed step leaves its transaction open, as separate statements do in SQLite.
 
 **Set aside.** A plain rollback would let the later writes through. But the `ROLLBACK` that the manual of 0.4.0 advises would then fail, and an app that goes on with the transaction would run its rest in autocommit.

@@ -1,5 +1,6 @@
 package dev.flotilla.sql;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.known.ExpectedToFail;
@@ -188,6 +189,36 @@ final class MisledClientsTest extends SessionFixture {
                 client, Requests.sequence("ROLLBACK; BEGIN; INSERT INTO t VALUES (1), (1)")))
         .contains("UNIQUE");
     assertThat(errorIfTracked(client, "INSERT INTO t VALUES (2)")).contains("send ROLLBACK");
+  }
+
+  @Test
+  void aFailedScriptWithNoSavepointFreesTheWriteLock() {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+
+    assertThat(
+            errorIfTracked(
+                client, Requests.sequence("BEGIN; INSERT INTO t VALUES (1), (1); COMMIT")))
+        .contains("UNIQUE");
+    assertThat(connect().start(Requests.execute("INSERT INTO t VALUES (2)")).advance()).isTrue();
+    assertThat(errorIfTracked(client, "INSERT INTO t VALUES (3)")).contains("send ROLLBACK");
+    assertThat(connect().query("SELECT * FROM t")).isEqualTo("2");
+  }
+
+  @Test
+  void refusedStatementsDoNotKeepTheLockOfOneWithASavepoint() {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+    assertThat(
+            errorIfTracked(client, Requests.sequence("SAVEPOINT a; INSERT INTO t VALUES (1), (1)")))
+        .contains("UNIQUE");
+
+    for (int i = 0; i < 3; i++) {
+      nowNanos += MILLISECONDS.toNanos(limits.idleTransactionMillis()) / 2;
+      assertThat(errorIfTracked(client, "SELECT 1")).contains("send ROLLBACK");
+    }
+    assertThat(connect().start(Requests.execute("INSERT INTO t VALUES (2)")).advance()).isTrue();
+    assertThat(errorIfTracked(client, "ROLLBACK TO a")).contains("send ROLLBACK");
+    client.run("ROLLBACK", "INSERT INTO t VALUES (3)");
+    assertThat(connect().query("SELECT sum(x) FROM t")).isEqualTo("5");
   }
 
   @Test

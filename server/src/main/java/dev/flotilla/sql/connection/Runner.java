@@ -2,6 +2,7 @@ package dev.flotilla.sql.connection;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.TRANSACTION_LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.fleet.Limits;
@@ -67,6 +68,8 @@ public final class Runner {
 
   /** Why the transaction takes only a ROLLBACK, or a ROLLBACK TO. */
   private @Nullable SqlFailure halted;
+
+  private long haltedNanos;
 
   /** Whether the statement that compiles is in a transaction that has yet to read or write. */
   private boolean compilesUnpinned;
@@ -379,6 +382,7 @@ public final class Runner {
 
   /** Gets a statement ready for {@link #advance}. */
   public void start(StatementRequest request) {
+    endLongHalt();
     boolean wasInTransaction = beginCompiling();
     Prepared prepared;
     try {
@@ -408,6 +412,7 @@ public final class Runner {
 
   /** Gets a script's next statement ready for {@link #advance}. False at the script's end. */
   public boolean startNext(Script script) {
+    endLongHalt();
     boolean wasInTransaction = beginCompiling();
     Prepared prepared;
     try {
@@ -772,10 +777,25 @@ public final class Runner {
 
   /** Fails the transaction's later statements, until the client rolls all or a part of it back. */
   public void halt(SqlFailure cause) {
+    if (!tally.hasSavepoint()) {
+      // No part of it can commit, so it need not keep the write lock.
+      lose(cause);
+      return;
+    }
+    haltedNanos = sandbox.terms().nowNanos();
     halted =
         TRANSACTION_LOST.because(
             "the script that began this transaction has failed (%s); send ROLLBACK to carry on"
                 .formatted(cause.getMessage()));
+  }
+
+  /** Refused statements keep the stream alive, but must not keep its write lock. */
+  private void endLongHalt() {
+    if (halted != null
+        && sandbox.terms().nowNanos() - haltedNanos
+            > MILLISECONDS.toNanos(limits.idleTransactionMillis())) {
+      lose(TRANSACTION_LOST.because("its script failed, and no ROLLBACK TO came in time"));
+    }
   }
 
   /** Whether the client has a transaction to end, which may be a lost one. */

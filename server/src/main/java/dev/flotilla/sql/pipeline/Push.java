@@ -46,7 +46,6 @@ public final class Push {
   private final Map<String, PushedTable> tables = new HashMap<>();
   private final FailedRows failed = new FailedRows();
   private final PushedRowids rowids;
-  private final ChangedKeys keys;
   private final Optional<PushMark> mark;
 
   /** The tables whose rows could not be read. They must be dropped before the commit. */
@@ -67,7 +66,6 @@ public final class Push {
     this.doubled = new DoubledWrites(runner::definitions);
     this.replaced = new ReplacedRows(sql);
     this.rowids = new PushedRowids(sql);
-    this.keys = new ChangedKeys(sql);
   }
 
   static boolean isSecondStep(WireReader step) {
@@ -93,7 +91,6 @@ public final class Push {
     }
     if (change.changesRow()) {
       rowids.check(change, table());
-      keys.before(change, table());
       if (change.findsByRowid() && !change.key().equals(table().key())) {
         // The client does not know the key of a table that it has since dropped or renamed.
         unfilled.add(change.table());
@@ -143,13 +140,18 @@ public final class Push {
   }
 
   private void afterRow(boolean wasFound, boolean hadSideEffect) {
+    // The client looks for the row under its new key, where there is none, or another.
+    if (wasFound ? change.setsOnlyKey() : change.setsKey()) {
+      throw SQLITE_CONSTRAINT.because(
+          "a row of %s has got a new primary key, and the replica does not send its old one"
+              .formatted(change.table()));
+    }
     failed.onApplied(change);
     if (change.kind() == Kind.INSERT) {
       replaced.afterInsert(change, table());
     } else if (change.kind() == Kind.DELETE && hadSideEffect) {
       failed.onCascade(writtenTables);
     } else if (change.kind() == Kind.UPDATE && !wasFound) {
-      keys.onMissed(change);
       failed.onMissed(change);
     }
   }

@@ -125,6 +125,10 @@ public final class TransactionTally {
     }
   }
 
+  public boolean hasSavepoint() {
+    return !savepoints.isEmpty();
+  }
+
   /** The statements that open a transaction with the same savepoints as this one. */
   public List<String> openingStatements() {
     return Stream.concat(
