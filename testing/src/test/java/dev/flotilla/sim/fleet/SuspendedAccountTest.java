@@ -11,13 +11,17 @@ import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.transport.Method;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.usage.QuotaNews;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +83,42 @@ class SuspendedAccountTest extends JobsRig {
     assertThat(run(INCREMENT, PLAIN).getDone())
         .as("the databases that it has migrated")
         .isEqualTo(DATABASES);
+  }
+
+  @Test
+  @ExpectedToFail("the export from a leader that is cut off")
+  void aLeaderThatIsCutOffFromTheLedgerRefusesToo() {
+    List<String> ledger = membersOf(account.ledgerShard()).stream().map(Machine::name).toList();
+    Route route =
+        databases.stream()
+            .map(Database::getRoute)
+            .filter(it -> !ledger.contains(leaderOf(it)))
+            .findFirst()
+            .orElseThrow();
+    String leader = leaderOf(route);
+    world.network().cut(leader, coordinator().name());
+    world.network().cut(coordinator().name(), leader);
+    // Its relay would still bring the news.
+    world.network().dropIf(it -> it.body() instanceof QuotaNews && it.to().equals(leader));
+    setSuspended(true);
+
+    CompletableFuture<?> export = export(route);
+    Throwable refusal = world.await(export.handle((_, failure) -> failure));
+    assertThat(refusal).as("the export from a leader that is cut off").isNotNull();
+    assertForbidden(export);
+  }
+
+  private String leaderOf(Route route) {
+    world.await(export(route));
+    return edge().shards().lastLeader(route.getShard());
+  }
+
+  private CompletableFuture<?> export(Route route) {
+    Grant token = Grant.newBuilder().setAccount(account.account()).setTokenGeneration(0).build();
+    return toLeader(
+        route,
+        CopyCalls.SNAPSHOT,
+        TakeSnapshot.newBuilder().setRoute(route).setGrant(token).build());
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> toLeader(
