@@ -362,7 +362,8 @@ final class SessionView implements Backing {
 
   @Override
   public Rebuilds rebuilds() {
-    return database.rebuilds;
+    // A job's PRAGMA always reaches its script, and says nothing of other streams.
+    return job == null ? database.rebuilds : new Rebuilds();
   }
 
   @Override

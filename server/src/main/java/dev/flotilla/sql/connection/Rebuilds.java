@@ -1,7 +1,9 @@
 package dev.flotilla.sql.connection;
 
 import com.google.common.collect.EvictingQueue;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,15 @@ public final class Rebuilds {
   /** It has the names' hashes, since a name can be of any length. */
   private volatile @Nullable Queue<Integer> copied;
 
+  private record Shown(int view, int source) {}
+
+  /** What the views that were made meanwhile select from. */
+  private @Nullable Queue<Shown> shown;
+
   public synchronized void expect(boolean isExpected) {
     if (isExpected != areExpected()) {
       copied = isExpected ? EvictingQueue.create(MAX_TABLES) : null;
+      shown = isExpected ? EvictingQueue.create(MAX_TABLES) : null;
     }
   }
 
@@ -24,10 +32,29 @@ public final class Rebuilds {
     return copied != null;
   }
 
+  public synchronized void onShown(String view, String source) {
+    if (shown != null) {
+      shown.add(new Shown(view.hashCode(), source.hashCode()));
+    }
+  }
+
+  /** To copy a view is to copy its sources. */
   public synchronized void onCopied(String table) {
+    addCopied(table.hashCode(), new HashSet<>());
+  }
+
+  private void addCopied(int table, Set<Integer> seen) {
     Queue<Integer> tables = copied;
-    if (tables != null && !tables.contains(table.hashCode())) {
-      tables.add(table.hashCode());
+    if (tables == null || shown == null || !seen.add(table)) {
+      return;
+    }
+    if (!tables.contains(table)) {
+      tables.add(table);
+    }
+    for (Shown each : shown) {
+      if (each.view == table) {
+        addCopied(each.source, seen);
+      }
     }
   }
 

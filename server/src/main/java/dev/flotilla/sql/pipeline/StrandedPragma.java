@@ -24,7 +24,8 @@ final class StrandedPragma {
     if (kind == Kind.PRAGMA && !runner.inTransaction()) {
       ForeignKeysPragma.turnsOn(runner.started().statement().sql())
           .ifPresent(on -> terms.rebuilds().expect(!on));
-    } else if (kind != Kind.PLAIN && kind != Kind.PRAGMA && terms.rebuilds().areExpected()) {
+    } else if ((kind == Kind.INSERT || kind == Kind.DEFINE || kind == Kind.DROP)
+        && terms.rebuilds().areExpected()) {
       Rebuilds rebuilds = terms.rebuilds();
       String sql = runner.started().statement().sql();
       if (runner.numbers().getForeignKeysOff()) {
@@ -38,8 +39,11 @@ final class StrandedPragma {
               refuseIfParent(table, new OwnStatements(runner, terms));
               startAgain.run();
             });
-      } else if (kind == Kind.INSERT || kind == Kind.DEFINE) {
-        NamedTables.forEachSource(sql, rebuilds::onCopied);
+      } else {
+        NamedTables.viewCreatedBy(sql)
+            .ifPresentOrElse(
+                view -> NamedTables.forEachSource(sql, source -> rebuilds.onShown(view, source)),
+                () -> NamedTables.forEachSource(sql, rebuilds::onCopied));
       }
     }
   }
