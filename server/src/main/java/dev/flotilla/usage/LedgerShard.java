@@ -91,8 +91,8 @@ public final class LedgerShard extends Shard {
   /** How long the data shards get to report again. One that is down cannot be waited for. */
   private static final Duration RECOUNT = Duration.ofSeconds(3);
 
-  /** How long a host that has started may take to hear the sequencer's time. */
-  private static final Duration FIRST_POLL = Duration.ofSeconds(10);
+  /** How long a host that has started waits for the sequencer's time. Usage may lag by 5 s. */
+  private static final Duration FIRST_POLL = Duration.ofSeconds(3);
 
   // Together they take about 5 MiB.
   private static final int CACHED_BALANCES = 4_096;

@@ -9,6 +9,7 @@ import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Envelope;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ class NarrowLinkTest extends OneDatabase {
   /** By follower, the last entry that it has acknowledged. */
   private final Map<String, Long> matched = new HashMap<>();
 
+  private int writeBytes = 200_000;
+  private Duration pause = ofMillis(500);
   private int largeWrites;
   private long delayNanos;
 
@@ -35,6 +38,15 @@ class NarrowLinkTest extends OneDatabase {
 
     assertThat(matched.get("c")).as("the far follower's log").isGreaterThanOrEqualTo(committed);
     assertThat(largeWrites).isGreaterThan(30);
+  }
+
+  @Test
+  @ExpectedToFail("the far follower's log")
+  void alsoUnderManySmallerWrites() {
+    writeBytes = 20_000;
+    pause = ofMillis(100);
+
+    aFollowerThatNoCommitNeedsStillKeepsUp();
   }
 
   @Test
@@ -105,10 +117,10 @@ class NarrowLinkTest extends OneDatabase {
   }
 
   private void keepWriting(Database writer) {
-    rig.send(rig.query(writer, "UPDATE t SET v = randomblob(200000)"))
+    rig.send(rig.query(writer, "UPDATE t SET v = randomblob(%d)".formatted(writeBytes)))
         .thenAccept(answer -> {
           largeWrites += answer.getResults(0).hasOk() ? 1 : 0;
-          world.after(ofMillis(500), () -> keepWriting(writer));
+          world.after(pause, () -> keepWriting(writer));
         });
   }
 }

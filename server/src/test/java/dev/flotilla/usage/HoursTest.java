@@ -102,7 +102,7 @@ class HoursTest {
     Report report = Report.newBuilder().addTotals(total(1000, ACCOUNT, 1, 5, 0)).build();
     assertThat(rig.world.awaitFailure(rig.ledger.report(report))).hasMessageContaining("disagree");
 
-    rig.world.runFor(Duration.ofSeconds(10));
+    rig.world.runFor(Duration.ofSeconds(3));
     rig.world.await(rig.ledger.report(report));
     assertThat(rig.usage(ACCOUNT).getWrites()).isEqualTo(5);
   }

@@ -155,6 +155,10 @@ final class Simulation implements AutoCloseable {
       drain();
       workload.tenants().forEach(audit::requireQueriesWork);
       nemesis.heal();
+      if (nemesis.mayNeedOperator()) { // The outage may have refused an override.
+        world.runFor(Operator.DELAY);
+        operator.overrideStuckShards();
+      }
     }
     drain();
     fleet.awaitHealth();
