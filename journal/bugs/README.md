@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 581 files: 505 fixed, 27 that leave only a limit which the manual states, 30 partly fixed and 19 open. Some share a cause.
+There are 584 files: 505 fixed, 27 that leave only a limit which the manual states, 30 partly fixed and 22 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -29,8 +29,11 @@ There are 581 files: 505 fixed, 27 that leave only a limit which the manual stat
 | [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | open | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
 | [The operator's job fails in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | open | `SuspendedAccountTest.theOperatorsJobStillRuns`, expected to fail | none |
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
-| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | open | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | one look-up for a pushed update that sets only its key. Not measured. |
+| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | open | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | none |
 | [A delete that waits for a silent read region holds up its shard's other changes](silent-read-region-holds-feed.md) | C5 | open | `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete`, expected to fail | none |
+| [Writes after a failed batch succeed and never commit](batch-leaves-transaction.md) | B8 | open | `e2e/known/batch-leaves-transaction.mjs`, expected to fail | none |
+| [With backups on, a database cannot be deleted while it is branched all the time](branches-starve-delete.md) | D9 | open | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, expected to fail | none |
+| [A keyed job that is made again says `done` for a database that lacks the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | open | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates. None for queries in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | the creates that are now served take CPU from queries. Not measured; when they were first refused, with other changes, queries came back about 7 s sooner |
 | [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | partly fixed | `NarrowLinkTest`; for what is left, `aFollowerThatNoCommitNeedsStillKeepsUp`, expected to fail | on lossy links, large writes take about a tenth longer. With nothing broken, an insert of 24 MB took 0.5 to 0.6 s on busier cores, against 0.3 to 0.4 |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
@@ -85,7 +88,7 @@ There are 581 files: 505 fixed, 27 that leave only a limit which the manual stat
 | [One node's fault excused nearly every failed call](one-fault-excuses-too-much.md) | B7. The checker was too lax. | fixed, but for a limit | `ExcusesTest` | None |
 | [A fleet's restore kept a delete and lost the copy that a restore in place had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest` | With a backup, a restore from another database waits for an upload, for at most 3 s. |
 | [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
-| [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 10 s. |
+| [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 3 s. |
 | [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
 | [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
@@ -710,8 +713,13 @@ The first round's scripts were lost with their machine; the project's tests rema
 | Their fixes, 9 to 28 minutes each | Replicas | 5 | 205 random histories of three replicas | A failover during a push |
 | | Witnesses, healings and restores | 1 | 27 rounds of two old disks; healings without the centre | Slow links to witnesses; a deleted database that is exported with an override's older state |
 | | Ledgers, SQL and pacing | 6 | A rolling upgrade and 14 faults; 59,992 patterns | Pacing during moves and drains |
+| | The fixes of those finds | 5, all new with those fixes | A rolling upgrade; 74,439 reads of pragmas beside schema changes | The last four repairs had no tester |
 
 The first testers judged four changes of tests to be weaker: seed 80 is expected to fail, `UnsureClientsTest` holds the lock for less time, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
+The cut of history has its test again. Since then, `BackgroundCostTest` allows 975 messages for 925, which is the cost of four more witnesses. Three tests of `NarrowLinkTest` and `PushTest` became expected failures when their fixes were taken back.
+
+Seeds 700,000 to 702,999 of the simulator ran on 90948c7a, and five failed. None lost data. Three were the known lone host, and one showed [a late storage limit](usage-in-future-hour.md).
+In seed 702134, the simulated operator did not repeat an override that a central outage had refused. It now does.
 
 ## What 0.2.0 had admitted
 
