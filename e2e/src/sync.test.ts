@@ -590,14 +590,6 @@ describe("sync", () => {
     await assertSyncs(replica, "a");
   });
 
-  it("serves a libSQL replica that was first opened while its name had no database", async () => {
-    const first = await cluster.newDatabase(SETUP);
-    const path = await newFile();
-    ok(await first.account.tryDelete("app"));
-    await assert.rejects(async () => (await openLibsql(first, path)).sync(), /404/);
-    await assertSyncs(await openLibsql(await first.account.create("app", SETUP), path), "a");
-  });
-
   it("gives a generation whatever the rate limit, since libSQL asks only once", async () => {
     const database = await cluster.newDatabase(SETUP);
     await configure(database, { requests_per_second: 1 });

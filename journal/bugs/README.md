@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 584 files: 505 fixed, 27 that leave only a limit which the manual states, 30 partly fixed and 22 open. Some share a cause.
+There are 584 files: 504 fixed, 27 that leave only a limit which the manual states, 30 partly fixed and 23 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -34,6 +34,7 @@ There are 584 files: 505 fixed, 27 that leave only a limit which the manual stat
 | [Writes after a failed batch succeed and never commit](batch-leaves-transaction.md) | B8 | open | `e2e/known/batch-leaves-transaction.mjs`, expected to fail | none |
 | [With backups on, a database cannot be deleted while it is branched all the time](branches-starve-delete.md) | D9 | open | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, expected to fail | none |
 | [A keyed job that is made again says `done` for a database that lacks the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | open | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase`, expected to fail | none |
+| [A libSQL replica that was first opened while its database was deleted never syncs](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | open | `e2e/known/replica-stuck-after-refused-probe.mjs`, expected to fail | none |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates. None for queries in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | the creates that are now served take CPU from queries. Not measured; when they were first refused, with other changes, queries came back about 7 s sooner |
 | [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | partly fixed | `NarrowLinkTest`; for what is left, `aFollowerThatNoCommitNeedsStillKeepsUp`, expected to fail | on lossy links, large writes take about a tenth longer. With nothing broken, an insert of 24 MB took 0.5 to 0.6 s on busier cores, against 0.3 to 0.4 |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
@@ -578,7 +579,6 @@ There are 584 files: 505 fixed, 27 that leave only a limit which the manual stat
 | [Events' ids told a token for tables how many commits the database had](event-ids-count-commits.md) | a token for tables learns nothing of other tables | fixed | "gives a token for tables ids that tell nothing" in `e2e/src/changes.test.ts` | one HMAC for each such event, from level 5 on. Not measured. |
 | [A database's first listener got a reset in place of a change of the schema](first-listener-gets-reset.md) | an event names the tables that have changed | fixed | `CommitNoticesTest.aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesNamesItsTable` | every commit that changes the schema reads it twice, also with no listener. Not measured. |
 | [The `libsql` package lost its `foreign_keys`, and its savepoints](libsql-loses-settings.md) | P1, D3 | fixed where the edge can give a URL | `e2e/src/api/native-libsql.ts`, and "libSQL" in `e2e/src/host-names.test.ts`; for what is left, `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | a request of that client that changes the setting takes one more call to close its stream. Its `SAVEPOINT` outside a transaction is refused. |
-| [A libSQL replica that was first opened while its database was deleted never synced](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | fixed | "serves a libSQL replica that was first opened while its name had no database" in `e2e/src/sync.test.ts` | `/info` answers 200 for a database that does not exist |
 | [A keyed job that a suspension had refused ran when it was repeated](keyed-job-after-suspension.md) | C6 | fixed | `SuspendedAccountTest.aKeyedJobKeepsItsFirstAnswerThoughASuspensionBeginsOrEnds`, `e2e/src/quotas.test.ts` | Such a refusal takes an entry of the ledger's log, and an account keeps the hashes of its last 1,000. The fix needs level 5. |
 | [A region that returned during a central outage could not stand in for another](control-returned-region-has-no-vote.md) | K1 | fixed where the regions have enough replicas | `LostRegionsTest.oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage` and `twoOfThreeRegionsStillOutlastAPowerCut`; for what is left, `soMayOneOfThreeRegionsWithOneReplicaEach`, expected to fail | While one of three regions is away, the other two can spare fewer replicas. |
 | [A ledger shard that had missed a group's delete held back the catalog's trimming](group-delete-holds-trimming.md) | The catalog stays bounded | fixed | `TrimmingTest.norDoesALedgerShardThatHasMissedTheDeleteOfAGroup` | none |

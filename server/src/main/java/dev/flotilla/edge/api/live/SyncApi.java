@@ -93,8 +93,7 @@ final class SyncApi {
         .plan(asked.access(), PlanSync.newBuilder())
         .exceptionally(thrown -> {
           Failure failure = Failure.of(thrown);
-          if (failure.code() != Code.NOT_FOUND
-              && failure.code().httpStatus() < Code.OVERLOADED.httpStatus()) {
+          if (failure.code().httpStatus() < Code.OVERLOADED.httpStatus()) {
             throw failure;
           }
           return SyncPlan.getDefaultInstance();
