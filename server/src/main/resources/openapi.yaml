@@ -2251,7 +2251,7 @@ components:
       description: It exists already, or is in use.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Failure:
-      description: "429 and 503: nothing was or will be applied. 500 and 504: the outcome is unknown. Any other status is a refusal, and its message says why."
+      description: "429 and 503: nothing was or will be applied. 500 and 504: the outcome is unknown, but an upload that gets 500 was not applied. Any other status is a refusal, and its message says why."
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:
     Error:

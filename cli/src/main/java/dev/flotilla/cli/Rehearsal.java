@@ -18,10 +18,9 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -84,7 +83,7 @@ final class Rehearsal {
   }
 
   private static List<NodeEntry> entries() throws IOException {
-    List<ServerSocket> taken = new ArrayList<>();
+    Iterator<Integer> ports = FreePorts.find(3 * NODES.size()).iterator();
     List<NodeEntry> entries = new ArrayList<>();
     for (String name : NODES) {
       List<Role> roles =
@@ -97,19 +96,11 @@ final class Rehearsal {
               roles,
               NodeEntry.LOOPBACK,
               null,
-              freePort(taken),
-              freePort(taken),
-              freePort(taken),
+              ports.next(),
+              ports.next(),
+              ports.next(),
               null));
     }
-    for (ServerSocket socket : taken) {
-      socket.close();
-    }
     return entries;
-  }
-
-  private static int freePort(List<ServerSocket> taken) throws IOException {
-    taken.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    return taken.getLast().getLocalPort();
   }
 }
