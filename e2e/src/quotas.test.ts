@@ -203,6 +203,14 @@ describe("an organization", { concurrency: true }, () => {
     assertError(await database.account.call("/jobs", job), 403, /suspended/);
   });
 
+  it("that is suspended has its running requests ended", async () => {
+    const { database, set } = await limited("organization");
+    const running = database.probe(0, `INSERT INTO t ${ENDLESS}`);
+    await sleep(1_000);
+    ok(await set({ suspended: true }));
+    assertError(await running, 403, /suspended/);
+  });
+
   it("that is deleted frees its name, and its tokens open nothing of the next", async () => {
     const { database, set } = await limited("database");
     const { account } = database;

@@ -229,11 +229,14 @@ public final class Queries {
         });
   }
 
-  /** For a query that waits. Null unless its token is known to have expired or been rotated. */
+  /** For a query that waits. Null unless it is known that its token would now be refused. */
   @Nullable Failure revocation(Access access) {
     CompletableFuture<Void> check = checkToken(access);
     Failure failure = check.isCompletedExceptionally() ? Failure.of(check.exceptionNow()) : null;
-    return failure != null && failure.code() == Code.UNAUTHORIZED ? failure : null;
+    return failure != null
+            && (failure.code() == Code.UNAUTHORIZED || failure.code() == Code.FORBIDDEN)
+        ? failure
+        : null;
   }
 
   private <T> CompletableFuture<T> locate(
