@@ -13,7 +13,7 @@ await repro(async () => {
     CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`);
   try {
     db.exec("PRAGMA foreign_keys = OFF; CREATE TABLE next AS SELECT * FROM parent");
-    db.exec("DROP TABLE parent");
+    db.exec("DELETE FROM parent");
   } catch (error) {
     if (!error.message.includes("foreign_keys")) throw error;
   }

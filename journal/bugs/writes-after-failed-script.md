@@ -17,6 +17,6 @@
 Now a transaction with no savepoint is lost at once. One with a savepoint is lost at its first statement after `idle_transaction_millis`, so refused statements keep the lock for at most twice that.
 In `MisledClientsTest`, `aFailedScriptWithNoSavepointFreesTheWriteLock` and the test after it failed before that.
 
-**Left as it is.** A `batch` with the app's own `BEGIN` and a failed step leaves its transaction open, as separate statements do in SQLite.
+[Batches](batch-leaves-transaction.md) got the same rule later.
 
 **Set aside.** A plain rollback would let the later writes through. But the `ROLLBACK` that the manual of 0.4.0 advises would then fail, and an app that goes on with the transaction would run its rest in autocommit.

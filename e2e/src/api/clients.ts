@@ -161,6 +161,18 @@ describe("@tursodatabase/serverless", () => {
     assert.deepEqual(await database.column("SELECT x FROM t"), [3]);
   });
 
+  it("takes none into that of a batch that has failed", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (x UNIQUE)");
+    const connection = connect({ url: database.url(), authToken: database.token });
+    const steps = ["BEGIN", "INSERT INTO t VALUES (1), (1)", "COMMIT"];
+    await assert.rejects(connection.batch(steps), /UNIQUE/);
+    await assert.rejects(connection.exec("INSERT INTO t VALUES (2)"), /send ROLLBACK/);
+    await assert.rejects(connection.batch(["INSERT INTO t VALUES (2)"], "write"), /send ROLLBACK/);
+    await connection.exec("ROLLBACK");
+    await connection.exec("INSERT INTO t VALUES (3)");
+    assert.deepEqual(await database.column("SELECT x FROM t"), [3]);
+  });
+
   it("runs no more of a transaction after one of its requests is refused", async () => {
     const database = await cluster.newDatabase();
     const connection = connect({ url: database.url(), authToken: database.token });

@@ -59,10 +59,10 @@ describe("Kysely's rebuild of a table, with a stream for each statement", () => 
       await sql`PRAGMA foreign_keys = OFF`.execute(db);
       await sql`CREATE TABLE next (id INTEGER PRIMARY KEY)`.execute(db);
       await sql`INSERT INTO next SELECT * FROM parent`.execute(db);
-      await assert.rejects(db.schema.dropTable("parent").execute(), /another stream/);
+      await assert.rejects(db.schema.dropTable("parent").execute(), /rows of child/);
       await assert.rejects(
         db.transaction().execute((open) => open.schema.dropTable("parent").execute()),
-        /another stream/,
+        /rows of child/,
       );
       assert.deepEqual(await database.column("SELECT id FROM child"), [1]);
     });

@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.common.math.LongMath;
 import dev.flotilla.sql.connection.Backing;
-import dev.flotilla.sql.connection.Rebuilds;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.StagedPages;
@@ -45,7 +44,6 @@ public final class MemoryDatabase {
   private List<byte[]> head = List.of();
   private long headId = IDS.incrementAndGet();
   private SchemaMemo headSchema = new SchemaMemo();
-  private final Rebuilds rebuilds = new Rebuilds();
   boolean rationed;
   boolean awaited;
   public long account;
@@ -114,11 +112,6 @@ public final class MemoryDatabase {
     @Override
     public boolean takeRation(long answerBytes) {
       return !database.rationed;
-    }
-
-    @Override
-    public Rebuilds rebuilds() {
-      return database.rebuilds;
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.flotilla.sql;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.hrana.StreamRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +28,7 @@ final class MisledClientsTest extends SessionFixture {
     client.run("ROLLBACK");
     assertThat(client.query("SELECT * FROM child")).isEqualTo("1");
 
-    client.run("BEGIN", "DROP TABLE parent", "COMMIT");
+    client.run("BEGIN", "DELETE FROM parent", "DROP TABLE parent", "COMMIT");
     assertThat(client.query("SELECT * FROM child")).isEmpty();
   }
 
@@ -77,46 +76,6 @@ final class MisledClientsTest extends SessionFixture {
     assertThat(client.error("COMMIT")).contains("rows of kept");
     client.run("ROLLBACK");
     assertThat(client.query("SELECT * FROM kept")).isEqualTo("1");
-  }
-
-  @Test
-  void aRebuildWhosePragmaWasOnAnotherStreamTakesNoChildWithIt() {
-    connect(SCHEMA + "INSERT INTO child VALUES (1); CREATE TABLE next (id)");
-    connect().run("PRAGMA foreign_keys=OFF");
-    connect().run("INSERT INTO next SELECT * FROM main.`Parent`");
-
-    assertThat(connect().error("DROP TABLE parent")).contains("another stream");
-    assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
-
-    connect().run("PRAGMA foreign_keys=ON");
-    assertThat(connect("DROP TABLE parent").query("SELECT * FROM child")).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"INSERT INTO child VALUES (1)", "CREATE TEMP TABLE next AS SELECT * FROM parent"})
-  void aTableWithNoCopyOrNoChildrenIsDroppedAfterSuchAPragma(String sql) {
-    connect(SCHEMA);
-    connect().run("PRAGMA foreign_keys=OFF");
-    connect().run(sql);
-
-    assertThat(connect("DROP TABLE parent; SELECT 1").query("SELECT name FROM sqlite_schema"))
-        .isEqualTo("child");
-  }
-
-  @Test
-  @ExpectedToFail("children left")
-  void aRebuildKeepsItsChildrenThoughAnotherClientTurnsKeysOnMeanwhile() {
-    connect(SCHEMA + "INSERT INTO child VALUES (1)");
-    connect().run("PRAGMA foreign_keys=OFF");
-    connect().run("CREATE TABLE next AS SELECT * FROM parent");
-    connect().run("PRAGMA foreign_keys=ON");
-
-    Run drop = connect().start(Requests.execute("DROP TABLE parent"));
-    assertThat(drop.advance()).isTrue();
-    drop.release();
-
-    assertThat(connect().query("SELECT * FROM child")).as("children left").isEqualTo("1");
   }
 
   @Test
@@ -235,6 +194,43 @@ final class MisledClientsTest extends SessionFixture {
     assertThat(errorIfTracked(client, "RELEASE a")).contains("send ROLLBACK");
     client.run("ROLLBACK TO a", "RELEASE a", "INSERT INTO t VALUES (2)");
     assertThat(connect().query("SELECT * FROM t")).isEqualTo("2");
+  }
+
+  @Test
+  void norAfterAScriptThatHasGoneBackToItAndFailedAgain() {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+    String fails = "INSERT INTO t VALUES (1), (1); COMMIT";
+
+    assertThat(errorIfTracked(client, Requests.sequence("SAVEPOINT a; ROLLBACK TO a; " + fails)))
+        .contains("UNIQUE");
+    assertThat(errorIfTracked(client, Requests.sequence("ROLLBACK TO a; " + fails)))
+        .contains("UNIQUE");
+    assertThat(errorIfTracked(client, "INSERT INTO t VALUES (2)")).contains("send ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "SAVEPOINT a;INSERT INTO t VALUES (7);ROLLBACK TO a"})
+  void noWriteSlipsIntoTheTransactionOfAFailedBatch(String opening) {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+    String[] steps = (opening + ";INSERT INTO t VALUES (1), (1)").split(";", -1);
+
+    assertThat(errorIfTracked(client, Requests.batchOf(steps))).isEmpty();
+
+    assertThat(errorIfTracked(client, "INSERT INTO t VALUES (2)")).contains("send ROLLBACK");
+    client.run("ROLLBACK", "INSERT INTO t VALUES (3)");
+    assertThat(connect().query("SELECT * FROM t")).isEqualTo("3");
+  }
+
+  @Test
+  void aBatchMayGoOnAfterAFailedStepOrFailInAnEarlierTransaction() {
+    Client client = connect("CREATE TABLE t (x UNIQUE)");
+    String insert = "INSERT INTO t VALUES (1)";
+
+    assertThat(errorIfTracked(client, Requests.batchOf("BEGIN", "SELECT nope", insert))).isEmpty();
+    assertThat(errorIfTracked(client, Requests.batchOf(insert))).isEmpty();
+
+    client.run("COMMIT");
+    assertThat(connect().query("SELECT * FROM t")).isEqualTo("1");
   }
 
   private static String errorIfTracked(Client client, String sql) {

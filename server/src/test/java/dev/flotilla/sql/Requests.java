@@ -16,6 +16,7 @@ import dev.flotilla.wire.hrana.Value;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Short ways to write Hrana requests, and to read their rows. */
 public final class Requests {
@@ -70,6 +71,10 @@ public final class Requests {
     return StreamRequest.newBuilder()
         .setBatch(RunBatch.newBuilder().setBatch(StepList.newBuilder().addAllSteps(List.of(steps))))
         .build();
+  }
+
+  static StreamRequest batchOf(String... statements) {
+    return batch(Stream.of(statements).map(Requests::step).toArray(Step[]::new));
   }
 
   static Step step(String sql) {

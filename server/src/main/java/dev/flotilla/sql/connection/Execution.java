@@ -37,6 +37,7 @@ final class Execution {
   private @Nullable Prepared prepared;
   private @Nullable Consumer<Footprint> planCheck;
   private @Nullable Consumer<Footprint> rightsCheck;
+  private @Nullable Runnable commitCheck;
   private boolean wantRows;
   private long changesBefore;
   private long lastChanges;
@@ -67,6 +68,7 @@ final class Execution {
   void begin(Prepared statement, boolean rowsWanted, @Nullable Consumer<Footprint> innerCheck) {
     prepared = statement;
     planCheck = null;
+    commitCheck = null;
     rightsCheck = innerCheck;
     connection.functionWork().setPlanCheck(innerCheck);
     wantRows = rowsWanted;
@@ -92,6 +94,16 @@ final class Execution {
     connection
         .functionWork()
         .setPlanCheck(rightsCheck == null ? check : rightsCheck.andThen(check));
+  }
+
+  void checkCommitWith(Runnable check) {
+    commitCheck = check;
+  }
+
+  void beforeCommit() {
+    if (commitCheck != null) {
+      commitCheck.run();
+    }
   }
 
   /** Whether a token's rights were checked, which holds only for the schema of that moment. */
@@ -133,7 +145,10 @@ final class Execution {
     boolean finished = false;
     try {
       boolean checks = prepared().writes() && storedColumns.beforeWriting(prepared());
-      connection.rowsByTable().restart(prepared().kind().changesRows() && file.hasListeners());
+      Kind kind = prepared().kind();
+      connection
+          .rowsByTable()
+          .restart(kind == Kind.DROP || (kind.changesRows() && file.hasListeners()));
       if (counts || checks || connection.rowsByTable().isOn()) {
         hookRows();
       }
@@ -435,7 +450,7 @@ final class Execution {
    * Rows are counted by table only while somebody listens. Until then, this errs on the high side.
    */
   private TableChanges changedTables(Traits traits) {
-    if (!connection.rowsByTable().isOn()) {
+    if (!connection.rowsByTable().isOn() || traits.kind() == Kind.DROP) {
       return traits.writtenTables().possible();
     }
     long all = connection.totalChanges() - changesBefore;

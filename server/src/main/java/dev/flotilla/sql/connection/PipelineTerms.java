@@ -188,7 +188,7 @@ public final class PipelineTerms {
   }
 
   /** Throws if the pipeline has to stop. It may also wait, to give others the core. */
-  void checkProgress() {
+  public void checkProgress() {
     backing.onProgress();
     check(nowNanos());
   }
@@ -281,9 +281,5 @@ public final class PipelineTerms {
 
   public long rowsRead() {
     return rowsRead;
-  }
-
-  public Rebuilds rebuilds() {
-    return backing.rebuilds();
   }
 }

@@ -327,6 +327,16 @@ public final class Runner {
     execution.checkPlanWith(check);
   }
 
+  /** {@code check} refuses a commit of the statement's by throwing. It must run no SQL. */
+  public void checkCommitOfStarted(Runnable check) {
+    execution.checkCommitWith(check);
+  }
+
+  /** Whether the latest statement, which was a DROP, has changed rows of this table. */
+  public boolean hasDropChanged(String table) {
+    return !connection.rowsByTable().of(table).isEmpty();
+  }
+
   public boolean mayHaveIndexLists() {
     return freshness.schema().hasBacklog();
   }
@@ -777,6 +787,9 @@ public final class Runner {
 
   /** Fails the transaction's later statements, until the client rolls all or a part of it back. */
   public void halt(SqlFailure cause) {
+    if (lost != null || halted != null) {
+      return;
+    }
     if (!tally.hasSavepoint()) {
       // No part of it can commit, so it need not keep the write lock.
       lose(cause);
@@ -785,8 +798,12 @@ public final class Runner {
     haltedNanos = sandbox.terms().nowNanos();
     halted =
         TRANSACTION_LOST.because(
-            "the script that began this transaction has failed (%s); send ROLLBACK to carry on"
+            "the script or batch that began this transaction has failed (%s); send ROLLBACK to carry on"
                 .formatted(cause.getMessage()));
+  }
+
+  public boolean isHalted() {
+    return halted != null;
   }
 
   /** Refused statements keep the stream alive, but must not keep its write lock. */
@@ -794,7 +811,7 @@ public final class Runner {
     if (halted != null
         && sandbox.terms().nowNanos() - haltedNanos
             > MILLISECONDS.toNanos(limits.idleTransactionMillis())) {
-      lose(TRANSACTION_LOST.because("its script failed, and no ROLLBACK TO came in time"));
+      lose(TRANSACTION_LOST.because("its script or batch failed, and no ROLLBACK TO came in time"));
     }
   }
 

@@ -332,6 +332,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
       throw new IllegalStateException("a commit outside any statement");
     }
     beforeWrite();
+    running.beforeCommit();
     if (!terms.isUpkeep()) {
       checkGrowth(running.transactionEffect());
     }

@@ -9,8 +9,10 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.StepList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** How far a batch has come, and which of its steps are to run. */
 final class BatchSteps {
@@ -72,6 +74,15 @@ final class BatchSteps {
     Optional<PushMark> mark = PushMark.in(step.enter(steps), count - 2);
     steps.rewind();
     return mark;
+  }
+
+  /** The steps after the current one, whatever their conditions. */
+  Iterator<WireReader> later() {
+    WireReader rest = steps.rest();
+    return Stream.generate(() -> rest)
+        .takeWhile(it -> it.next(StepList.STEPS_FIELD_NUMBER))
+        .map(it -> new WireReader().enter(it))
+        .iterator();
   }
 
   WireReader step() {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 final class DeleteActions {
   private DeleteActions() {}
 
-  /** A table with such a key to {@code parent}, which may have been dropped. */
+  /** A table with such a key to {@code parent}. */
   static Optional<String> childOf(String parent, OwnStatements sql) {
     return children(parent, "TRUE", sql).findFirst();
   }
@@ -21,14 +21,6 @@ final class DeleteActions {
             "f.[to] COLLATE NOCASE IN (SELECT name FROM temp.pragma_table_info(f.[table], 'main')"
                 + " WHERE NOT pk)",
             sql)
-        .findFirst();
-  }
-
-  /** The same, if the table is not empty. */
-  static Optional<String> childWithRows(String parent, OwnStatements sql) {
-    return children(parent, "s.name != f.[table] COLLATE NOCASE", sql)
-        .filter(
-            child -> !sql.column("SELECT '' FROM main." + Quote.name(child) + " LIMIT 1").isEmpty())
         .findFirst();
   }
 

@@ -2,7 +2,9 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
 import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -13,7 +15,6 @@ import dev.flotilla.sql.alter.IndexBacklog;
 import dev.flotilla.sql.alter.StaleIndexes;
 import dev.flotilla.sql.connection.AnswerWriter;
 import dev.flotilla.sql.connection.PipelineTerms;
-import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.StatementRequest;
 import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
@@ -29,6 +30,7 @@ import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import java.util.Iterator;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,7 @@ final class Pipeline {
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
   private final BatchSteps batch = new BatchSteps();
-  private final IgnoredPragma ignoredPragma;
+  private final DroppedParents droppedParents = new DroppedParents(this::restOfRequest);
   private @Nullable Buffer allRequests;
   private int requestBytes;
   private boolean closedStream;
@@ -68,7 +70,8 @@ final class Pipeline {
   private int bodyAt;
   private int batchAt = NOWHERE;
   private @Nullable Script script;
-  private boolean scriptWasInAutocommit;
+  private boolean ownsTransaction;
+  private @Nullable SqlFailure lastStepFailure;
   private @Nullable CompoundStatement compound;
   private @Nullable Push push;
   private boolean waiting;
@@ -80,7 +83,6 @@ final class Pipeline {
     this.storedSql = storedSql;
     this.terms = terms;
     this.answer = terms.answer();
-    this.ignoredPragma = new IgnoredPragma(terms);
     this.statement = new StatementRequest(storedSql);
     terms.setMayHaveLostStream(this::isServerless);
   }
@@ -202,6 +204,7 @@ final class Pipeline {
       statement.read(parent, stmtField);
     }
     if (!keepsWaiting()) {
+      beforeStatement();
       try {
         session.runner().start(statement);
         onStarted();
@@ -214,9 +217,7 @@ final class Pipeline {
   }
 
   private void onStarted() {
-    Runner runner = session.runner();
-    StrandedPragma.checkStarted(runner, terms, startAgain);
-    ignoredPragma.onStarted(runner);
+    droppedParents.onStarted(session.runner());
     if (push != null) {
       push.onStarted();
     }
@@ -228,6 +229,36 @@ final class Pipeline {
    */
   private boolean isServerless() {
     return allRequests != null && new AutocommitQuestion().ends(allRequests);
+  }
+
+  private void beforeStatement() {
+    ownsTransaction = ownsTransaction || !session.inTransaction() || session.runner().isHalted();
+  }
+
+  /**
+   * For a script or a batch that has ended in a failure. Its app may not know of the transaction
+   * that it began or resumed, in which the app's later writes would never commit.
+   */
+  private void haltOwnTransaction(SqlFailure failure) {
+    if (ownsTransaction && session.inTransaction() && isServerless()) {
+      session.runner().halt(failure);
+    }
+  }
+
+  /** The SQL that the current script or batch has after its running statement. */
+  private Iterator<String> restOfRequest() {
+    terms.beforeLongWork();
+    if (batchAt == NOWHERE) {
+      return Iterators.singletonIterator(script == null ? "" : script.peek(Integer.MAX_VALUE));
+    }
+    StatementRequest later = new StatementRequest(storedSql);
+    return Iterators.transform(
+        batch.later(),
+        step -> {
+          terms.checkProgress();
+          later.read(step, BatchSteps.STMT_FIELD);
+          return new String(later.copyText(), UTF_8);
+        });
   }
 
   private void startAgain() {
@@ -259,7 +290,7 @@ final class Pipeline {
     compound = null;
     if (running != null ? running.run(session.runner(), terms) : session.runner().advance()) {
       if (running == null) {
-        ignoredPragma.onFinished(session.runner());
+        droppedParents.onFinished(session.runner());
       }
       WireWriter.end(out, at);
     } else {
@@ -286,6 +317,7 @@ final class Pipeline {
       }
       int before = out.size();
       int entry = beginEntry(out, BatchResult.STEP_RESULTS_FIELD_NUMBER);
+      lastStepFailure = null;
       try {
         if (!execute(batch.step(), BatchSteps.STMT_FIELD, MAP_VALUE)) {
           out.truncate(before);
@@ -307,10 +339,14 @@ final class Pipeline {
         entry = beginEntry(out, BatchResult.STEP_ERRORS_FIELD_NUMBER);
         answer.writeError(MAP_VALUE, failure);
         batch.failed();
+        lastStepFailure = failure;
       }
       WireWriter.end(out, entry);
     }
     WireWriter.end(out, batchAt);
+    if (lastStepFailure != null) {
+      haltOwnTransaction(lastStepFailure);
+    }
     return true;
   }
 
@@ -324,15 +360,11 @@ final class Pipeline {
     if (script == null) {
       statement.read(request);
       script = statement.script();
-      scriptWasInAutocommit = false;
     }
     try {
       return runScript(script);
     } catch (SqlFailure failure) {
-      if (scriptWasInAutocommit && session.inTransaction() && isServerless()) {
-        // Its app may not know of the transaction, in which its later writes would never commit.
-        session.runner().halt(failure);
-      }
+      haltOwnTransaction(failure);
       throw failure;
     }
   }
@@ -350,7 +382,7 @@ final class Pipeline {
   }
 
   private boolean startNext(Script text) {
-    scriptWasInAutocommit |= !session.inTransaction();
+    beforeStatement();
     try {
       if (!session.runner().startNext(text)) {
         return false;
@@ -367,6 +399,8 @@ final class Pipeline {
     resultAt = NOWHERE;
     batchAt = NOWHERE;
     push = null;
+    ownsTransaction = false;
+    lastStepFailure = null;
     compound = null;
     waiting = false;
     if (script != null) {

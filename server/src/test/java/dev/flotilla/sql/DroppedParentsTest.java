@@ -1,0 +1,112 @@
+package dev.flotilla.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A DROP TABLE changes no row of a table that stays. */
+final class DroppedParentsTest extends SessionFixture {
+  @BeforeEach
+  void createTables() {
+    connect(
+        """
+        CREATE TABLE parent (id INTEGER PRIMARY KEY, up REFERENCES parent ON DELETE CASCADE);
+        CREATE TABLE Child (parent REFERENCES parent ON DELETE CASCADE);
+        CREATE VIEW older AS SELECT * FROM parent;
+        INSERT INTO parent VALUES (1, NULL), (2, 1);
+        INSERT INTO child VALUES (1);
+        """);
+  }
+
+  /** Each part between bars has a stream of its own. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PRAGMA foreign_keys=OFF | CREATE TABLE next AS SELECT id FROM (SELECT 1 v) d, parent",
+        "PRAGMA foreign_keys=OFF | CREATE TABLE next AS SELECT * FROM older",
+        "PRAGMA foreign_keys=OFF; CREATE TABLE next (id) | INSERT INTO next SELECT id FROM parent",
+        "PRAGMA foreign_keys=OFF; BEGIN; COMMIT | CREATE TABLE next AS SELECT * FROM parent",
+        "PRAGMA foreign_keys=OFF | CREATE TABLE n AS SELECT * FROM parent | PRAGMA foreign_keys=ON",
+        "PRAGMA foreign_keys=OFF | CREATE TABLE next (id) | INSERT INTO next VALUES (1), (2)",
+        "CREATE TABLE next AS SELECT * FROM parent"
+      })
+  void aRebuildKeepsItsChildrenWhateverCameBefore(String streams) {
+    for (String script : streams.split("[|]", -1)) {
+      connect(script);
+    }
+
+    assertThat(connect().error("DROP TABLE parent")).contains("rows of child");
+    assertThat(connect().query("SELECT count(*) FROM child, parent")).isEqualTo("2");
+  }
+
+  @Test
+  void noChildIsSetToNull() {
+    connect("DROP TABLE child; CREATE TABLE tag (x REFERENCES parent ON DELETE SET NULL)");
+    connect("INSERT INTO tag VALUES (1)");
+
+    assertThat(connect().error("DROP TABLE parent")).contains("rows of tag");
+    assertThat(connect().query("SELECT * FROM tag")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE parent; CREATE TABLE next AS SELECT * FROM child; DROP TABLE child",
+        "DROP TABLE parent; -- DROP TABLE child",
+        "DROP TABLE parent; DROP TABLE IF EXISTS temp.child",
+        "BEGIN; DROP TABLE parent; DROP TABLE IF EXISTS temp.child; COMMIT",
+        "BEGIN; DROP VIEW older; DROP TABLE parent; ALTER TABLE child RENAME TO c; COMMIT",
+        "SAVEPOINT a; DROP TABLE parent; RELEASE a"
+      })
+  void aScriptThatWouldKeepOrCopyTheChildrenIsRefused(String script) {
+    assertThat(resultOf(Requests.sequence(script)).getError().getMessage())
+        .contains("rows of child");
+    assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE parent; DROP TABLE IF EXISTS main.`CHILD`",
+        "DROP TABLE parent; CREATE TABLE t (id); INSERT INTO t VALUES (1); DROP TABLE child",
+        "BEGIN; DROP TABLE parent; CREATE TABLE t (x); UPDATE t SET x = 1; DROP TABLE child; END",
+        "BEGIN; SAVEPOINT a; DROP TABLE parent; ROLLBACK TO a; END; DROP TABLE child;"
+            + " DROP TABLE parent",
+        "DELETE FROM parent; DROP TABLE parent",
+        "UPDATE child SET parent = NULL; DROP TABLE parent",
+        "PRAGMA foreign_keys = OFF; DROP TABLE parent"
+      })
+  void anyOtherDropsTheParent(String script) {
+    assertThat(connect(script).error("SELECT * FROM parent")).contains("no such table");
+  }
+
+  @Test
+  void soDoesABatchThatDropsTheChildrenNext() {
+    StreamResult result = resultOf(Requests.batchOf("DROP TABLE parent", "DROP TABLE child"));
+
+    assertThat(result.getOk().getBatch().getResult().getStepErrorsMap()).isEmpty();
+    assertThat(connect().query("SELECT name FROM sqlite_schema")).isEqualTo("older");
+  }
+
+  @Test
+  @ExpectedToFail("children left")
+  void aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream() {
+    connect("PRAGMA foreign_keys = OFF");
+    connect("DELETE FROM parent");
+
+    assertThat(connect().query("SELECT * FROM child")).as("children left").isEqualTo("1");
+  }
+
+  private StreamResult resultOf(StreamRequest request) {
+    Run run = connect().start(request);
+    assertThat(run.advance()).isTrue();
+    run.release();
+    return run.results().getFirst();
+  }
+}
