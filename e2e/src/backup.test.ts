@@ -208,6 +208,7 @@ describe("a fleet that is lost", () => {
     const other = await cluster.newAccount();
     const rotated = await other.create("rotated", TABLE);
     const last = await other.create("last", TABLE);
+    const imported = await other.create("imported");
     await backedUp(cluster);
     // One of two changes in a row would wait 4 s for its upload.
     ok(await other.call("/groups/default/auth/rotate", { method: "POST" }));
@@ -220,6 +221,12 @@ describe("a fleet that is lost", () => {
     );
     const renamedToken = (await other.api().databases.createToken("renamed")).jwt;
     await eventually(async () => ok(await other.tryDelete("last", "rename")));
+    const upload = await fetch(`${imported.url()}v1/upload`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${imported.token}` },
+      body: "CREATE TABLE t (x); INSERT INTO t VALUES (7);",
+    });
+    assert.equal(upload.status, 200);
     await Promise.all(cluster.nodes.map((node) => node.kill()));
 
     const safe = join(cluster.dir, "safe");
@@ -239,6 +246,8 @@ describe("a fleet that is lost", () => {
     );
     await assertGone(new Database(otherHeir, last.name, last.id, last.token));
     assert.deepEqual(await new Database(otherHeir, "renamed", "", renamedToken).column(ROWS), [1]);
+    const copy = new Database(otherHeir, imported.name, imported.id, imported.token);
+    assert.deepEqual(await copy.column("SELECT x FROM t"), [7]);
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });

@@ -2,8 +2,8 @@
 
 - **Promise:** A source is deleted only once the backup has its new branches
 - **State:** fixed
-- **Test:** `RevocationsTest.andOneThatIsMadeWhileTheDeleteWaits`
-- **Cost:** A source that is branched without a pause gets 503 for its delete.
+- **Test:** `RevocationsTest.oneThatComesWhileTheDeleteWaitsFindsItsSourceGone`
+- **Cost:** A source that was branched without a pause got 503 for its delete, until [such branches were held](branches-starve-delete.md).
 
 The tester of the operator's tools found it in [the fix for renames](restore-loses-renamed.md).
 

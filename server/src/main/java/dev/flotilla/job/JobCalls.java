@@ -71,5 +71,9 @@ public final class JobCalls {
   public static final Method<ReduceBill, Empty> BILL =
       new Method<>(1801, "job.bill", Lane.REQUEST, ReduceBill.parser(), Empty.parser());
 
+  /** A retry that no suspension holds up. Since level 5. */
+  public static final Method<JobRef, JobRecord> OPERATORS_RETRY =
+      new Method<>(1802, "job.operators_retry", Lane.REQUEST, JobRef.parser(), JobRecord.parser());
+
   private JobCalls() {}
 }

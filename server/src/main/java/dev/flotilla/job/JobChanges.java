@@ -71,6 +71,7 @@ public record JobChanges(StoredJobs jobs) {
             && JobRules.refusalOfRetry(job, jobs.ofAccount(ref.getAccount())).isEmpty()) {
           after.setStatus(JobStatus.RUNNING).setRound(command.getRetry());
           after.clearFailed().setDoneBeforeRound(job.getDone());
+          after.setByOperator(command.getByOperator());
         }
       }
       case DRAFT, ADD, OPEN, DROP_DRAFT, REFUSE_KEY -> {}

@@ -54,7 +54,9 @@ final class ActiveRequests {
   @Nullable Failure refusalByLimits(QueryCall call, @Nullable Stream open) {
     UsageGate gate = database.usageGate;
     Failure refusal =
-        gate.refusal(database.record, database.activity, open != null && open.inTransaction);
+        call.job != null && call.job.isOperators()
+            ? gate.refusalOfOperator(database.record, database.activity)
+            : gate.refusal(database.record, database.activity, open != null && open.inTransaction);
     if (refusal == null && open != null && open.holdsLock) {
       refusal = gate.refusalOfWrites(database.record, database.activity);
     }

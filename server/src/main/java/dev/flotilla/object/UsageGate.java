@@ -12,6 +12,9 @@ public interface UsageGate {
   /** Why a request that has just come may not start, or null. */
   @Nullable Failure refusal(Database database, Activity activity, boolean inTransaction);
 
+  /** The same for a job of the operator's, which no suspension holds up. */
+  @Nullable Failure refusalOfOperator(Database database, Activity activity);
+
   /** Why it may only read, or null. */
   @Nullable Failure refusalOfWrites(Database database, Activity activity);
 

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
  * 64  u32  where the receipt starts
  * 68  for each page: u32 number, u16 length and FIRST, its record (PageCodec)
  *     the receipt, if any, which is the caller's; or in a restore or a migration, an i64 for each job
+ *     in a migration from level 5 on, an i64 for the job's making
  * </pre>
  */
 public final class CommitEntry {
@@ -96,9 +97,9 @@ public final class CommitEntry {
     return withJobs(RESTORE, jobs);
   }
 
-  /** This last part, as that of a job's commit. */
-  public CommitEntry asMigration(long job) {
-    return withJobs(MIGRATION, List.of(job));
+  /** This last part, as that of a job's commit. Below level 5, {@code making} must be 0. */
+  public CommitEntry asMigration(long job, long making) {
+    return withJobs(MIGRATION, making == 0 ? List.of(job) : List.of(job, making));
   }
 
   private CommitEntry withJobs(int flag, List<Long> jobs) {
@@ -118,6 +119,15 @@ public final class CommitEntry {
 
   /** The jobs that a restore or a migration records with this commit. */
   public List<Long> jobs() {
+    return isMigration() ? trailer().subList(0, 1) : trailer();
+  }
+
+  /** Which making of its job a migration is of, or 0. */
+  public long making() {
+    return trailer().stream().skip(1).findFirst().orElse(0L);
+  }
+
+  private List<Long> trailer() {
     return IntStream.iterate(size(), at -> at < command.size(), at -> at + Long.BYTES)
         .mapToObj(bytes::getLong)
         .toList();

@@ -93,7 +93,7 @@ public final class Transfers {
         leaders,
         uploadWindows,
         context.random(),
-        target.getRoute().getId(),
+        target.getRoute(),
         database,
         grant);
   }

@@ -11,7 +11,9 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.runtime.Window;
+import dev.flotilla.shard.CopyBackup;
 import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.shard.Grant;
@@ -34,23 +36,25 @@ public final class Upload {
   private final PatientCalls leaders;
   private final Window.Budget windows;
   private final RandomGenerator random;
-  private final String databaseId;
   private final Whereabouts database;
   private final Grant grant;
+
+  /** Where the database was last found. */
+  private Route target;
 
   Upload(
       Job job,
       PatientCalls leaders,
       Window.Budget windows,
       RandomGenerator random,
-      String databaseId,
+      Route target,
       Whereabouts database,
       Grant grant) {
     this.job = job;
     this.leaders = leaders;
     this.windows = windows;
     this.random = random;
-    this.databaseId = databaseId;
+    this.target = target;
     this.database = database;
     this.grant = grant;
   }
@@ -73,8 +77,9 @@ public final class Upload {
               return new Checked(file, (int) (file.size() / PAGE_BYTES));
             })
         .thenCompose(this::store)
-        .thenApply(_ -> databaseId)
-        .whenComplete((_, _) -> job.end());
+        .whenComplete((_, _) -> job.end())
+        .thenCompose(_ -> CopyBackup.await(leaders.shards(), target))
+        .thenApply(_ -> target.getId());
   }
 
   public void abort() {
@@ -165,8 +170,10 @@ public final class Upload {
               .setFirst(first)
               .setPages(UnsafeByteOperations.unsafeWrap(pages))
               .setPageCount(checked.pageCount());
-      return database.call(
-          route -> leaders.call(route, CopyCalls.UPLOAD, part.setRoute(route).build()));
+      return database.call(route -> {
+        target = route;
+        return leaders.call(route, CopyCalls.UPLOAD, part.setRoute(route).build());
+      });
     }
   }
 }

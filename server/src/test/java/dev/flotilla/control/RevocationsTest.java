@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -91,7 +90,7 @@ class RevocationsTest {
   }
 
   @Test
-  void andOneThatIsMadeWhileTheDeleteWaits() {
+  void oneThatComesWhileTheDeleteWaitsFindsItsSourceGone() {
     isStoreUp = true;
     Database source = branched("old", "first");
     Set<Long> awaited = new HashSet<>();
@@ -106,13 +105,35 @@ class RevocationsTest {
         });
 
     CompletableFuture<?> delete = rig.send(rig.deleting("old"));
-    branch(source, "second");
+    CompletableFuture<?> second = sendBranch(source, "second");
 
-    assertThat(rig.world.awaitFailure(delete)).hasMessageContaining("lacks a new branch");
+    assertThat(rig.world.awaitFailure(second).code()).isEqualTo(Code.NOT_FOUND);
+    rig.world.await(delete);
+    rig.runSeconds(10);
+    assertThat(rig.shards.objects()).extracting(Database::getName).containsExactly("first");
   }
 
   @Test
-  @ExpectedToFail("lacks a new branch")
+  void deletesThatKeepFailingStarveNoBranch() {
+    isStoreUp = true;
+    Database source = branched("old", "first");
+    rig.world.network().dropIf(it -> it.body() instanceof AwaitEntry asked && asked.getBackedUp());
+
+    var _ = rig.send(rig.deleting("old"));
+    CompletableFuture<?> second = sendBranch(source, "second");
+    while (!second.isDone()) {
+      var _ = rig.send(rig.deleting("old"));
+      rig.world.runFor(Duration.ofMillis(100));
+    }
+
+    rig.world.await(second);
+    rig.runSeconds(5);
+    assertThat(rig.shards.objects())
+        .extracting(Database::getName)
+        .containsExactlyInAnyOrder("old", "first", "second");
+  }
+
+  @Test
   void aStreamOfBranchesDoesNotBarTheDelete() {
     isStoreUp = true;
     Database source = branched("old", "first");
@@ -176,6 +197,7 @@ class RevocationsTest {
         Seed.newBuilder()
             .setShard(route.getShard())
             .setLayer(route.getSequence())
+            .setParent(source.getName())
             .setParentId(route.getId());
     return rig.send(rig.creating(branch).setSeed(seed));
   }

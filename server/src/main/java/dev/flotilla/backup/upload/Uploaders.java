@@ -31,7 +31,6 @@ public final class Uploaders {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(20);
-  private static final Duration SHARD_PATIENCE = Duration.ofSeconds(5);
   private static final int SNAPSHOTS_AT_ONCE = 2;
   private static final int CATALOG_WATCHERS = 3;
 
@@ -62,7 +61,7 @@ public final class Uploaders {
     host.backUpWith(shard ->
         backUp(
             source -> source instanceof ShardSource it && it.log().shard() == shard,
-            SHARD_PATIENCE));
+            Chain.MAX_LAG));
     replicas.keepLogsUntilReleased();
     RemoteCatalog catalog =
         new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));

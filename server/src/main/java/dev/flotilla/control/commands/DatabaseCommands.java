@@ -27,6 +27,7 @@ import dev.flotilla.wire.catalog.Expiry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
@@ -82,6 +83,28 @@ public final class DatabaseCommands {
   }
 
   public void create(AdmittedCall<Database> request, CreateDatabase create) {
+    CompletableFuture<Void> delete = youngBranches.deleteOf(create.getSeed());
+    if (delete.isDone()) {
+      decide(request, create);
+    } else {
+      // It waits only once, so that deletes which keep failing starve no branch.
+      request.decideAfter(delete, () -> decide(request, refusedIfOrphaned(create)));
+    }
+  }
+
+  private CreateDatabase refusedIfOrphaned(CreateDatabase branch) {
+    Seed seed = branch.getSeed();
+    Entry source = map.database(branch.getAccount(), seed.getParent());
+    return source != null
+            && Changes.isLiveDatabase(source)
+            && Changes.database(source).getRoute().getId().equals(seed.getParentId())
+        ? branch
+        : branch.toBuilder()
+            .setRefusal(StoredRefusals.of(noSuchDatabase(seed.getParent())))
+            .build();
+  }
+
+  private void decide(AdmittedCall<Database> request, CreateDatabase create) {
     String name = create.getName();
     ByteString key = keyOf(create);
     Entry first = key.isEmpty() ? null : map.request(key);
@@ -98,7 +121,7 @@ public final class DatabaseCommands {
       refuse(request, create, suspension, Suspensions.verdict());
     } else if (!settled.isDone()) {
       // Until then a deleted object can still answer to the name, and a new one may yet be unborn.
-      request.decideAfter(settled, () -> create(request, create));
+      request.decideAfter(settled, () -> decide(request, create));
     } else if (create.hasRefusal()) {
       refuse(request, create, null, StoredRefusals.failure(create.getRefusal()));
     } else if (latest != null && Changes.isLiveDatabase(latest)) {
@@ -108,7 +131,7 @@ public final class DatabaseCommands {
           null,
           Code.CONFLICT.because("a database named " + name + " already exists"));
     } else if (!clock.isDone()) {
-      request.decideAfter(clock, () -> create(request, create));
+      request.decideAfter(clock, () -> decide(request, create));
     } else {
       createUnderFreeName(request, create.hasSeed() ? followingSource(create) : create, key);
     }
@@ -119,7 +142,7 @@ public final class DatabaseCommands {
       CreateDatabase create,
       @Nullable Entry basis,
       Failure verdict) {
-    refusals.refuse(request, keyOf(create), basis, verdict, () -> create(request, create));
+    refusals.refuse(request, keyOf(create), basis, verdict, () -> decide(request, create));
   }
 
   private CreateDatabase followingSource(CreateDatabase branch) {
@@ -303,7 +326,7 @@ public final class DatabaseCommands {
     } else if (!delete.getDespiteProtection() && youngBranches.areOf(Changes.database(latest))) {
       // An organization that is being deleted keeps no branch, and so need not wait.
       epoch.after(
-          youngBranches.backUp(Changes.database(latest)),
+          youngBranches.backUp(Changes.database(latest), request.answer()),
           _ -> request.decide(() -> delete(request, delete)),
           request.answer()::completeExceptionally);
     } else if (MoveCommands.isOpen(latest)) {

@@ -1,5 +1,6 @@
 package dev.flotilla.control.commands;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.HashBasedTable;
@@ -13,10 +14,12 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.shard.AwaitEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +28,7 @@ import java.util.stream.Collectors;
 /**
  * The branches that their shards' backups may still lack. The delete of a source waits until they
  * have them. Otherwise a restore could keep the delete and lose the branch, and with it data of any
- * age.
+ * age. Further branches wait for that delete, or a stream of them would put it off for good.
  */
 final class YoungBranches {
   /** Three times the lag that a backup may have. One that has stopped must not bar deletes. */
@@ -49,6 +52,9 @@ final class YoungBranches {
 
   /** By the ids of the source and of the branch. */
   private final Table<String, String, Branch> bySource = HashBasedTable.create();
+
+  /** The ends of the deletes that wait, by the ids of their databases. */
+  private final Map<String, CompletableFuture<Void>> deletes = new HashMap<>();
 
   private boolean isWatching;
 
@@ -92,8 +98,21 @@ final class YoungBranches {
     return bySource.containsRow(source.getRoute().getId());
   }
 
+  /** Completes once the delete that now waits for a seed's source, if any, has been answered. */
+  CompletableFuture<Void> deleteOf(Seed seed) {
+    return deletes.getOrDefault(seed.getParentId(), completedFuture(null));
+  }
+
   /** Completes once the backup has a source's branches, even those made meanwhile, or refuses. */
-  CompletableFuture<Void> backUp(Database source) {
+  CompletableFuture<Void> backUp(Database source, CompletableFuture<?> delete) {
+    String id = source.getRoute().getId();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    deletes.put(id, end);
+    var _ =
+        delete.whenComplete((_, _) -> {
+          deletes.remove(id, end);
+          end.complete(null);
+        });
     Failure refusal =
         Code.UNAVAILABLE.because(
             "the backup lacks a new branch of " + source.getName() + ", so nothing was deleted");

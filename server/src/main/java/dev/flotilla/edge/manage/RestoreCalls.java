@@ -8,15 +8,14 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
-import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.shard.CopyBackup;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Requester;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.TakeSnapshot;
-import dev.flotilla.wire.shard.AwaitEntry;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,8 +34,6 @@ import java.util.function.Supplier;
 public final class RestoreCalls {
   /** The leader gives up before this. */
   private static final Duration TIMEOUT = CopyCalls.RESTORE_TIME.plusSeconds(30);
-
-  private static final Duration BACKUP_PATIENCE = Duration.ofSeconds(3);
 
   /** This bounds the chase of a source that keeps moving. */
   private static final int MAX_ATTEMPTS = 4;
@@ -126,24 +123,12 @@ public final class RestoreCalls {
           // A database's own past must not go to a later database of the same name.
           return from.name().equals(name)
               ? locator.call(target, content.getRoute(), attempt)
-              : locator.call(target, route -> attempt.apply(route).thenCompose(_ -> backUp(route)));
+              : locator.call(
+                  target,
+                  route ->
+                      attempt
+                          .apply(route)
+                          .thenCompose(_ -> CopyBackup.await(reads.shards(), route)));
         });
-  }
-
-  /**
-   * The source may be deleted next, and a restore from the backup must not keep that and lose the
-   * copy. It never fails, since a repeat of the restore would replace later writes.
-   */
-  private CompletableFuture<Empty> backUp(Route copy) {
-    AwaitEntry request =
-        AwaitEntry.newBuilder()
-            .setShard(copy.getShard())
-            .setSequence(copy.getSequence())
-            .setBackedUp(true)
-            .build();
-    return reads
-        .shards()
-        .call(copy.getShard(), ShardCalls.AWAIT_ENTRY, request, BACKUP_PATIENCE)
-        .exceptionally(_ -> Empty.getDefaultInstance());
   }
 }

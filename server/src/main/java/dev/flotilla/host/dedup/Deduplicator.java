@@ -73,7 +73,7 @@ public final class Deduplicator {
       return;
     }
     visit.checkTerm().run();
-    if (JobMarks.has(leader.state().records.require(call.route), visit.job())) {
+    if (JobMarks.has(leader.state().records.require(call.route), visit.job(), visit.making())) {
       throw Code.CONFLICT.because("the database has had this job");
     }
   }

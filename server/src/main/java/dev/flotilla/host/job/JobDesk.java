@@ -57,6 +57,7 @@ public final class JobDesk {
 
   private static final int ERA_LEVEL = 5;
   private static final int REFUSED_KEY_LEVEL = 5;
+  private static final int OPERATOR_LEVEL = 5;
   private static final int BILLED_REDUCE_LEVEL = 5;
   private static final Duration BILL_TIMEOUT = Duration.ofSeconds(10);
 
@@ -92,7 +93,11 @@ public final class JobDesk {
     network.serve(JobCalls.LIST, (_, ref) -> list(ref));
     network.serve(JobCalls.RESULTS, (_, query) -> results(query));
     network.serve(JobCalls.CANCEL, (_, ref) -> cancel(ref).thenApply(rechecks::shown));
-    network.serve(JobCalls.RETRY, (_, ref) -> retry(ref).thenApply(rechecks::shown));
+    network.serve(
+        JobCalls.RETRY, (_, ref) -> retry(ref, /* byOperator= */ false).thenApply(rechecks::shown));
+    network.serve(
+        JobCalls.OPERATORS_RETRY,
+        (_, ref) -> retry(ref, /* byOperator= */ true).thenApply(rechecks::shown));
     network.serve(JobCalls.REDUCE, (_, query) -> reduce(query));
     network.serve(JobCalls.CONFIRM_LOT, (_, lot) -> confirm(lot));
   }
@@ -218,6 +223,7 @@ public final class JobDesk {
         .setTerms(wanted.getTerms())
         .setLedgerEra(log.ledger().level() < ERA_LEVEL ? 0 : log.ledger().replica().era())
         .setCreatedAtMillis(context.loop().wallMillis())
+        .setByOperator(!wanted.getByTenant() && log.ledger().level() >= OPERATOR_LEVEL)
         .setIdempotencyKey(wanted.getIdempotencyKey())
         .setFingerprint(fingerprint(wanted))
         .setTitle(Ascii.truncate(sql, TITLE_CHARS, "…"));
@@ -298,12 +304,16 @@ public final class JobDesk {
         .thenApply(_ -> log.jobs().require(ref));
   }
 
-  private CompletableFuture<JobRecord> retry(JobRef ref) {
+  private CompletableFuture<JobRecord> retry(JobRef ref, boolean byOperator) {
     JobLog log = logOf(ref);
     return checked(ref)
         .thenCompose(job -> {
           throwIf(JobRules.refusalOfRetry(job, log.jobs().ofAccount(ref.getAccount())));
-          return log.append(ref, JobCommand.newBuilder().setRetry(job.getRound() + 1))
+          JobCommand.Builder retry =
+              JobCommand.newBuilder()
+                  .setRetry(job.getRound() + 1)
+                  .setByOperator(byOperator && log.ledger().level() >= OPERATOR_LEVEL);
+          return log.append(ref, retry)
               .thenApplyAsync(
                   _ -> {
                     resume(log.ledger());
@@ -335,10 +345,7 @@ public final class JobDesk {
             throw Code.CONFLICT.because("the job is still running");
           }
           return reducer.run(
-              job.getRef(),
-              () -> outcomes.allRows(jobs, job),
-              query.getSql(),
-              cpuNanos -> bill(jobs, job, cpuNanos));
+              query, () -> outcomes.allRows(jobs, job), cpuNanos -> bill(jobs, job, cpuNanos));
         })
         .thenApply(rows -> ifKept(jobs, query.getRef(), rows));
   }

@@ -111,6 +111,8 @@ final class JobDriver {
         RunJob.newBuilder()
             .setRef(job.getRef())
             .setTerms(job.getTerms())
+            .setMaking(job.getCreatedAtMillis())
+            .setByOperator(job.getByOperator())
             .setScript(log.jobs().script(job.getRef()));
     if (JobRules.isMigration(job.getTerms())
         && job.getLedgerEra() < log.ledger().replica().wholeSinceEra()) {

@@ -157,7 +157,14 @@ final class Lot {
     JobVisit.Commit commit =
         JobRules.isMigration(job.getTerms()) ? JobVisit.Commit.MARKED : JobVisit.Commit.DROPPED;
     JobVisit visit =
-        new JobVisit(job.getRef().getId(), commit, wasAsleep, place::leave, leader::checkLeading);
+        new JobVisit(
+            job.getRef().getId(),
+            making(),
+            commit,
+            job.getByOperator(),
+            wasAsleep,
+            place::leave,
+            leader::checkLeading);
     return queries
         .send(job, target.getRoute(), pipeline.requests(), visit)
         .handleAsync(
@@ -173,10 +180,14 @@ final class Lot {
             loop);
   }
 
+  private long making() {
+    return leader.state().summary().getFormat() < JobMarks.LASTING_UNDO_LEVEL ? 0 : job.getMaking();
+  }
+
   /** Whether the database has had the job. It throws if this shard cannot tell now. */
   private boolean isApplied(Route route) {
     long id = job.getRef().getId();
-    if (JobMarks.has(TargetLookup.recordOf(leader, route), id)) {
+    if (JobMarks.has(TargetLookup.recordOf(leader, route), id, making())) {
       return true;
     }
     if (leader.awake(route.getSequence()).filter(it -> it.mayYetCommitJob(id)).isPresent()) {

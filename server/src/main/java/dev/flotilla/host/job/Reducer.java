@@ -15,6 +15,7 @@ import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.wire.job.ReduceQuery;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -58,30 +59,34 @@ public final class Reducer {
 
   /** Call it on the loop, where {@code bill} then gets the processor time in nanoseconds. */
   CompletableFuture<StmtResult> run(
-      JobRef job,
+      ReduceQuery query,
       Supplier<CompletableFuture<Map<String, ByteString>>> rows,
-      String sql,
       LongConsumer bill) {
-    long account = job.getAccount();
+    long account = query.getRef().getAccount();
     if (accounts.size() == MAX_AT_ONCE || accounts.contains(account) || working.contains(account)) {
       throw Code.OVERLOADED.because("another reduce is running");
     }
-    Duration limit = admit(job);
+    Duration limit = admit(query);
     accounts.add(account);
     return rows.get()
-        .thenComposeAsync(all -> new Run(account, all, sql, limit).start(bill), context.loop())
+        .thenComposeAsync(
+            all -> new Run(account, all, query.getSql(), limit).start(bill), context.loop())
         .whenCompleteAsync((_, _) -> accounts.remove(account), context.loop());
   }
 
   /** Judges it as a request to a database with no limits of its own, and gives its running time. */
-  private Duration admit(JobRef job) {
+  private Duration admit(ReduceQuery query) {
+    JobRef job = query.getRef();
     Database scratch =
         Database.newBuilder()
             .setAccount(job.getAccount())
             .setLedgerShard(job.getLedgerShard())
             .build();
+    Activity none = new Activity(scratch, _ -> {});
     Failure refusal =
-        gate.refusal(scratch, new Activity(scratch, _ -> {}), /* inTransaction= */ false);
+        query.getByOperator()
+            ? gate.refusalOfOperator(scratch, none)
+            : gate.refusal(scratch, none, /* inTransaction= */ false);
     if (refusal != null) {
       throw refusal;
     }

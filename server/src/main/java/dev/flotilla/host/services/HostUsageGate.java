@@ -57,6 +57,17 @@ public final class HostUsageGate implements UsageGate {
         inTransaction);
   }
 
+  @Override
+  public @Nullable Failure refusalOfOperator(Database database, Activity activity) {
+    Standing standing =
+        requireNonNullElse(quotas.standing(database.getAccount()), Standing.getDefaultInstance());
+    return refusal(
+        database,
+        activity.excess(),
+        standing.toBuilder().clearSuspended().build(),
+        /* inTransaction= */ false);
+  }
+
   private @Nullable Failure refusal(
       Database database, @Nullable Excess own, Standing standing, boolean inTransaction) {
     if (standing.getSuspended()) {

@@ -25,17 +25,18 @@ public final class JobMarks {
   /** For all of a database's history, since its record must fit into one log entry. */
   private static final int MAX_UNDONE = 4_096;
 
-  private static final int LASTING_UNDO_LEVEL = 5;
+  public static final int LASTING_UNDO_LEVEL = 5;
 
   private JobMarks() {}
 
   /**
    * Whether the job must pass the database by: its present data has had the job, or its owner has
-   * undone the job there.
+   * undone what this making of the job did there. A later making catches the database up.
    */
-  public static boolean has(ObjectRecord record, long job) {
+  public static boolean has(ObjectRecord record, long job, long making) {
     return record.getJobsList().stream()
-        .anyMatch(it -> it.getJob() == job && (it.getOwn() || !isUndone(it)));
+        .filter(it -> it.getJob() == job)
+        .anyMatch(it -> !isUndone(it) || (making != 0 && it.getMaking() == making));
   }
 
   /**
@@ -81,11 +82,11 @@ public final class JobMarks {
 
   /** The marks of a database that is born with these jobs. */
   static List<JobMark> inherited(List<Long> jobs) {
-    return jobs.stream().map(job -> mark(job, 0, /* own= */ false)).toList();
+    return jobs.stream().map(job -> mark(job, 0, /* making= */ 0)).toList();
   }
 
   /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
-  static ObjectRecord add(ObjectRecord record, Volume volume, long job, int level) {
+  static ObjectRecord add(ObjectRecord record, Volume volume, long job, long making, int level) {
     Set<Long> tooOld = Set.of();
     if (record.getJobsCount() >= KEPT) {
       List<Long> jobs = at(record, Long.MAX_VALUE);
@@ -97,8 +98,7 @@ public final class JobMarks {
         after.addJobs(mark);
       }
     }
-    boolean own = level >= LASTING_UNDO_LEVEL;
-    return after.addJobs(mark(job, volume.getHead().getVersion(), own)).build();
+    return after.addJobs(mark(job, volume.getHead().getVersion(), making)).build();
   }
 
   /** The record once its head is a restore of data that has had these jobs. */
@@ -118,8 +118,13 @@ public final class JobMarks {
       }
     }
     for (long job : lacking) {
-      boolean own = record.getJobsList().stream().anyMatch(it -> it.getJob() == job && it.getOwn());
-      after.addJobs(mark(job, head, own));
+      long making =
+          record.getJobsList().reversed().stream()
+              .filter(it -> it.getJob() == job)
+              .findFirst()
+              .map(JobMark::getMaking)
+              .orElse(0L);
+      after.addJobs(mark(job, head, making));
     }
     return after.build();
   }
@@ -150,7 +155,7 @@ public final class JobMarks {
     return mark.getUntil() != 0;
   }
 
-  private static JobMark mark(long job, long from, boolean own) {
-    return JobMark.newBuilder().setJob(job).setFrom(from).setOwn(own).build();
+  private static JobMark mark(long job, long from, long making) {
+    return JobMark.newBuilder().setJob(job).setFrom(from).setMaking(making).build();
   }
 }

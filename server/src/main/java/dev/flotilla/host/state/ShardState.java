@@ -274,7 +274,7 @@ public final class ShardState {
     if (commit.isKeyed()) {
       receipts.keep(object.account, commit, batch);
     } else if (commit.isMigration()) {
-      object.addMark(commit.jobs().getFirst(), summary().getFormat());
+      object.addMark(commit.jobs().getFirst(), commit.making(), summary().getFormat());
     } else if (commit.isRestore()) {
       records.update(
           JobMarks.replace(object.toRecord(), commit.jobs(), summary().getFormat()), batch);

@@ -16,6 +16,7 @@ import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.job.JobRef;
+import dev.flotilla.wire.job.ReduceQuery;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +55,10 @@ class ReducerTest {
 
   private static CompletableFuture<StmtResult> reduce(Reducer reducer, long account) {
     JobRef job = JobRef.newBuilder().setAccount(account).build();
-    return reducer.run(job, () -> completedFuture(new HashMap<>()), "SELECT 1", _ -> {});
+    return reducer.run(
+        ReduceQuery.newBuilder().setRef(job).setSql("SELECT 1").build(),
+        () -> completedFuture(new HashMap<>()),
+        _ -> {});
   }
 
   private static final class NoShards implements ShardClient.Directory {

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.job.JobCalls;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
@@ -74,7 +73,6 @@ class JobRepeatsTest extends JobsRig {
   }
 
   @Test
-  @ExpectedToFail("the restored database's counter")
   void aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase() {
     boot(1);
     Instant before = pause();
@@ -89,7 +87,7 @@ class JobRepeatsTest extends JobsRig {
     JobRecord again = await(call(JobCalls.CREATE, keyed("once")));
 
     assertCounts(again, JobStatus.FINISHED, DATABASES, 0, 0);
-    assertThat(counters().getFirst()).as("the restored database's counter").isOne();
+    assertThat(counters()).containsOnly(1L);
   }
 
   @Test

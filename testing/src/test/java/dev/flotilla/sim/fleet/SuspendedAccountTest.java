@@ -19,11 +19,13 @@ import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.job.JobRecord;
+import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.usage.QuotaNews;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,13 +78,29 @@ class SuspendedAccountTest extends JobsRig {
   }
 
   @Test
-  @ExpectedToFail("the databases that it has migrated")
   void theOperatorsJobStillRuns() {
     setSuspended(true);
 
     assertThat(run(INCREMENT, PLAIN).getDone())
         .as("the databases that it has migrated")
         .isEqualTo(DATABASES);
+  }
+
+  @Test
+  void theOperatorCanRetryWhatTheSuspensionFailed() {
+    AtomicBoolean holdsLots = new AtomicBoolean(true);
+    world.network().dropIf(it -> holdsLots.get() && it.body() instanceof RunJob);
+    JobRecord job = call(JobCalls.CREATE, keyed("tenant's"));
+    setSuspended(true);
+    holdsLots.set(false);
+    long failed = await(job).getFailed();
+    assertThat(failed).isPositive();
+
+    assertThat(await(call(JobCalls.RETRY, job.getRef())).getFailed()).isEqualTo(failed);
+    assertThat(await(call(JobCalls.OPERATORS_RETRY, job.getRef())).getDone()).isEqualTo(DATABASES);
+    assertThat(run("SELECT n FROM t", READ_ONLY).getDone()).isEqualTo(DATABASES);
+    setSuspended(false);
+    assertThat(counters()).containsOnly(1L);
   }
 
   @Test

@@ -95,9 +95,7 @@ public final class JobApi {
     routes.forAccount(
         Endpoint.post(JOB + "/cancel").with(Trait.SLOW),
         (account, call) -> change(account, JobCalls.CANCEL, ref(account, call)));
-    routes.forAccount(
-        Endpoint.post(JOB + "/retry").with(Trait.SLOW),
-        (account, call) -> change(account, JobCalls.RETRY, ref(account, call)));
+    routes.forAccount(Endpoint.post(JOB + "/retry").with(Trait.SLOW), this::retry);
     routes.forAccount(
         Endpoint.post(JOB + "/reduce").with(Trait.HARMLESS), Reduce.class, this::reduce);
     routes.forOperator(
@@ -126,6 +124,12 @@ public final class JobApi {
     CompletableFuture<?> checked =
         group == null ? completedFuture(null) : groups.get(account, group);
     return checked.thenCompose(_ -> change(account, JobCalls.CREATE, wanted));
+  }
+
+  private CompletableFuture<?> retry(Claims.Api account, ApiCall call) {
+    boolean isOperators = !account.isTenant() && management.keyKeepersJudgeSuspensions();
+    return change(
+        account, isOperators ? JobCalls.OPERATORS_RETRY : JobCalls.RETRY, ref(account, call));
   }
 
   private static Selection selection(Select select) {
@@ -185,7 +189,11 @@ public final class JobApi {
 
   private CompletableFuture<?> reduce(Claims.Api account, ApiCall call, Reduce body) {
     ReduceQuery query =
-        ReduceQuery.newBuilder().setRef(ref(account, call)).setSql(body.sql()).build();
+        ReduceQuery.newBuilder()
+            .setRef(ref(account, call))
+            .setSql(body.sql())
+            .setByOperator(!account.isTenant())
+            .build();
     Duration timeout = TIMEOUT.plusMillis(context.limits().requestMillis());
     return budget.report(
         Tenant.of(account.account()),
