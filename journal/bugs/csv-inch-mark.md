@@ -17,3 +17,5 @@ The same tester saw a field that starts with a quote swallow the next rows, in a
 
 **Two holes in that fix,** from a later tester of the clients. One row that ended in a tab turned the refusal off, and a file of four rows was imported as two. The check wanted rows of one width, while the import allows blank fields at the end. It now allows them too.
 And the header `name<TAB>size,"in"` was split at its comma, which leaves fewer quotes. Only quotes without a partner count now. Both cases failed first in the tests above.
+
+**A third,** from the next tester of the clients. The header `Name;"Width ("")";Height` became one column, since the comma could win without splitting anything. It is now only the default, for a header that nothing splits.

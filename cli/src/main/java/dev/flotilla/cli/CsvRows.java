@@ -94,7 +94,7 @@ final class CsvRows {
     for (char candidate : List.of('\t', ';', ',')) {
       List<String> names = headerWith(candidate);
       int quotes = names.stream().mapToInt(name -> CharMatcher.is('"').countIn(name) % 2).sum();
-      if (names.size() > (candidate == ',' ? 0 : 1) && quotes < fewestQuotes) {
+      if (names.size() > 1 && quotes < fewestQuotes) {
         best = candidate;
         fewestQuotes = quotes;
       }

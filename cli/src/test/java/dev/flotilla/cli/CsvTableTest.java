@@ -60,6 +60,8 @@ class CsvTableTest {
           "two/lines";a;b/0;1;2 => 1 2
           size (")\ta\tb/24\t1\t2 => 1 2
           size (");a;b;net, EUR/24;1;2;3 => 1 2
+          "size ("")";a;b/24;1;2 => 1 2
+          w (")\ta\tb\th (")/24\t1\t2\t3 => 1 2
           a,b,"c;d\te"/1,2,3 => 1 2
           a\tb/1\t"x/y" => `1 'x\ny'`
           a\tb\tsize,"in"/1\t2\t1,5 => 1 2
