@@ -19,3 +19,5 @@ The same tester saw a field that starts with a quote swallow the next rows, in a
 And the header `name<TAB>size,"in"` was split at its comma, which leaves fewer quotes. Only quotes without a partner count now. Both cases failed first in the tests above.
 
 **A third,** from the next tester of the clients. The header `Name;"Width ("")";Height` became one column, since the comma could win without splitting anything. It is now only the default, for a header that nothing splits.
+
+That still split `a;net, EUR;"size ("")"` at its comma, so counting quotes is gone. The quoted fields are taken out of the header, and the manual's rule is applied to the rest. A quote opens a field only after a possible delimiter.

@@ -42,14 +42,19 @@ A fix that changes no result belongs in SQLite's `UPDATE`, which picks the index
 
 Now it follows each parameter of a trigger by itself, starts where the program starts, and knows the order of a key's columns. Of virtual tables only the `value` of `json_each` and its kind counts, and a `CAST` to a number clears the call that it encloses.
 
-The listed program does not say how many arguments a call has, so JSON from the third of `min` or `max` was missed too. The longest such call in the statement or the schema now gives that number.
+**The second check never forgot a mark,** since each branch of a `CASE` writes the same register. That needed special rules, and testers broke them.
+It missed a generated column's JSON behind `nullif`, and refused an upsert of plain integers whose register had once held JSON. It also copied all marks for each call of a trigger, so one `INSERT` with 3,000 triggers and 12,000 calls of `json` killed its host.
 
-**Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`. `JsonIndexCheckTest` has one case that is expected to fail for each of these points:
+Now a write clears its register, and a branch's jump carries its result along (`JsonRegisters`). No instruction is kept, and a call keeps only the parameters that some trigger reads.
+An index on `subtype(j)` counts too, and a connection that has defined something with JSON checks all its writes, which closes the case of a `DEFAULT` on Arm.
 
-- A generated column's JSON is missed if the statement passes it through `nullif`, `min` or `max`, or to a trigger while some trigger is called from two places. It cannot be told from what an index left in a register that is used again.
-- A `json_extract` or a `value` of `json_each` is refused even if it gives a number, which only running it would show.
+We compared it with `integrity_check` on the plain 3.54.1 library, for 20,000 random writes. The first run missed 68, all with a `UNION ALL` in a scalar subquery. After that fix:
 
-A statement that has JSON may also be refused needlessly if it calls one trigger from two places, or if a key `WITHOUT ROWID` repeats a column.
+| The write | Refused | Run |
+|---|---|---|
+| Breaks the index in plain SQLite | 3,945 | 0 |
+| Calls no JSON function | 0 | 5,000 |
+| May call one, and left the index sound with these rows | 2,156 | 8,899 |
 
-On Arm's SQLite, JSON from a `DEFAULT` is also missed in the stream that has just made the index (`soItIsInTheStreamThatMadeTheIndex`, expected to fail there). Such a stream is checked only if its statement is known to use JSON,
-and that version probably does not report a default's functions. Checking all of its writes was not tried.
+**Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`, as it does in plain SQLite.
+The check goes by what a statement may do. So it refuses a `json_extract` that gives a number (`aNumberFromJsonExtractCanBeWritten`, expected to fail), JSON in a branch that is not taken, and JSON for any parameter of a trigger that is called from two places.

@@ -17,3 +17,6 @@ So `LastRowid` now refuses the function to a client that asks for the autocommit
 
 **Third fix.** That judged the statement's text, so it refused calls that are never made, as in `SELECT last_insert_rowid() WHERE changes() = 1`, and those after the first row of an insert. Both worked in 0.4.0, and independent testers found them.
 The function is now ours, and fails only when it would really give 0 to that client. `LastRowid` is gone. `MisledClientsTest.itIsRefusedOnlyACallThatIsReallyMadeThen` failed before. Each call costs an upcall, which was not measured.
+
+**Fourth fix.** A tester of clients found that `INSERT OR IGNORE` of an existing row, and then `changes(), last_insert_rowid()`, failed its transaction. It did so in the native `libsql` client too.
+An `INSERT` that has run on the stream's connection now ends the doubt, even if it added no row (`anInsertThatAddsNoRowCountsAsItsFirst`, which failed before). A baton does not carry that, so the two must share a request or a transaction.

@@ -9,11 +9,13 @@ import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -27,6 +29,9 @@ final class CsvRows {
 
   /** Excel may name the delimiter in a first line that starts so. */
   private static final String HINT = "sep=";
+
+  private static final Pattern QUOTED_FIELD = Pattern.compile("(?<![^\t;,\r\n])(?:\"[^\"]*+\")++");
+  private static final int MAX_HEADER_CHARS = 1 << 20;
 
   private final Path file;
   private final CsvOptions options;
@@ -86,33 +91,25 @@ final class CsvRows {
 
   /**
    * The comma comes last, since a column's name often has one, which needs no quotes if something
-   * else parts the fields. A wrong delimiter that splits a quoted name leaves lone quotes behind.
+   * else parts the fields.
    */
   private char findDelimiter() throws IOException {
-    char best = ',';
-    int fewestQuotes = Integer.MAX_VALUE;
-    for (char candidate : List.of('\t', ';', ',')) {
-      List<String> names = headerWith(candidate);
-      int quotes = names.stream().mapToInt(name -> CharMatcher.is('"').countIn(name) % 2).sum();
-      if (names.size() > 1 && quotes < fewestQuotes) {
-        best = candidate;
-        fewestQuotes = quotes;
+    CharBuffer start = CharBuffer.allocate(MAX_HEADER_CHARS);
+    try (BufferedReader text = open(linesBefore)) {
+      while (start.hasRemaining() && text.read(start) >= 0) {
+        // A read may be short.
       }
+    } catch (CharacterCodingException e) {
+      throw explain(e);
     }
-    return best;
-  }
-
-  /** Empty if it cannot be read so. If no delimiter fits, reading the rows gives the reason. */
-  private List<String> headerWith(char candidate) throws IOException {
-    try (CSVParser parser = parse(candidate, mayHaveQuotes())) {
-      return parser.stream()
-          .filter(CsvRows::hasText)
-          .findFirst()
-          .map(CSVRecord::toList)
-          .orElse(List.of());
-    } catch (UncheckedIOException _) {
-      return List.of();
-    }
+    String rows = start.flip().toString();
+    String header =
+        (mayHaveQuotes() ? QUOTED_FIELD.matcher(rows).replaceAll("name") : rows)
+            .lines()
+            .filter(line -> !CharMatcher.anyOf(",;").removeFrom(line).isBlank())
+            .findFirst()
+            .orElse("");
+    return header.contains("\t") ? '\t' : header.contains(";") ? ';' : ',';
   }
 
   /**

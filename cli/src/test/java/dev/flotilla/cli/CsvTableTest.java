@@ -66,6 +66,9 @@ class CsvTableTest {
           a\tb/1\t"x/y" => `1 'x\ny'`
           a\tb\tsize,"in"/1\t2\t1,5 => 1 2
           a;b;size,"in"/1;2;1,5 => 1 2
+          a;b;"size ("")"/1;2;3 => 1 2
+          a;b;net, EUR;"size ("")"/1;2;3;4 => 1 2
+          a\tb\twide "\thigh "/1\t2\t3\t4 => 1 2
           sep=|/a|b/1|2 => 1 2
           a;b/1.234;1,5/2;+47 => '1.234' '1,5' '2' '+47'
           """)

@@ -115,6 +115,18 @@ final class MisledClientsTest extends SessionFixture {
   }
 
   @Test
+  void anInsertThatAddsNoRowCountsAsItsFirst() {
+    connect(SCHEMA);
+    Client client = connect("BEGIN");
+
+    assertThat(errorIfTracked(client, "INSERT OR IGNORE INTO parent VALUES (1)")).isEmpty();
+    assertThat(errorIfTracked(client, "SELECT changes(), last_insert_rowid()")).isEmpty();
+
+    client.session.reset();
+    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
+  }
+
+  @Test
   void aStatementThatIsRefusedItHalfwayChangesNothing() {
     connect("CREATE TABLE tags (parent); INSERT INTO tags VALUES (5), (6)");
     Client client = connect("BEGIN");

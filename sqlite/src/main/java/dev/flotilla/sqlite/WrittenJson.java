@@ -1,24 +1,29 @@
 package dev.flotilla.sqlite;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the columns that a write may fill straight from a JSON function. SQLite knows such a text
- * as JSON until the row is stored, and never afterward.
+ * as JSON until the row is stored, and never afterward. No instruction is kept, since a program can
+ * have millions.
  */
 public final class WrittenJson {
   private static final Pattern GIVES_JSON =
       Pattern.compile("(json(?!_(array_length|error_position|pretty|type|valid))(_\\w+)?|->)\\(.*");
-  private static final Pattern GIVES_FIRST_ARGUMENT = Pattern.compile("(nullif|min|max)\\(.*");
+  private static final Pattern GIVES_FIRST_ARGUMENT =
+      Pattern.compile("(nullif|min|max|(first|last|nth)_value)\\(.*");
   private static final Pattern GIVES_ANY_ARGUMENT = Pattern.compile("(min|max)\\(.*");
+
+  private static final int MAX_ARGUMENTS = 1000;
 
   /** The column {@code value} of {@code json_each} and {@code json_tree}. */
   private static final int VALUE_COLUMN = 1;
@@ -41,182 +46,185 @@ public final class WrittenJson {
 
   private record Cursor(boolean isInMain, int rootPage) {}
 
-  private record Op(String opcode, int p1, int p2, int p3, String p4, int p5) {
-    boolean calls(Pattern functions) {
-      return functions.matcher(p4).matches();
-    }
-
-    boolean callsProgram() {
-      return opcode.equals("Program");
-    }
-  }
-
-  /** Whose function call made the JSON. */
-  private enum Source {
-    /** An index, a CHECK or a generated column. Their registers are often used again. */
-    SCHEMA,
-    STATEMENT
-  }
-
-  private final List<Row> rows = new ArrayList<>();
-  private final Map<Integer, Cursor> cursors = new HashMap<>();
   private final boolean readsJsonTable;
-  private final Supplier<Integer> mostChoices;
+  private final Set<Row> rows = new LinkedHashSet<>();
 
   /** For each call of a trigger or a foreign key's action, the JSON among its parameters. */
-  private final List<Map<Integer, Source>> calls = new ArrayList<>();
+  private final List<BitSet> calls = new ArrayList<>();
 
-  private final Map<Integer, Source> parameters;
+  private final Interner<BitSet> sharedCalls = Interners.newStrongInterner();
+  private final BitSet ofAllCalls = new BitSet();
+  private final BitSet readParameters = new BitSet();
+  private int callCount;
+  private boolean eachIsCalledOnce;
 
-  // These are by register.
-  private final Map<Integer, Source> json = new HashMap<>();
-  private final Map<Integer, BitSet> records = new HashMap<>();
-  private final Map<Integer, Integer> firstMarkedAt = new HashMap<>();
+  /** Where the main program's last part starts, which runs first and computes its constants. */
+  private int constantsAt;
 
-  private int step;
+  // Of the program that is being followed. The main one is number 0.
+  private int program;
+  private BitSet parameters = new BitSet();
+  private JsonRegisters registers = new JsonRegisters();
+  private Map<Integer, Cursor> cursors = new HashMap<>();
+  private Map<Integer, BitSet> records = new HashMap<>();
 
-  private WrittenJson(
-      Map<Integer, Source> parameters, boolean readsJsonTable, Supplier<Integer> mostChoices) {
-    this.mostChoices = mostChoices;
-    this.parameters = parameters;
+  private WrittenJson(boolean readsJsonTable) {
     this.readsJsonTable = readsJsonTable;
   }
 
-  /**
-   * The program names no virtual table, so the caller says if one is like {@code json_each}. Nor
-   * does it count a call's arguments, so {@code mostChoices} bounds those of min and max.
-   */
-  public static List<Row> in(
-      Statement write, boolean readsJsonTable, Supplier<Integer> mostChoices) {
-    List<List<Op>> programs = programsOf(write);
+  /** The program names no virtual table, so the caller says if one is like {@code json_each}. */
+  public static Set<Row> in(Statement write, boolean readsJsonTable) {
+    WrittenJson found = new WrittenJson(readsJsonTable);
+    int known;
+    do {
+      known = found.ofAllCalls.cardinality();
+      found.follow(write);
+    } while (!found.eachIsCalledOnce && found.ofAllCalls.cardinality() > known);
+    return found.rows;
+  }
+
+  private void follow(Statement write) {
+    calls.clear();
+    callCount = 0;
+    program = -1;
+    beginProgram(new BitSet());
+    write.forEachInstruction(this::survey);
     // Programs are listed in the order of their first calls, and a call does not name its program.
     // So if any is called twice, each is given the parameters of all calls.
-    boolean eachIsCalledOnce =
-        programs.stream().flatMap(List::stream).filter(Op::callsProgram).count()
-            == programs.size() - 1;
-    Map<Integer, Source> ofAllCalls = new HashMap<>();
-    while (true) {
-      int known = ofAllCalls.size();
-      List<Row> rows = new ArrayList<>();
-      List<Map<Integer, Source>> calls = new ArrayList<>();
-      calls.add(Map.of());
-      for (int at = 0; at < programs.size(); at++) {
-        WrittenJson found =
-            new WrittenJson(
-                at == 0 || eachIsCalledOnce ? calls.get(at) : ofAllCalls,
-                readsJsonTable,
-                mostChoices);
-        found.follow(programs.get(at));
-        rows.addAll(found.rows);
-        calls.addAll(found.calls);
-        found.calls.stream()
-            .flatMap(call -> call.entrySet().stream())
-            .filter(parameter -> parameter.getValue() == Source.STATEMENT)
-            .forEach(parameter -> ofAllCalls.put(parameter.getKey(), Source.STATEMENT));
-      }
-      if (eachIsCalledOnce || ofAllCalls.size() == known) {
-        return rows;
-      }
-    }
-  }
-
-  private static List<List<Op>> programsOf(Statement write) {
-    List<List<Op>> programs = new ArrayList<>();
+    eachIsCalledOnce = callCount == program;
+    program = -1;
     write.forEachInstruction(it -> {
-      if (it.address() == 0) {
-        programs.add(new ArrayList<>());
+      if (it.address() == 0 && ++program > 0) {
+        beginProgram(eachIsCalledOnce ? calls.get(program - 1) : ofAllCalls);
       }
-      programs.getLast().add(new Op(it.opcode(), it.p1(), it.p2(), it.p3(), it.p4(), it.p5()));
+      if (program > 0 || it.address() < constantsAt) {
+        note(it);
+      }
     });
-    return programs;
   }
 
-  /** A program starts with a jump to its last part, which computes its constants. */
-  private void follow(List<Op> program) {
-    int start = program.getFirst().p2();
-    for (; step < program.size(); step++) {
-      note(program.get((start + step) % program.size()));
+  private void survey(Instruction op) {
+    if (op.address() == 0 && ++program == 0) {
+      constantsAt = op.p2();
+    }
+    switch (op.opcode()) {
+      case "Program" -> callCount++;
+      case "Param" -> readParameters.set(op.p1());
+      default -> {}
+    }
+    if (program == 0 && op.address() >= constantsAt) {
+      note(op);
     }
   }
 
-  private void note(Op op) {
-    switch (op.opcode) {
-      case "Function" -> call(op, Source.STATEMENT);
-      case "PureFunc" -> call(op, Source.SCHEMA);
-      case "AggStep" -> mark(op.p3, op.calls(GIVES_JSON) ? Source.STATEMENT : null);
-      case "AggValue" -> mark(op.p3, json.get(op.p1));
-      case "VColumn" ->
-          mark(op.p3, readsJsonTable && op.p2 == VALUE_COLUMN ? Source.STATEMENT : null);
-      case "Param" -> mark(op.p2, parameters.get(op.p1));
-      case "Program" -> calls.add(from(op.p1));
-      case "Copy", "SCopy", "Move" -> copy(op);
-      case "Cast" -> cast(op);
-      case "MakeRecord" -> records.put(op.p3, fields(op.p1, op.p2));
-      case "OpenWrite" -> cursors.put(op.p1, new Cursor(op.p3 == 0, op.p2));
+  private void beginProgram(BitSet given) {
+    parameters = given;
+    registers = new JsonRegisters();
+    cursors = new HashMap<>();
+    records = new HashMap<>();
+  }
+
+  private void note(Instruction op) {
+    registers.moveTo(op.address());
+    switch (op.opcode()) {
+      case "Function", "PureFunc" -> registers.write(op.p3(), givesJson(op) || mayChooseJson(op));
+      case "AggStep" -> registers.write(op.p3(), givesJson(op) || registers.holdsJson(op.p3()));
+      case "AggValue" -> registers.write(op.p3(), registers.holdsJson(op.p1()));
+      case "VColumn" -> registers.write(op.p3(), readsJsonTable && op.p2() == VALUE_COLUMN);
+      case "Param" -> registers.write(op.p2(), parameters.get(op.p1()));
+      case "Cast" -> registers.write(op.p1(), op.p2() < NUMERIC && registers.holdsJson(op.p1()));
+      case "Copy", "SCopy" -> copy(op, op.p3() + 1);
+      case "Move" -> copy(op, op.p3());
+      case "Column",
+          "Concat",
+          "Add",
+          "Subtract",
+          "Multiply",
+          "Divide",
+          "Remainder",
+          "BitAnd",
+          "BitOr",
+          "ShiftLeft",
+          "ShiftRight",
+          "And",
+          "Or" ->
+          registers.write(op.p3(), false);
+      case "Integer",
+          "Int64",
+          "Real",
+          "String8",
+          "String",
+          "Blob",
+          "Null",
+          "Variable",
+          "Rowid",
+          "IdxRowid",
+          "IntCopy",
+          "Not",
+          "BitNot",
+          "IsTrue",
+          "ZeroOrNull" ->
+          registers.write(op.p2(), false);
+      case "Goto", "DecrJumpZero", "IfNot" -> registers.jump(op.p2());
+      case "NotNull" -> registers.jumpWith(op.p1(), op.p2());
+      case "Yield", "Gosub" -> registers.handOver();
+      case "Program" -> noteCall(registers.range(op.p1(), readParameters.length()));
+      case "MakeRecord" -> {
+        BitSet fields = registers.range(op.p1(), op.p2());
+        records.compute(op.p3(), (_, _) -> fields.isEmpty() ? null : fields);
+      }
+      case "OpenWrite" -> cursors.put(op.p1(), new Cursor(op.p3() == 0, op.p2()));
       case "Insert", "IdxInsert" -> noteRow(op);
       default -> {}
     }
   }
 
-  private void call(Op call, Source caller) {
-    if (call.calls(GIVES_JSON)
-        || (call.calls(GIVES_FIRST_ARGUMENT) && json.get(call.p2) == caller)
-        || (call.calls(GIVES_ANY_ARGUMENT)
-            && !json.isEmpty()
-            && IntStream.range(0, mostChoices.get())
-                .anyMatch(at -> json.get(call.p2 + at) == caller))) {
-      mark(call.p3, caller);
-    }
+  private boolean givesJson(Instruction call) {
+    String function = call.p4();
+    return GIVES_JSON.matcher(function).matches()
+        || (registers.holdsJson(call.p2()) && GIVES_FIRST_ARGUMENT.matcher(function).matches());
   }
 
-  /** The marks by their distance from this register. */
-  private Map<Integer, Source> from(int first) {
-    Map<Integer, Source> marks = new HashMap<>();
-    json.forEach((register, source) -> {
-      if (register >= first) {
-        marks.put(register - first, source);
+  /** A call does not count its arguments, but those that are not constant are written in order. */
+  private boolean mayChooseJson(Instruction call) {
+    if (!GIVES_ANY_ARGUMENT.matcher(call.p4()).matches()) {
+      return false;
+    }
+    int first = call.p2();
+    int constants = call.p1();
+    int latest = 0;
+    for (int at = 0; at < MAX_ARGUMENTS && registers.writtenAt(first + at) > 0; at++) {
+      if (at < Integer.SIZE && (constants >>> at & 1) == 0) {
+        if (at > 1 && registers.writtenAt(first + at) < latest) {
+          return false;
+        }
+        latest = registers.writtenAt(first + at);
       }
-    });
-    return marks;
+      if (registers.holdsJson(first + at)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private BitSet fields(int first, int count) {
-    BitSet fields = new BitSet();
+  private void copy(Instruction copy, int count) {
+    boolean keepsJson = (copy.p5() & COPIES_PLAIN) == 0;
     for (int at = 0; at < count; at++) {
-      fields.set(at, json.containsKey(first + at));
-    }
-    return fields;
-  }
-
-  private void noteRow(Op insert) {
-    Cursor cursor = cursors.get(insert.p1);
-    BitSet fields = records.get(insert.p2);
-    if (cursor != null
-        && fields != null
-        && !fields.isEmpty()
-        && (insert.p5 & WRITES_NOTHING) == 0) {
-      rows.add(new Row(cursor.isInMain, cursor.rootPage, insert.opcode.equals("Insert"), fields));
+      registers.write(copy.p2() + at, keepsJson && registers.holdsJson(copy.p1() + at));
     }
   }
 
-  private void copy(Op copy) {
-    int count = copy.opcode.equals("Move") ? copy.p3 : copy.p3 + 1;
-    for (int at = 0; at < count && (copy.p5 & COPIES_PLAIN) == 0; at++) {
-      mark(copy.p2 + at, json.get(copy.p1 + at));
-    }
+  private void noteCall(BitSet given) {
+    given.and(readParameters);
+    calls.add(sharedCalls.intern(given));
+    ofAllCalls.or(given);
   }
 
-  /** An older mark stays, since each branch of a CASE writes the same register. */
-  private void cast(Op cast) {
-    if (cast.p2 >= NUMERIC && firstMarkedAt.remove(cast.p1, step - 1)) {
-      json.remove(cast.p1);
-    }
-  }
-
-  private void mark(int register, @Nullable Source source) {
-    if (source != null && json.get(register) != Source.STATEMENT) {
-      json.put(register, source);
-      firstMarkedAt.putIfAbsent(register, step);
+  private void noteRow(Instruction insert) {
+    Cursor cursor = cursors.get(insert.p1());
+    BitSet fields = records.get(insert.p2());
+    if (cursor != null && fields != null && (insert.p5() & WRITES_NOTHING) == 0) {
+      rows.add(new Row(cursor.isInMain, cursor.rootPage, insert.opcode().equals("Insert"), fields));
     }
   }
 }

@@ -3,15 +3,11 @@ package dev.flotilla.sql.connection;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Suppliers;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.TableColumns;
-import dev.flotilla.sql.text.JsonInputs;
 import dev.flotilla.sqlite.WrittenJson;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Refuses a write that would leave its row out of an index. If {@code j} is written as {@code
@@ -22,22 +18,13 @@ final class JsonIndexCheck {
   private JsonIndexCheck() {}
 
   static void check(Prepared write, Definitions definitions) {
-    Supplier<Integer> mostChoices = Suppliers.memoize(() -> mostChoices(write, definitions));
-    for (WrittenJson.Row row :
-        WrittenJson.in(write.statement(), write.traits().readsJsonTable(), mostChoices)) {
+    for (WrittenJson.Row row : WrittenJson.in(write.statement(), write.traits().readsJsonTable())) {
       definitions.refresh(/* needsMain= */ true);
       List<Definition> schema = row.isInMain() ? definitions.main() : definitions.temporary();
       schema.stream()
           .filter(it -> it.isOrdinaryTable() && it.rootPage() == row.rootPage())
           .forEach(table -> check(table, row, schema));
     }
-  }
-
-  private static int mostChoices(Prepared write, Definitions definitions) {
-    definitions.refresh(/* needsMain= */ true);
-    return Stream.concat(definitions.main().stream(), definitions.temporary().stream())
-        .mapToInt(it -> JsonInputs.mostChoices(it.sql()))
-        .reduce(JsonInputs.mostChoices(write.statement().sql()), Math::max);
   }
 
   private static void check(Definition table, WrittenJson.Row row, List<Definition> schema) {

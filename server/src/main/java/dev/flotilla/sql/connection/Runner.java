@@ -76,6 +76,9 @@ public final class Runner {
 
   private long changesBeforeCompiling;
 
+  /** Whether this connection has made a definition that calls a JSON function. */
+  private boolean hasDefinedJson;
+
   /** Whether this stream began with the very content that the last one left. */
   private boolean foundSameContent;
 
@@ -604,9 +607,11 @@ public final class Runner {
   }
 
   private void checkJsonIndexes(Prepared prepared) {
+    hasDefinedJson |= prepared.kind() == Kind.DEFINE && prepared.traits().usesJson();
     boolean mayMatter =
         freshness.schema().mayEmbedJson()
-            || (prepared.traits().usesJson() && (freshness.isAheadOfSchema() || isTied()));
+            || ((hasDefinedJson || prepared.traits().usesJson())
+                && (freshness.isAheadOfSchema() || isTied()));
     if (mayMatter && prepared.kind().changesRows() && !prepared.keepsIndexesSound()) {
       sandbox.terms().beforeLongWork();
       var _ =
@@ -673,6 +678,9 @@ public final class Runner {
     }
     if (finished) {
       halted = null;
+      if (prepared.kind() == Kind.INSERT && !terms.isUpkeep()) {
+        sandbox.onInserted();
+      }
       file.onFinished();
       keepEffect(/* mayHaveUncountedRows= */ false);
       tally.follow(prepared.traits());

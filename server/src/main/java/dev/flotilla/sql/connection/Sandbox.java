@@ -58,6 +58,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private boolean enforced;
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
+  private boolean hasRunInsert;
 
   /** Of the latest statement's transaction. It outlasts {@link #relax}, as a commit's files do. */
   private boolean onlyDeletes;
@@ -79,7 +80,13 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void attach(Backing streamBacking, PipelineTerms streamTerms, SchemaMemo memo) {
     backing = streamBacking;
     terms = streamTerms;
+    hasRunInsert = false;
     file.attach(streamBacking, memo);
+  }
+
+  /** From now on the stream's last rowid is no lost stream's, even if the INSERT added no row. */
+  void onInserted() {
+    hasRunInsert = true;
   }
 
   private Tenant tenant() {
@@ -221,7 +228,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public void checkLastRowid(long rowid) {
-    if (rowid == 0 && terms.mayHaveLostStream()) {
+    if (rowid == 0 && !hasRunInsert && terms.mayHaveLostStream()) {
       throw SqlFunction.error(
           "last_insert_rowid() is not known: this connection has inserted no row since it was"
               + " opened, or since a request failed; use the result's lastInsertRowid");

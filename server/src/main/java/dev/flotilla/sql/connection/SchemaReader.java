@@ -162,7 +162,9 @@ final class SchemaReader {
     if (kind.equals("table") || kind.equals("index")) {
       mayStorePatterns |= hasPattern(text);
       mayStoreRegularExpressions |= text.contains("REGEXP");
-      mayEmbedJson |= text.contains("JSON") && JsonInputs.mayEmbed(SqlTokens.words(text));
+      mayEmbedJson |=
+          (text.contains("JSON") || text.contains("SUBTYPE"))
+              && JsonInputs.mayEmbed(SqlTokens.words(text));
     }
     functions.addAll(AddedFunctions.ALL.mentionedIn(text));
     viewsHaveRegularExpressions |= kind.equals("view") && text.contains("REGEXP");

@@ -1,8 +1,6 @@
 package dev.flotilla.sql.text;
 
 import com.google.common.base.Ascii;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +15,7 @@ import java.util.regex.Pattern;
 public final class JsonInputs {
   private static final Pattern MAY_GIVE_JSON = Pattern.compile("(?i)json|->");
   private static final Pattern EMBEDS =
-      Pattern.compile("jsonb?_(array|array_insert|insert|object|quote|replace|set)");
+      Pattern.compile("jsonb?_(array|array_insert|insert|object|quote|replace|set)|subtype");
 
   // Beside these, a word is no column, or is compared under the column's affinity and collation.
   private static final Pattern KEPT_AFTER =
@@ -74,23 +72,5 @@ public final class JsonInputs {
         ? "(CASE typeof(%1$s) WHEN 'text' THEN CAST(%2$s AS TEXT) ELSE %1$s END)"
             .formatted(word, expression)
         : word;
-  }
-
-  /** The most arguments that a text gives to one call of {@code min} or {@code max}. */
-  public static int mostChoices(String sql) {
-    int most = 0;
-    // The arguments so far in each open bracket, or 0 if it is no such call's.
-    Deque<Integer> open = new ArrayDeque<>();
-    String name = "";
-    for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); name = tokens.nextName()) {
-      if (tokens.isAt("(")) {
-        open.push(name.equals("min") || name.equals("max") ? 1 : 0);
-      } else if (tokens.isAt(")") && !open.isEmpty()) {
-        most = Math.max(most, open.pop());
-      } else if (tokens.isAt(",") && !open.isEmpty() && open.getFirst() > 0) {
-        open.push(open.pop() + 1);
-      }
-    }
-    return most;
   }
 }

@@ -1,9 +1,13 @@
 package dev.flotilla.sql.connection;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sql.SessionFixture;
+import java.lang.management.ManagementFactory;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +45,8 @@ class JsonIndexCheckTest extends SessionFixture {
         "INSERT INTO t (j) VALUES (iif(random(), json_array(), CAST(json(random()) AS INTEGER)))",
         "INSERT INTO t (j) VALUES (CAST(json_array() AS TEXT))",
         "INSERT INTO inbox VALUES (json('[1]'))",
+        "UPDATE t SET j = (SELECT json('[1]') UNION ALL SELECT other)",
+        "INSERT INTO t (j) SELECT max(json('[1]'))",
         "UPDATE t SET j = json_set(j, '$[0]', 8)"
       })
   void aWriteThatTheIndexWouldMissIsRefused(String write) {
@@ -63,6 +69,7 @@ class JsonIndexCheckTest extends SessionFixture {
         "TABLE t (n, j, PRIMARY KEY (n, n COLLATE NOCASE)) WITHOUT ROWID;"
             + " CREATE INDEX i ON t (json_array(j))",
         "TABLE t (n, j, d DEFAULT (json_array())); CREATE INDEX i ON t (json_array(d, n))",
+        "TABLE t (n, j); CREATE INDEX i ON t (subtype(j))",
         "TEMP TABLE t (n, j); CREATE INDEX i ON t (json_array(j))",
         "TABLE t (n, j); BEGIN; CREATE INDEX i ON t (json_array(j))"
       })
@@ -116,6 +123,12 @@ class JsonIndexCheckTest extends SessionFixture {
         CREATE TRIGGER g AFTER INSERT ON doc BEGIN INSERT INTO t VALUES (new.id, 1); END;
         INSERT INTO doc VALUES (4, json('{}'))
         """,
+        """
+        CREATE TABLE w (id PRIMARY KEY, meta, n, m);
+        CREATE INDEX u ON w (json_array(n));
+        INSERT INTO w VALUES (1, json('1'), 2, 3) ON CONFLICT DO UPDATE
+          SET n = max(n, excluded.n), meta = json_patch(meta, json(excluded.meta))
+        """,
         "UPDATE doc SET id = id + 10, body = json('1')",
         "INSERT INTO t VALUES (CAST(json_extract('[1]', '$[0]') AS INTEGER), 2)",
         "INSERT INTO t SELECT id, CAST(json_extract(body, '$.a') AS REAL) FROM doc",
@@ -163,9 +176,7 @@ class JsonIndexCheckTest extends SessionFixture {
     assertThat(connect().error("INSERT INTO t DEFAULT VALUES")).contains("t.a as JSON");
   }
 
-  /** It fails only on the SQLite that Flotilla brings for Arm. */
   @Test
-  @ExpectedToFail("INSERT INTO t DEFAULT VALUES")
   void soItIsInTheStreamThatMadeTheIndex() {
     assertThat(connect(DEFAULTS).error("INSERT INTO t DEFAULT VALUES")).contains("t.a as JSON");
   }
@@ -182,13 +193,31 @@ class JsonIndexCheckTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("missing from index")
   void aVirtualColumnsJsonThatPassesThroughNullifStaysInTheIndex() {
     Client client = connect(PAIRS + "CREATE TABLE s (x, v AS (json(x)))");
+    client.run("INSERT INTO s VALUES ('[]')");
 
-    client.run("INSERT INTO s VALUES ('[]')", "INSERT INTO t SELECT 1, nullif(v, '') FROM s");
+    assertThat(client.error("INSERT INTO t SELECT 1, nullif(v, '') FROM s")).contains("t.b as");
+    client.run("INSERT INTO t SELECT 1, nullif(v, '') || '' FROM s");
 
     assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
+  @Test
+  void manyTriggersTimesManyJsonValuesTakeLittleMemory() {
+    String triggers =
+        IntStream.range(0, 1_000)
+            .mapToObj("CREATE TRIGGER g%d AFTER INSERT ON doc BEGIN SELECT 1; END;"::formatted)
+            .collect(joining());
+    String cases =
+        IntStream.range(0, 4_000).mapToObj("WHEN json(%d) THEN 1 "::formatted).collect(joining());
+    Client client = connect(PAIRS + "BEGIN;" + triggers + "COMMIT");
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    client.execute("INSERT INTO doc VALUES (9, CASE ? " + cases + "END)", 1L);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100L << 20);
   }
 
   @Test
