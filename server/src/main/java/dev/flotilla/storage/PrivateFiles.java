@@ -42,7 +42,7 @@ public final class PrivateFiles {
     }
   }
 
-  static void syncFolder(Path folder) throws IOException {
+  public static void syncFolder(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
     }

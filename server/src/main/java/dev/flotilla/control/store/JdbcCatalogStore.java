@@ -4,6 +4,8 @@ import dev.flotilla.control.store.CatalogStore.Head;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Horizon;
+import java.io.IOException;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
@@ -26,16 +28,18 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
   private static final java.util.logging.Logger DRIVER_LOG =
       java.util.logging.Logger.getLogger("org.postgresql");
 
+  private static final int SQLITE_BUSY = 5;
+
   static {
     DRIVER_LOG.setLevel(java.util.logging.Level.OFF);
   }
 
   private interface Query<T> {
-    T run(CatalogTables tables) throws SQLException;
+    T run(CatalogTables tables) throws SQLException, IOException;
   }
 
   private interface Update {
-    void run(CatalogTables tables) throws SQLException;
+    void run(CatalogTables tables) throws SQLException, IOException;
   }
 
   private final String url;
@@ -46,6 +50,9 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
 
   /** Belongs to {@link #thread}. */
   private @Nullable CatalogTables tables;
+
+  /** What those tables are in, if the store is embedded. */
+  private @Nullable StoreFile file;
 
   /** {@code fleet} is the id in the fleet file. */
   public JdbcCatalogStore(String url, String fleet) {
@@ -73,7 +80,18 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> claim(long epoch) {
-    return update(tables -> tables.claim(epoch));
+    return update(tables -> {
+      try {
+        tables.claim(epoch);
+      } catch (SQLException e) {
+        if (file == null || e.getErrorCode() != SQLITE_BUSY) {
+          throw e;
+        }
+        LOG.warn("Another process keeps the central store locked, so a copy takes its place");
+        file.replaceWithCopy();
+        connected().claim(epoch);
+      }
+    });
   }
 
   @Override
@@ -117,13 +135,12 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
 
   private <T> T run(Query<T> query) {
     try {
-      if (tables == null) {
-        tables =
-            new CatalogTables(DriverManager.getConnection(url, dialect.settings()), dialect, fleet);
-        tables.create();
+      T result = query.run(connected());
+      if (isReplaced()) {
+        throw new IOException("a copy has taken the place of its file");
       }
-      return query.run(tables);
-    } catch (SQLException e) {
+      return result;
+    } catch (SQLException | IOException e) {
       disconnect();
       // A driver's message can quote the URL, which may hold a password.
       String cause = String.valueOf(e.getMessage()).replace(url, "its URL");
@@ -132,6 +149,23 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
       disconnect();
       throw e;
     }
+  }
+
+  private CatalogTables connected() throws SQLException, IOException {
+    if (isReplaced()) {
+      disconnect();
+    }
+    if (tables == null) {
+      Connection connection = DriverManager.getConnection(url, dialect.settings());
+      tables = new CatalogTables(connection, dialect, fleet);
+      file = dialect == Dialect.SQLITE ? new StoreFile(connection) : null;
+      tables.create();
+    }
+    return tables;
+  }
+
+  private boolean isReplaced() throws IOException {
+    return file != null && file.isReplaced();
   }
 
   private void disconnect() {
@@ -143,5 +177,6 @@ public final class JdbcCatalogStore implements CatalogStore, AutoCloseable {
       LOG.debug("The connection to the central store did not close cleanly", e);
     }
     tables = null;
+    file = null;
   }
 }

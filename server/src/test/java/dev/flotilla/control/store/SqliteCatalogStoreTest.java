@@ -1,6 +1,17 @@
 package dev.flotilla.control.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SqliteCatalogStoreTest extends JdbcCatalogStoreContract {
@@ -9,5 +20,34 @@ class SqliteCatalogStoreTest extends JdbcCatalogStoreContract {
   @Override
   String url() {
     return "jdbc:sqlite:" + folder.resolve("catalog.db");
+  }
+
+  @Test
+  void aStandbyTakesOverFromAProcessThatIsPausedInAWrite() throws SQLException, IOException {
+    CatalogStore bystander = connect();
+    CatalogStore standby = connect();
+    await(bystander.claim(1));
+    await(bystander.append(1, 0, entries(1, 1, 1)));
+
+    for (long epoch = 2; epoch <= 3; epoch++) {
+      try (Connection paused = DriverManager.getConnection(url());
+          Statement write = paused.createStatement()) {
+        write.execute("BEGIN IMMEDIATE");
+        write.execute("DELETE FROM flotilla_feed");
+        await(standby.claim(epoch));
+        await(standby.append(epoch, epoch - 1, entries(epoch, epoch, epoch)));
+        write.execute("COMMIT");
+      }
+    }
+
+    assertThatThrownBy(() -> await(bystander.append(1, 0, entries(1, 1, 1))))
+        .hasMessageContaining("has a new writer");
+    assertThat(await(connect().read(0))).hasSize(3).isEqualTo(await(standby.read(0)));
+    Path name = folder.resolve("catalog.db");
+    String copy = Files.readSymbolicLink(name).toString();
+    try (Stream<Path> files = Files.list(folder)) {
+      assertThat(files.map(it -> it.getFileName().toString()))
+          .containsExactlyInAnyOrder("catalog.db", copy, copy + "-wal", copy + "-shm");
+    }
   }
 }
