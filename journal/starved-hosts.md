@@ -9,7 +9,8 @@ The options were reasoned about, and only the last was built.
 | The time that the loop's thread waits for a core | The node's own threads cause that too, and an idle follower on an equally bad machine shows none. |
 | What others take of the node's cores, and how often a sleeping thread wakes late | Chosen, together with waiting queries. An idle follower can measure both, so hosts that are slow alike can see it. |
 
-A quota throttles only a busy process, so followers under the same quota look better than they are. For that reason only the home member gives way, and it rests for longer each time.
+A quota throttles only a busy process, so followers under the same quota look better than they are. For that reason a host rests for longer each time.
+At first only the home member gave way, lest a shard circle among its members. The rests alone prevent that: in the tests, a shard that starves each of its leaders moves at most six times in its second ten minutes.
 
 With one busy loop on its only core, a real host measured 50 to 58%. Its followers, on a machine that other tests were loading, measured between 16 and 89%.
 We first demanded 80% of a follower, so no shard moved there. But a follower with 70% is still twice as good as a leader with 35%, so the rule is now a ratio.

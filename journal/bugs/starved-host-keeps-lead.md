@@ -2,7 +2,7 @@
 
 - **Promise:** F8
 - **State:** fixed
-- **Test:** `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow`
+- **Test:** `e2e/src/starved-host.alone.ts`, `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow`
 - **Cost:** A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed.
 
 The developer who ran [forty sites](../thousand-nodes.md) saw queries wait for seconds on machines whose other guests took half of their CPU.
@@ -10,7 +10,7 @@ Three real hosts of one core each repeated it. One led databases that needed thr
 
 **Cause.** Only a slow disk made a leader give way.
 
-**Fix.** A shard's home member [hands over](../starved-hosts.md) when it has lost much of its CPU, its queries wait, and a follower is clearly better off. Heartbeats' replies carry the follower's share from level 5.
+**Fix.** A leader [hands over](../starved-hosts.md) when it has lost much of its CPU, its queries wait, and a follower is clearly better off. Heartbeats' replies carry the follower's share from level 5.
 
 **That fix moved no shard on real processes,** in six runs. We blamed the busy test machine, which was half of the cause.
 
@@ -19,4 +19,4 @@ Three real hosts of one core each repeated it. One led databases that needed thr
 
 In the next run, the four data shards moved 9 to 18 s after the busy loop began. The median wait rose to 3.9 s, and was 29 ms from second 20 on. No shard moved when all three hosts had a busy loop, or when one was only overloaded.
 
-**Left.** A leader that is not the home member does not give way. Nor does a host before its workers are all taken or its loop has a queue, since only then do queries wait to start.
+At first only a shard's home member gave way. Any leader does now. A host still keeps its shards until its workers are all taken or its loop has a queue, since only then do queries wait to start.

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes leadership on: to the preferred leader once that is stable, or to any fit voter if this
- * one is stopping, damaged, outdated or being removed. A preferred leader also makes way in {@link
+ * one is stopping, damaged, outdated or being removed. A leader also makes way in {@link
  * Starvation}.
  *
  * <p>The leader first lets its log drain, so that no proposal is left with an unknown outcome. It
@@ -160,15 +160,15 @@ public final class Handover {
       return best(it -> staying.contains(it.follower()), 1);
     }
     String preferred = membership.getPreferredLeader();
-    return preferred.equals(self)
-        ? best(this::isRelief, 1)
-        : best(it -> it.follower().equals(preferred), returnTicks());
+    return best(it -> it.follower().equals(preferred), returnTicks())
+        .or(() -> best(this::isRelief, 1));
   }
 
-  /** Only the preferred leader is relieved, so a shard that starves each host does not circle. */
+  /**
+   * Each that is relieved rests for longer each time, so a shard that starves all soon stays put.
+   */
   private boolean isRelief(Progress follower) {
-    return raft.isPreferredLeader()
-        && follower.reliefTicks() >= Timing.STARVED_TICKS + spreadTicks();
+    return follower.reliefTicks() >= Timing.STARVED_TICKS + spreadTicks();
   }
 
   /**

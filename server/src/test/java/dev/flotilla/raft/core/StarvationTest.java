@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.raft.Rig;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,38 @@ final class StarvationTest {
     set("a", 70, 0);
     rig.runSeconds(21);
     assertThat(rig.leader()).contains("a");
+  }
+
+  @Test
+  void aLeaderAwayFromHomeGivesWayToo() {
+    set("a", 50, 2_000);
+    set("b", 50, 0);
+    set("c", 100, 0);
+    rig.runSeconds(9);
+    set("a", 50, 0);
+    set("b", 100, 0);
+    set("c", 50, 2_000);
+    rig.runSeconds(9);
+
+    assertThat(rig.leader()).contains("b");
+  }
+
+  /** A quota shows only on the host that has the work. */
+  @Test
+  void aShardThatStarvesEachOfItsLeadersSeldomMoves() {
+    starveLeadersFor(600);
+    long term = term();
+    starveLeadersFor(600);
+
+    assertThat(term() - term).isLessThanOrEqualTo(6);
+  }
+
+  private void starveLeadersFor(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      List.of("a", "b", "c").forEach(node -> set(node, 100, 0));
+      rig.leader().ifPresent(node -> set(node, 50, 2_000));
+      rig.runSeconds(1);
+    }
   }
 
   @ParameterizedTest
