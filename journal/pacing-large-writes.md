@@ -88,3 +88,40 @@ So an entry now waits only for a quorum's links, and the share for catching up i
 The tester's 16 transactions now take 0.9 s, and `NarrowLinkTest.noWriterWaitsForSuchAFollower` holds that. With both followers far, all 43 changes succeeded, the slowest in 2.0 s.
 With one near, 4,034 large writes passed, and the far one was behind in 21 of 24 looks, as on 0.4.0. The outside checker was not run again.
 To slow writers for such a follower, the wait would have to come before they take the lock.
+
+## BBR while packets are lost
+
+We had set BBR aside on paper, since it holds small messages up. But Linux lets a live connection change its algorithm. So a connection now takes BBR when its window is full and it has resent a packet, and gives it up 5 s after the last loss.
+
+The first form took any loss for that. It also chose BBR on a link of 10 Mbit/s whose queue overflowed, where that only adds to the loss. So a loss now counts only while the round trip is under twice its least.
+
+| 25 s at 0.5% and 20 ms, one run each | Waiting only for a quorum | With this section and the next |
+|---|---|---|
+| Both followers far: large writes that passed | 85, before that section | 2,579 |
+| The slowest change | 2.0 s | 0.7 s |
+| One follower near: large writes that passed | 4,034 | 4,771 |
+| Looks at the status that showed a follower behind | 21 of 24 | 0 of 24 |
+
+Both programs of the outside checker then ran for 200 s with seed 1, 0.5% loss, 12 to 20 ms and their large writes, on the first form. Neither broke a rule: 201,746 operations at the high rate, and 99,852 requests under 183 rules.
+
+Several connections for the log would work on a kernel without BBR too. They were not built: they need a new protocol to keep the entries' order, and eight would still carry only about 10 MB a second.
+
+## Waiting for every follower, within a bound
+
+That wait need not come before the lock after all. It failed writes because each holder of the lock waited for 5 s of its own. Now a commit stops waiting once *any* request in its database's queue is 5 s old, so the waits do not add up.
+It also stops at a hand-over, and at a sixth of a shorter `request_millis`. It is a database's next commit that pays for the last, at 32 KiB a second at worst, so a lone large write does not wait.
+
+With a bound of 3.75 s, sixteen simulated writers ran out of time together, and took 30 s to fall into step. With 5 s that takes under 10.
+
+The tester's script ran again, with one follower on a link of 8 Mbit/s, which BBR cannot widen. No request failed, and a clean stop gave no 504.
+
+| Case | Median; slowest |
+|---|---|
+| One insert of 4 MB | 0.4 s |
+| 16 transactions of 2 MB on one database | 5.3 s; 10.7 s |
+| Eight databases that keep writing 1 MB | 5.2 s; 5.2 s |
+| Another that keeps writing 40 KB | 1.1 s; 1.2 s |
+| Another that writes 10 bytes | 13 ms; 230 ms |
+
+With *all* links at 10 Mbit/s and a queue of 250 ms, sixteen writers of 400 KB still gave 2 to 5 of about 33 changes a 504, in three runs. The code before gave 7 of 28.
+One entry is larger than that queue, so we suspect TCP's timeouts. A window of one round trip less gave 1 of 39 and 7 of 34, and was not kept.

@@ -2,7 +2,7 @@
 
 - **Promise:** Changes work through one fault
 - **State:** fixed
-- **Test:** `CutLinksTest`
+- **Test:** `CutLinksTest`, `e2e/src/bad-links.alone.ts`
 - **Cost:** While that link is down, the shard's catalog entries take one more hop.
 
 The last independent test of 0.4.0 found it. On real processes, with only that link cut, all 15 creates, branches and deletes of that shard got 503.

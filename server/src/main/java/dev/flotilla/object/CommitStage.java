@@ -10,7 +10,6 @@ import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -41,14 +40,12 @@ final class CommitStage {
   }
 
   /** Smaller entries go ahead of those that wait for a turn. */
-  private static final int LARGE_ENTRY_BYTES = 32 << 10;
-
-  /** An entry that has been first in line for this long goes, though the links are full. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final int LARGE_ENTRY_BYTES = 8 << 10;
 
   private final NodeContext context;
   private final OpenDatabase database;
   private final CommitLog log;
+  private final WritePace pace;
   private final Listener listener;
 
   /** The staged commits, in order. */
@@ -63,6 +60,9 @@ final class CommitStage {
   /** How many entries of the first commit the log has. */
   private int sentParts;
 
+  /** The bytes of those that were large. */
+  private long largeBytes;
+
   /** The next entry is being read from its file, or dated. */
   private boolean paused;
 
@@ -72,10 +72,16 @@ final class CommitStage {
   /** It is reported once the log is empty, so that no entry outlasts its request. */
   private @Nullable Failure refusal;
 
-  CommitStage(NodeContext context, OpenDatabase database, CommitLog log, Listener listener) {
+  CommitStage(
+      NodeContext context,
+      OpenDatabase database,
+      CommitLog log,
+      WritePace pace,
+      Listener listener) {
     this.context = context;
     this.database = database;
     this.log = log;
+    this.pace = pace;
     this.listener = listener;
   }
 
@@ -107,7 +113,7 @@ final class CommitStage {
         && request.client.needsLook(context.loop().nanoTime())) {
       pauseFor(listener.lookForClient(request), _ -> {});
     }
-    send();
+    send(request);
     if (!isEmpty()) {
       owner = request;
       request.staged = commits.getLast().version();
@@ -126,7 +132,7 @@ final class CommitStage {
     }
     Failure cause = refusal;
     if (cause == null) {
-      send();
+      send(request);
       if (isEmpty() && database.stopped == null) {
         clear();
         listener.onPublished(request);
@@ -143,6 +149,7 @@ final class CommitStage {
     commits.clear();
     lastEntries.clear();
     sentParts = 0;
+    largeBytes = 0;
     refusal = null;
     if (turn != null) {
       turn.cancel(/* mayInterruptIfRunning= */ false);
@@ -155,7 +162,7 @@ final class CommitStage {
     }
   }
 
-  private void send() {
+  private void send(Request request) {
     while (!paused && !isEmpty() && log.hasRoom()) {
       Commit commit = commits.getFirst();
       Spill spill = commit.version().spill;
@@ -164,7 +171,7 @@ final class CommitStage {
           spill != null && inMemory < 0
               ? spill.parts.get(sentParts).length()
               : commit.parts().get(inMemory).command().size();
-      if (bytes >= LARGE_ENTRY_BYTES && !hasTurn(bytes)) {
+      if (bytes >= LARGE_ENTRY_BYTES && !hasTurn(request, bytes)) {
         return;
       }
       if (spill != null && inMemory < 0) {
@@ -180,6 +187,10 @@ final class CommitStage {
         if (spill != null) {
           database.shard.releaseDisk(this);
         }
+        if (largeBytes > 0) {
+          pace.onCommitted(largeBytes);
+        }
+        largeBytes = 0;
         sentParts = 0;
         turn = null;
         log.publish(commits.removeFirst(), commit.date(lastEntries.removeFirst()));
@@ -187,9 +198,10 @@ final class CommitStage {
     }
   }
 
-  private boolean hasTurn(int bytes) {
+  private boolean hasTurn(Request request, int bytes) {
     if (turn == null) {
-      turn = database.shard.turnForLarge(bytes, PATIENCE);
+      largeBytes += bytes;
+      turn = database.shard.turnForLarge(bytes, () -> pace.canWait(request));
       if (!turn.isDone()) {
         turn.thenRun(() -> context.loop().execute(this::resume));
       }

@@ -62,7 +62,8 @@ public final class DatabaseObject {
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
     this.engine = new Engine(node.resources, node.requests, database, events);
     this.log = new CommitLog(node.resources.context.background(), database, events);
-    this.stage = new CommitStage(node.resources.context, database, log, events);
+    WritePace pace = new WritePace(node.resources.loop, engine.waiting());
+    this.stage = new CommitStage(node.resources.context, database, log, pace, events);
     this.requests = new ActiveRequests(node.resources, node.requests, database);
     this.streams = new IdleStreams(node.resources.context, database, node.streams, engine::close);
     this.replies = new Replies(node.resources, database, engine, requests, streams);

@@ -11,9 +11,9 @@ import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an object needs of the shard that holds it. It is called on the loop. */
@@ -25,7 +25,7 @@ public interface ShardPort {
   CompletableFuture<Void> replicate(ByteString entry);
 
   /** See {@link dev.flotilla.raft.driver.Replica#turnForLarge}. */
-  CompletableFuture<Void> turnForLarge(int bytes, Duration patience);
+  CompletableFuture<Void> turnForLarge(int bytes, BooleanSupplier hasTime);
 
   /** Whether a stored commit of the database has this idempotency key. */
   boolean hasReceipt(long sequence, String key);

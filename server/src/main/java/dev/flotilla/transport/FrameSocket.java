@@ -77,6 +77,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   private final Owner owner;
   private final FrameWriter writer;
   private final Parts parts;
+  private final CongestionControl congestion;
   private final SocketBuffers buffers = SocketBuffers.ofThisThread();
   private final @Nullable DirectSocket socket;
   private final Remainder partOfFrame = new Remainder();
@@ -90,6 +91,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.owner = owner;
     this.parts = new Parts(endpoint);
+    this.congestion = new CongestionControl(channel);
     this.writer = new FrameWriter(endpoint.loop(), channel, buffers, this::send);
     this.socket = DirectSocket.of(channel);
     if (socket != null && channel.pipeline().get(DelayLine.class) == null) {
@@ -118,7 +120,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   void suit(Method.Lane lane) {
     writer.suit(lane);
     if (lane != Method.Lane.BULK) {
-      CongestionControl.suitSmallMessages(channel);
+      congestion.suitSmallMessages();
     }
   }
 
@@ -224,6 +226,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   /** What the kernel does not take at once is copied to the channel's queue. */
   @Override
   public void onEncrypted(ByteBuf bytes) {
+    int length = bytes.readableBytes();
     ChannelOutboundBuffer backlog = channel.unsafe().outboundBuffer();
     if (socket != null && bytes.isReadable() && backlog != null && backlog.isEmpty()) {
       ByteBuffer unsent = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
@@ -233,6 +236,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
       ByteBuf rest = channel.alloc().directBuffer(bytes.readableBytes()).writeBytes(bytes);
       channel.writeAndFlush(rest, channel.voidPromise());
     }
+    congestion.onSent(length, endpoint.loop().nanoTime());
   }
 
   /** Gives how many bytes are known to be missing from a frame that has begun. */

@@ -5,7 +5,6 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Envelope;
@@ -29,7 +28,6 @@ class NarrowLinkTest extends OneDatabase {
   private long delayNanos;
 
   @Test
-  @ExpectedToFail("the far follower's log")
   void aFollowerThatNoCommitNeedsStillKeepsUp() {
     writeOverNarrowLinksTo("c");
     world.runFor(ofSeconds(10));
@@ -41,7 +39,6 @@ class NarrowLinkTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the far follower's log")
   void alsoUnderManySmallerWrites() {
     writeBytes = 20_000;
     pause = ofMillis(100);

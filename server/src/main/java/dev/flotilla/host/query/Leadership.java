@@ -73,6 +73,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -449,8 +450,8 @@ public final class Leadership implements ShardPort, ShardLeader {
   }
 
   @Override
-  public CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
-    return shard.replica().turnForLarge(bytes, patience);
+  public CompletableFuture<Void> turnForLarge(int bytes, BooleanSupplier hasTime) {
+    return shard.replica().turnForLarge(bytes, hasTime);
   }
 
   /** A later term of this node has another steady clock. */

@@ -1,41 +1,49 @@
 package dev.flotilla.raft.core;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.flotilla.raft.log.Memberships;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets large entries into a node's logs no faster than the links to a quorum carry them, so that
- * small entries find no long queue. Shards share those links, so their entries wait in one line.
- * See journal/pacing-large-writes.md.
+ * Lets large entries into a node's logs no faster than the links carry them, so that followers keep
+ * up and small entries find no long queue. Shards share those links, so their entries wait in one
+ * line. See journal/pacing-large-writes.md.
  */
 public final class Pacing {
+  /** A smaller entry builds no long queue, so it waits only while it has time to spare. */
+  private static final int BULKY_BYTES = 32 << 10;
+
+  /** Other shards can keep a quorum's link full, so the first in line goes after this long. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
+
   private record Turn(
-      Raft raft, Leader leader, int bytes, long patienceNanos, CompletableFuture<Void> come) {}
+      Raft raft, Leader leader, int bytes, BooleanSupplier hasTime, CompletableFuture<Void> come) {}
 
   private final Map<String, LinkQueue> links = new HashMap<>();
   private final List<Turn> turns = new ArrayList<>();
+
+  /** The first of those that have no time to spare, and find a quorum's links full. */
+  private @Nullable Turn head;
+
   private long headSinceNanos;
 
   LinkQueue linkTo(String peer) {
     return links.computeIfAbsent(peer, _ -> new LinkQueue());
   }
 
-  /**
-   * Completes once the entry may be proposed, or the term has ended. It heads the line for at most
-   * {@code patienceNanos}, since shards that do not need a link can keep it full. Act on it in a
-   * later task.
-   */
-  public CompletableFuture<Void> turnFor(Raft raft, int bytes, long patienceNanos, long now) {
+  /** See {@link dev.flotilla.raft.driver.Replica#turnForLarge}. */
+  public CompletableFuture<Void> turnFor(Raft raft, int bytes, BooleanSupplier hasTime, long now) {
     CompletableFuture<Void> come = new CompletableFuture<>();
-    if (raft.role() instanceof Leader leader) {
-      if (turns.isEmpty()) {
-        headSinceNanos = now;
-      }
-      turns.add(new Turn(raft, leader, bytes, patienceNanos, come));
+    if (raft.role() instanceof Leader leader && (bytes >= BULKY_BYTES || hasTime.getAsBoolean())) {
+      turns.add(new Turn(raft, leader, bytes, hasTime, come));
       giveTurns(now);
     } else {
       come.complete(null);
@@ -47,29 +55,42 @@ public final class Pacing {
     if (turns.isEmpty()) {
       return;
     }
+    Turn firstStuck = null;
     for (Turn turn : turns) {
-      if (!turn.come.isDone() && (turn.raft.role() != turn.leader || admit(turn, now))) {
+      if (turn.come.isDone() || turn.raft.role() != turn.leader) {
         turn.come.complete(null);
+      } else if (turn.hasTime.getAsBoolean() && !turn.leader.handover().isUnderWayOrPrepared()) {
+        if (paced(turn).stream().noneMatch(it -> it.link.isFull(now))) {
+          admit(turn, now);
+        }
+      } else if (turn.bytes < BULKY_BYTES
+          || hasQuorumRoom(turn, now)
+          || (turn.equals(head) && now - headSinceNanos >= PATIENCE_NANOS)) {
+        admit(turn, now);
+      } else if (firstStuck == null) {
+        firstStuck = turn;
       }
     }
-    Turn head = turns.getFirst();
-    if (head.come.isDone() || now - headSinceNanos >= head.patienceNanos) {
-      head.come.complete(null);
-      headSinceNanos = now;
-    }
+    headSinceNanos = Objects.equals(head, firstStuck) ? headSinceNanos : now;
+    head = firstStuck;
     turns.removeIf(turn -> turn.come.isDone());
   }
 
-  private static boolean admit(Turn turn, long now) {
+  private static List<Progress> paced(Turn turn) {
+    return turn.leader.followers().stream().filter(Progress::isTakingLog).toList();
+  }
+
+  private static boolean hasQuorumRoom(Turn turn, long now) {
     List<String> ready = new ArrayList<>(List.of(turn.leader.leader()));
-    List<Progress> paced = turn.leader.followers().stream().filter(Progress::isTakingLog).toList();
+    List<Progress> paced = paced(turn);
     paced.stream().filter(it -> !it.link.isFull(now)).map(Progress::follower).forEach(ready::add);
-    if (ready.size() <= paced.size()
-        && Memberships.reachedByQuorum(turn.raft.log.membership(), it -> ready.contains(it) ? 1 : 0)
-            == 0) {
-      return false;
-    }
-    paced.forEach(follower -> follower.link.onAdmitted(turn.bytes, now));
-    return true;
+    return ready.size() > paced.size()
+        || Memberships.reachedByQuorum(turn.raft.log.membership(), it -> ready.contains(it) ? 1 : 0)
+            == 1;
+  }
+
+  private static void admit(Turn turn, long now) {
+    paced(turn).forEach(follower -> follower.link.onAdmitted(turn.bytes, now));
+    turn.come.complete(null);
   }
 }

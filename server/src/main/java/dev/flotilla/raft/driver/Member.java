@@ -33,12 +33,12 @@ import dev.flotilla.wire.raft.StateHash;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -190,8 +190,8 @@ public final class Member implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
-    return driver.pacing.turnFor(raft, bytes, patience.toNanos(), driver.now());
+  public CompletableFuture<Void> turnForLarge(int bytes, BooleanSupplier hasTime) {
+    return driver.pacing.turnFor(raft, bytes, hasTime, driver.now());
   }
 
   /** The driver calls it when the round has come. */

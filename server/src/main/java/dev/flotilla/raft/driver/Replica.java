@@ -6,10 +6,10 @@ import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.Testimony;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** This node's member of one Raft group, as its state machine sees it. Use it on the loop only. */
 public interface Replica {
@@ -81,10 +81,11 @@ public interface Replica {
   }
 
   /**
-   * Completes once the links to a quorum have room for a large command, it has been first in line
-   * for {@code patience}, or the term has ended. It may be cancelled. Act on it in a later task.
+   * Completes once the links have room for a large command, or the term has ended. It waits for a
+   * link that the commit does not need only while it {@code hasTime}. It may be cancelled. Act on
+   * it in a later task.
    */
-  default CompletableFuture<Void> turnForLarge(int bytes, Duration patience) {
+  default CompletableFuture<Void> turnForLarge(int bytes, BooleanSupplier hasTime) {
     return CompletableFuture.completedFuture(null);
   }
 
