@@ -19,5 +19,12 @@ From level 5 on, a shard also marks a branch as lost if its source is lost, or l
 | The sender rewrites the create, with no new field | Tried. The tests passed, but one number then stood for two entries, and the simulator's `ONE_FEED` failed in 16 of 600 seeds. |
 | The leader logs `LOST_THROUGH` | On paper: restores read that mark as a founding. |
 
-**Left.** The catalog notes every 2 s how far all shards have committed, and later while any shard is behind. A create after that note looks like one that was never delivered, which must be made.
-So it comes back empty, and a branch of a template's lost copy is deleted.
+**The second fix.** The catalog notes only every 2 s how far all shards have committed, and a witness polled once a second. A create after both came back empty under a clean status, with every witness in reach.
+The sequencer had heard of that commit all along. Its deliveries now carry sightings both ways, so its witness has seen each create, and such a shard halts before it serves (`norIsOneThatNoPollHasSeen`).
+That costs no message, and the control node up to ten syncs a second while databases are created.
+
+A branch of a template's lost copy was still deleted, since a lost copy looks like one that has lapsed. A leader that lacks the sequencer's sighting now gives it no answer, and so names no unborn branch.
+The override then marks such branches as lost (`norIsABranchOfATemplatesLostCopy`). Both tests failed before.
+
+**Left, with proof.** If no witness that saw the create is in reach, and the catalog has not yet noted its delivery, a routing replica has it made anew. The shard's other databases give old data then too.
+All that is in reach looks as it does after a power cut that came just before the delivery. There the create must be made without the centre, or its account's lists would fail for the whole outage.

@@ -14,4 +14,6 @@ The simulator again creates databases during overrides, overrides shards that la
 
 One of the six creates had got 200 with no 504 before it. That run was before the edge [asked whether the database was lost](create-confirmed-though-lost.md), and a first call that outlasts the override would explain it. It was not reproduced.
 
-**Left.** Without that proof, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
+**Left, with proof.** Without that proof, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
+The sequencer's own knowledge is no help. It used to have the creates made that nobody could have confirmed, and that [served a written database empty](unconfirmed-create-served-empty.md).
+An edge that reports its 504 to the sequencer would only widen that hole.

@@ -292,7 +292,7 @@ public final class Control {
   }
 
   private void open(Epoch epoch, Horizon storeHorizon) {
-    Sequencer sequencer = new Sequencer(epoch);
+    Sequencer sequencer = new Sequencer(epoch, witness);
     // The first create needs both, so their round trips overlap.
     BirthClock births = new BirthClock(epoch);
     births.start();

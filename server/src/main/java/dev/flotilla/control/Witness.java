@@ -3,6 +3,7 @@ package dev.flotilla.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.control.placement.SitePolls;
+import dev.flotilla.control.sequencer.ShardSightings;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Witnesses;
@@ -38,7 +39,7 @@ import java.util.Objects;
  * leader's term the index shows that. Otherwise the leader is asked, and its shard halts if it
  * lacks the entry.
  */
-public final class Witness {
+public final class Witness implements ShardSightings {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
@@ -77,9 +78,18 @@ public final class Witness {
     context.loop().repeat(phase, PERIOD, this::poll);
   }
 
-  /** The last entry that the shard was seen to commit. It has no position if there is none. */
-  Stamp sighting(int shard) {
+  @Override
+  public Stamp sighting(int shard) {
     return sightings.getOrDefault(shard, Sighting.getDefaultInstance()).getStamp();
+  }
+
+  @Override
+  public void advance(Stamp sighted, Sighting successor) {
+    Stamp last = sighting(successor.getShard());
+    Stamp next = successor.getStamp();
+    if (last.equals(sighted) ? !next.equals(last) : isLaterInTerm(next, last)) {
+      keep(successor);
+    }
   }
 
   private SightingList recall(SightingsQuery query) {
@@ -121,11 +131,7 @@ public final class Witness {
     Futures.on(
         context.loop(),
         gateways.call(leader, ReplicaCalls.CHECK_SIGHTING, last, CHECK_TIMEOUT),
-        successor -> {
-          if (last.equals(sightings.get(last.getShard()))) {
-            keep(successor);
-          }
-        },
+        successor -> advance(last.getStamp(), successor),
         _ -> {});
   }
 

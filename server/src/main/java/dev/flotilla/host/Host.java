@@ -273,7 +273,7 @@ public final class Host {
     network.serve(
         ShardCalls.FOUND,
         (_, found) -> replicas.found(found).thenApply(_ -> Empty.getDefaultInstance()));
-    network.serve(ShardCalls.FOLLOW, (_, follow) -> follow(follow));
+    network.serve(ShardCalls.FOLLOW, this::follow);
     network.serve(ShardCalls.AWAIT_ENTRY, (_, awaited) -> awaitEntry(awaited));
     network.serve(
         ShardCalls.RECALL_DATABASES,
@@ -397,15 +397,19 @@ public final class Host {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  private CompletableFuture<Cursor> follow(Follow follow) {
+  private CompletableFuture<Cursor> follow(String sequencer, Follow follow) {
     replicas.enterEra(follow.getShard(), follow.getEra());
     Shard shard = shard(follow.getShard(), Shard.class);
+    if (shard.replica().isLeading()) {
+      replicas.requireSighted(follow.getShard(), follow.getSighted());
+    }
     return shard
         .follow(follow.getEntriesList(), follow.getDelivered())
         .thenApply(sequence -> {
           Cursor.Builder cursor =
               Cursor.newBuilder().setSequence(sequence).setIsStarting(shard.isStarting());
-          if (shard instanceof DataShard data) {
+          replicas.sightingFor(sequencer, follow.getShard()).ifPresent(cursor::setSighting);
+          if (shard instanceof DataShard data && !shard.isStarting()) {
             cursor.addAllUnborn(data.state.summary().getUnbornList());
           }
           return cursor.build();

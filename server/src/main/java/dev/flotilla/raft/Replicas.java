@@ -343,6 +343,18 @@ public final class Replicas {
         .toList();
   }
 
+  /** See {@link Sightings#require}. */
+  public void requireSighted(int shard, Stamp sighted) {
+    Sightings.require(member(shard), sighted);
+  }
+
+  /** It is empty if the witness shares its disk with the shard's only copy. */
+  public Optional<Sighting> sightingFor(String witness, int shard) {
+    return Optional.of(member(shard))
+        .filter(member -> !member.isOnlyVoter() || !witness.equals(context.name()))
+        .map(Sightings::of);
+  }
+
   public List<LeaderLog> leaderLogs() {
     List<LeaderLog> logs = new ArrayList<>();
     for (Member member : members.values()) {

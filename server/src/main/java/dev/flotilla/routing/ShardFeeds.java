@@ -10,7 +10,6 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Entry;
-import dev.flotilla.wire.catalog.Placement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,9 +17,12 @@ import java.util.concurrent.CompletableFuture;
 public final class ShardFeeds {
   private ShardFeeds() {}
 
-  /** The shard may once have committed its entries up to {@code committed}. */
+  /**
+   * The shard may once have committed any entry, confirmed or not, since it also has them from the
+   * routing replicas. But an era has lost none after the one that {@code placed} it.
+   */
   public static CompletableFuture<ShardFeed> read(
-      NodeContext context, CatalogLog log, FeedQuery query, Placement placement, long committed) {
+      NodeContext context, CatalogLog log, FeedQuery query, Entry placed) {
     long last = log.tallies().of(query.getShard()).getLast();
     CatalogSnapshot snapshot = log.snapshot();
     return context.offload(() -> {
@@ -30,8 +32,8 @@ public final class ShardFeeds {
             .addAllLive(Changes.liveRoutes(entries))
             .addAllEntries(Iterables.filter(entries, it -> it.getSequence() > query.getAfter()))
             .setLast(last)
-            .setCommitted(committed)
-            .setWholeSinceEra(Shards.wholeSinceEra(placement))
+            .setCommitted(query.getEra() == 0 ? last : placed.getSequence())
+            .setWholeSinceEra(Shards.wholeSinceEra(placed.getPlacement()))
             .addAllLeaving(snapshot.leaving(entries))
             .build();
       }
@@ -51,6 +53,6 @@ public final class ShardFeeds {
         || log.tallies().of(query.getShard()).getLast() < query.getAfter()) {
       throw Code.UNAVAILABLE.because("the replica does not know that this era may serve");
     }
-    return read(context, log, query, placed.getPlacement(), placed.getSequence());
+    return read(context, log, query, placed);
   }
 }

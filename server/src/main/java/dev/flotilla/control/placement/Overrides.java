@@ -162,12 +162,7 @@ public final class Overrides {
           if (query.getEra() != 0 && (now.getEra() != query.getEra() || now.hasPending())) {
             throw Code.UNAVAILABLE.because("shard " + shard + " may not serve in that era now");
           }
-          return ShardFeeds.read(
-              epoch.context,
-              epoch.log,
-              query,
-              now,
-              sequencer.shardFeeder().acknowledgedAtMost(shard));
+          return ShardFeeds.read(epoch.context, epoch.log, query, placed(shard));
         });
   }
 
@@ -364,10 +359,14 @@ public final class Overrides {
   }
 
   private Placement placement(int shard) {
+    return placed(shard).getPlacement();
+  }
+
+  private Entry placed(int shard) {
     Entry placed = epoch.log.map().placementEntries().get(shard);
     if (placed == null) {
       throw Code.NOT_FOUND.because("there is no shard " + shard);
     }
-    return placed.getPlacement();
+    return placed;
   }
 }

@@ -40,7 +40,7 @@ public final class AdmittedCall<A> {
     sequencer
         .publishing(entry)
         .thenRun(() -> {
-          if (sequencer.shardFeeder().tryLeaveToCaller(entry)) {
+          if (!sequencer.shardFeeder().isSlow(entry.getShard())) {
             earlyAnswer.complete(result);
           }
         });

@@ -23,6 +23,7 @@ final class ShardDelivery {
   private final Epoch epoch;
   private final ShardClient shards;
   private final ShardProbes probes;
+  private final ShardSightings sightings;
   private final int shard;
   private final Consumer<Database> onUnborn;
 
@@ -39,11 +40,17 @@ final class ShardDelivery {
   private boolean failing;
 
   ShardDelivery(
-      Epoch epoch, ShardClient shards, ShardProbes probes, int shard, Consumer<Database> onUnborn) {
+      Epoch epoch,
+      ShardClient shards,
+      ShardProbes probes,
+      ShardSightings sightings,
+      int shard,
+      Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
     this.epoch = epoch;
     this.shards = shards;
     this.probes = probes;
+    this.sightings = sightings;
     this.shard = shard;
     this.sent = epoch.log.map().delivered();
     this.committed = new Watermark(sent);
@@ -108,13 +115,17 @@ final class ShardDelivery {
             .setShard(shard)
             .addAllEntries(entries)
             .setDelivered(committed())
+            .setSighted(sightings.sighting(shard))
             .build();
     CompletableFuture<Cursor> call = shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT);
-    epoch.after(call, reply -> onReply(reply, through), _ -> retryAfter(committed.level()));
+    epoch.after(call, reply -> onReply(follow, reply, through), _ -> retryAfter(committed.level()));
     return call;
   }
 
-  private void onReply(Cursor reply, long through) {
+  private void onReply(Follow follow, Cursor reply, long through) {
+    if (reply.hasSighting()) {
+      sightings.advance(follow.getSighted(), reply.getSighting());
+    }
     if (reply.getSequence() > epoch.log.published().getSequence()) {
       // The cursor counts a successor's entries, which have the numbers of this epoch's next ones.
       epoch.end(Code.NOT_LEADER.because("shard " + shard + " has entries of a later sequencer"));

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Longs;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.routing.MapDirectory;
 import dev.flotilla.shard.ShardClient;
@@ -13,7 +12,6 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,16 +31,12 @@ public final class ShardFeeder {
   private final Epoch epoch;
   private final ShardClient client;
   private final ShardProbes probes;
+  private final ShardSightings sightings;
   private final TreeMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
   private @Nullable Consumer<Database> onUnborn;
 
-  /** The last entry that an earlier sequencer can have delivered. */
-  private long inherited;
-
-  /** By shard, the last entry that an edge may have acknowledged on the shard's own word. */
-  private final Map<Integer, Long> leftToCallers = new HashMap<>();
-
-  ShardFeeder(Epoch epoch) {
+  ShardFeeder(Epoch epoch, ShardSightings sightings) {
+    this.sightings = sightings;
     this.epoch = epoch;
     this.client =
         new ShardClient(
@@ -58,7 +52,6 @@ public final class ShardFeeder {
    */
   public void start(Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
-    this.inherited = epoch.log.last().getSequence();
     epoch.log.tallies().all().keySet().forEach(shard -> delivery(shard).pump());
     probes.start();
   }
@@ -97,23 +90,6 @@ public final class ShardFeeder {
         ShardDelivery::committed);
   }
 
-  /**
-   * Lets the caller wait for a published entry's commit, unless the shard is slow. If an override
-   * follows, a create that may have been acknowledged is marked as lost, and any other is made.
-   */
-  boolean tryLeaveToCaller(Entry entry) {
-    if (isSlow(entry.getShard())) {
-      return false;
-    }
-    leftToCallers.put(entry.getShard(), entry.getSequence());
-    return true;
-  }
-
-  /** No entry of the shard after this one has been acknowledged, by any sequencer or edge. */
-  public long acknowledgedAtMost(int shard) {
-    return Longs.max(delivery(shard).committed(), inherited, leftToCallers.getOrDefault(shard, 0L));
-  }
-
   public boolean isSlow(int shard) {
     return delivery(shard).isSilentFor(SLOW);
   }
@@ -140,6 +116,7 @@ public final class ShardFeeder {
 
   private ShardDelivery delivery(int shard) {
     return deliveries.computeIfAbsent(
-        shard, _ -> new ShardDelivery(epoch, client, probes, shard, requireNonNull(onUnborn)));
+        shard,
+        _ -> new ShardDelivery(epoch, client, probes, sightings, shard, requireNonNull(onUnborn)));
   }
 }

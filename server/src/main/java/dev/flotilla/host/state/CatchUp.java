@@ -94,6 +94,10 @@ public final class CatchUp {
     // With no entry missed, an unknown object was not deleted, and may be the last of its data.
     if (!ObjectRecords.isTemplate(record) && !live.contains(sequence) && cursor < feed.getLast()) {
       remove(record.getDatabase());
+    } else if (isUnborn(record) && live.contains(sequence) && sequence <= lostThrough) {
+      // A history that is lost may have made the branch, so the sequencer must not delete it.
+      remove(record.getDatabase());
+      markLost(record.getDatabase(), /* cameByMove= */ false);
     } else if (ObjectRecords.isLeaving(record)
         && feed.getLeavingList().stream()
             .noneMatch(it -> it.getMovingTo().equals(record.getDeparture().getDestination()))) {
@@ -101,6 +105,10 @@ public final class CatchUp {
       DataCommand stay = DataCommand.newBuilder().setUndoDeparture(sequence).build();
       commands.add(Command.newBuilder().setOwn(stay.toByteString()).build());
     }
+  }
+
+  private static boolean isUnborn(ObjectRecord record) {
+    return !record.hasVolume() && !record.getLost() && !record.hasArrival();
   }
 
   /** A move's last entry is a change, so a route that has none is still arriving, and can go on. */

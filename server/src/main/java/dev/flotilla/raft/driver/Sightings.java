@@ -42,6 +42,13 @@ public final class Sightings {
     throw Code.CONFLICT.because("this leader of shard " + member.shard() + " lacks that entry");
   }
 
+  /** Fails as {@link #check} does, unless the member has the entry, or there is none. */
+  public static void require(Member member, Stamp sighted) {
+    if (sighted.hasPosition() && !isBefore(member, sighted, Long.MAX_VALUE)) {
+      check(member, sighted);
+    }
+  }
+
   /** Whether a new leader has all that its voters heard from the witnesses. If not, it logs one. */
   static boolean tryClear(Member member, Leader leader) {
     Optional<Stamp> lacked =

@@ -15,9 +15,11 @@ import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
+import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.Follow;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -181,6 +183,29 @@ class OverrideTest {
   void andSoDoesOneThatCannotProveIt() {
     assertACreateOutlastsAnOverrideAfter(
         () -> AHEAD.forEach(node -> OneShard.restartEmpty(world.machine(node))));
+  }
+
+  /** The shard has the create from a routing replica, and the sequencer never hears of that. */
+  @Test
+  void aDatabaseThatWasWrittenThoughItsCreateGot504IsNotMadeAgainEmpty() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    create("site-7-a", account, "source");
+    stopOneMember();
+    world.network().dropIf(it -> it.body() instanceof Follow || it.body() instanceof Detour);
+    var branch = NewDatabases.branch("app", "", "source");
+    assertThat(world.awaitFailure(NewDatabases.create(edge(HOME), account, branch)).code())
+        .isEqualTo(Code.OUTCOME_UNKNOWN);
+    Database written = world.await(home().databases().describe(account, "app")).getDatabase();
+    write(written, 1);
+
+    AHEAD.forEach(node -> world.machine(node).crash());
+    // As with hosts that are no routing replicas, the sequencer's epoch goes on.
+    world.network().dropIf(it -> it.body() instanceof Inquiry && AHEAD.contains(it.from()));
+    loseDisks(AHEAD);
+    world.await(home().fleet().override(written.getRoute().getShard(), now()));
+    world.runFor(ofSeconds(3));
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), written))).hasMessageContaining("lost");
   }
 
   private void assertACreateOutlastsAnOverrideAfter(Runnable fault) {

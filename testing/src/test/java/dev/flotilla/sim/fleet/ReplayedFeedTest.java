@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Follow;
@@ -56,7 +58,22 @@ class ReplayedFeedTest {
     assertLost(written);
   }
 
-  /** No routing replica knows yet that the shard had committed the create. */
+  @Test
+  void norIsOneThatNoPollHasSeen() {
+    world.network().dropIf(it -> it.body() instanceof HostPoll poll && poll.getSightingsOnly());
+    Database written = createAndWrite();
+    world.runFor(ofMillis(20)); // A simulated crash also loses the messages that are on the wire.
+
+    setBack();
+    world.network().dropIf(_ -> false);
+    world.runFor(ofSeconds(10));
+    world.awaitFailure(Demand.write(edge(), written));
+    override();
+
+    assertLost(written);
+  }
+
+  /** No witness is in reach, and no routing replica knows that the shard had the create. */
   @Test
   @ExpectedToFail("a write to it")
   void norIsOneFromTheLastMoment() {
@@ -86,6 +103,23 @@ class ReplayedFeedTest {
     assertNameIsTaken();
   }
 
+  @ParameterizedTest
+  @FieldSource("FEEDS")
+  void norIsABranchOfATemplatesLostCopy(Class<?> feed) {
+    var create = NewDatabases.branch("app", "", "source");
+    Database branch = world.await(NewDatabases.create(edge(), account, create));
+    for (int i = 0; branch.getRoute().getShard() == source.getRoute().getShard(); i++) {
+      assertThat(i).as("branches beside their source").isLessThan(200);
+      world.await(NewDatabases.delete(edge(), account, "app", ""));
+      branch = world.await(NewDatabases.create(edge(), account, create));
+    }
+
+    setBackAndOverride(feed, branch);
+
+    assertNameIsTaken();
+    assertLost(branch);
+  }
+
   private Database createAndWrite() {
     Database made = world.await(NewDatabases.create(edge(), account, NewDatabases.empty("app")));
     world.await(Demand.write(edge(), made));
@@ -98,15 +132,19 @@ class ReplayedFeedTest {
         NewDatabases.create(edge(), account, NewDatabases.branch("app", "", "source")));
   }
 
-  private void setBackAndOverride(Class<?> feed, Database asked) {
+  private void setBack() {
     hosts.forEach(Machine::crash);
     hosts.forEach(it -> it.disk().restore(oldDisks.get(hosts.indexOf(it))));
+    hosts.forEach(Machine::restart);
+  }
+
+  private void setBackAndOverride(Class<?> feed, Database asked) {
     world
         .network()
         .dropIf(it ->
             isOfWitness(it)
                 || (FEEDS.contains(it.body().getClass()) && !feed.isInstance(it.body())));
-    hosts.forEach(Machine::restart);
+    setBack();
     world.runFor(ofSeconds(10));
     var _ = Demand.write(edge(), asked);
     world.runFor(ofSeconds(2));
@@ -116,6 +154,10 @@ class ReplayedFeedTest {
     world.runFor(ofSeconds(5));
     world.network().dropIf(_ -> false);
     world.runFor(ofSeconds(10));
+    override();
+  }
+
+  private void override() {
     var api = edge().management().fleet();
     world.await(api.status()).shards().forEach(it -> world.await(api.override(it.shard(), now())));
     world.runFor(ofSeconds(5));
