@@ -16,16 +16,21 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.control.RehomeRegion;
 import dev.flotilla.wire.control.Rehomed;
+import dev.flotilla.wire.placer.HostPoll;
+import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Begins the restore of a lost region, once it has seen that the backup can finish it. */
 public final class RegionRestores {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(2);
 
   /** The refusal while the backup is being read, which may take as long as loading it. */
   public static final String STILL_READING = "the backup is still being checked; repeat the call";
@@ -53,8 +58,9 @@ public final class RegionRestores {
     List<String> heirs = hostsOf(to);
     deadline.check();
     RehomeRegion order = RehomeRegion.newBuilder().setRegion(region).setTo(to).build();
-    return reads
-        .fromRouting(RoutingCalls.PLACEMENTS, PlacementsQuery.getDefaultInstance())
+    return checkSilent(region, lostHosts)
+        .thenCompose(
+            _ -> reads.fromRouting(RoutingCalls.PLACEMENTS, PlacementsQuery.getDefaultInstance()))
         .thenCompose(all -> {
           List<CompletableFuture<Copies>> outside =
               all.getShardsList().stream()
@@ -67,6 +73,30 @@ public final class RegionRestores {
         .thenCompose(outside -> checkBackup(outside, heirs))
         .thenCompose(_ -> sequencer.call(FleetCalls.REHOME, order, new Deadline(context.loop())))
         .thenApply(Rehomed::getEmptyShardsList);
+  }
+
+  /**
+   * Has a host of every other site look for the region. One that has only lost the centre still
+   * serves, and its backup may be behind.
+   */
+  private CompletableFuture<Void> checkSilent(String region, List<String> lostHosts) {
+    Map<String, String> scouts = new TreeMap<>();
+    context.topology().with(Role.HOST).stream()
+        .filter(host -> !host.region().equals(region))
+        .forEach(host -> scouts.putIfAbsent(host.site(), host.name()));
+    HostPoll poll = HostPoll.newBuilder().addAllHosts(lostHosts).setSightingsOnly(true).build();
+    return nodePoll
+        .ask(List.copyOf(scouts.values()), FleetCalls.POLL_HOSTS, poll, SEARCH_TIMEOUT)
+        .thenAccept(answers ->
+            answers.forEach((scout, found) -> {
+              for (HostSummary host : found.getHostsList()) {
+                if (lostHosts.contains(host.getHost())) {
+                  throw Code.CONFLICT.because(
+                      "%s still answers %s, so the region %s is not lost; stop its hosts first"
+                          .formatted(host.getHost(), scout, region));
+                }
+              }
+            }));
   }
 
   private List<String> hostsOf(String region) {
