@@ -1,9 +1,9 @@
 # A host that restarts with a nearly full disk is filled by the log that it missed, and stops
 
 - **Promise:** O20, F3, F1
-- **State:** partly fixed
-- **Test:** `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail
-- **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields.
+- **State:** fixed
+- **Test:** `CatchUpRoomTest`, `RandomFaultsTest.staysSafeWhileQuorumsNeedFullMembers`, `e2e/src/full-disk.test.ts`
+- **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, commits wait 10 s, and the copy is then given up for a bare log. Protocol 3 has four more fields, and level 5 one.
 
 An independent test of the core found it. A host's pressure is forgotten while it is down, so its shards grow, and it takes all of that on its return. No data is lost.
 On a disk of 1 GiB with about 200 MiB free, 600 MB halted it in three runs and left 69 MiB in a fourth. A run that waited for 900 MB halted it too.
@@ -28,12 +28,14 @@ and refuses until that fits, as it does after deletes. So a host with no room wr
 | Keep a dead host's pressure | Its shards are blocked for as long as it is down. |
 | Hold the backlog back only inside the reserve, and then always send a snapshot | The host deleted four sound states for snapshots that barely fitted, and its disk swung down to nothing. A flush then failed, and [the store never resumed](store-never-resumes.md). |
 
-**What is left.** A quorum that needs the held-back voter commits nothing, not even a delete, while under a quarter of that voter's reserve is free and no snapshot fits.
-A log has no holes, so the voter can store the delete only after the backlog, for which it has no room. The window is shorter where there is a spare host, since [the placer replaces such a member](core8-added-host-never-relieves.md).
+**The second fix.** A quorum that needed the held-back voter committed nothing, not even the deletes that make room. Sending it the backlog all the same stops a real host.
+It now deletes its state, and its log goes on from the snapshot that it refused. That needed no new kind of member, since one that waits for a snapshot already has a log and no state.
 
-| Way | Why not |
+The entries that it skips were committed without it, so both other voters have them. If the leader's disk is lost next, the absent voter's state and this log make the whole shard. Two rules protect that state:
+
+| Rule | Why |
 |---|---|
-| Send it the backlog all the same | That is the code before this fix. The three tests would pass, since a simulated disk takes any write, and a real host stops. |
-| Have it drop its state and log, and store only new entries (on paper) | The shard would acknowledge writes while only one running host can serve them, and give up an older copy just when another is missing. It needs a new kind of member, and there was no time left to test one. |
+| The leader cuts no log while the whole copies are no quorum. | The returning voter would otherwise delete its state for a snapshot. |
+| No voter is removed unless two sound copies stay. | The first version guarded only the vote of an absentee. One of 400 random seeds then shrank the shard to the leader and the bare log, lost the leader's disk, and had no state left. |
 
-Two of those three tests demand that a needed member with no free byte take 60% of its disk's size. The fix had changed them to leave it a quarter of the reserve. Both forms are now kept.
+`aMemberThatTheQuorumNeedsTakesItAll` had demanded that a disk with no free byte take 60% of its size. Its successor demands the write, and a whole copy once there is room.

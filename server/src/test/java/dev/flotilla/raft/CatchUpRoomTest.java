@@ -4,12 +4,13 @@ import static dev.flotilla.raft.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.core.Tuning;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Member c has missed entries, and its disk, whose reserve is 20,000 bytes, is nearly full. */
@@ -19,6 +20,11 @@ final class CatchUpRoomTest {
   private final Rig rig =
       Rig.ofThree(
           1, new Tuning(600, 2_000, 5_000, 800, 3_000, 640, 640, 1_000, Duration.ofDays(1)));
+
+  @BeforeEach
+  void reachNewestLevel() {
+    rig.world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
+  }
 
   @Test
   void aBacklogThatDoesNotFitGivesWayToASnapshot() {
@@ -111,13 +117,14 @@ final class CatchUpRoomTest {
   }
 
   @Test
-  @ExpectedToFail("still waiting")
-  void aMemberThatTheQuorumNeedsTakesItAll() {
+  void aMemberThatTheQuorumNeedsIsWholeOnceItHasRoom() {
     miss(60, /* freeBytes= */ 0);
     rig.machine("b").crash();
+
     rig.write(1);
+
+    setRoom(11_000);
     rig.awaitAgreement("a", "c");
-    assertThat(snapshots()).isZero();
   }
 
   @Test
@@ -144,7 +151,6 @@ final class CatchUpRoomTest {
   }
 
   @Test
-  @ExpectedToFail("a small write")
   void aDeleteGetsThroughThoughTheQuorumNeedsAFullMember() {
     setStateBytes("a", 70_000);
     miss(60, /* freeBytes= */ 0);
@@ -178,7 +184,6 @@ final class CatchUpRoomTest {
   }
 
   @Test
-  @ExpectedToFail("still waiting")
   void andDoesSoWithNoFreeByte() {
     miss(60, /* freeBytes= */ 0);
     loseChunks();
@@ -187,6 +192,51 @@ final class CatchUpRoomTest {
 
     assertThat(rig.awaitLeaderOtherThan("a")).isEqualTo("b");
     rig.write(1);
+  }
+
+  @Test
+  void aFullMemberKeepsItsStateThroughAnothersRestart() {
+    miss(60, /* freeBytes= */ 0);
+    rig.runSeconds(30);
+    rig.machine("b").crash();
+    var _ = rig.tally("a").write(rig.command());
+
+    rig.runSeconds(8);
+    rig.machine("b").restart();
+    rig.runSeconds(30);
+
+    assertThat(rig.state("c", SHARD)).isNotEmpty();
+  }
+
+  @Test
+  void whatAFullMemberHasOnlyLoggedOutlivesTheLeadersDisk() {
+    writeWithOnlyALogBesideTheLeader();
+
+    rig.restartEmpty("a");
+    rig.machine("b").restart();
+
+    rig.awaitAgreement("a", "b");
+  }
+
+  @Test
+  void theAbsentMemberNeedNotDeleteTheOnlyOtherState() {
+    writeWithOnlyALogBesideTheLeader();
+
+    rig.machine("b").restart();
+
+    rig.awaitAgreement("a", "b");
+    assertThat(rig.counter("b", "snapshots.installed")).isZero();
+  }
+
+  private void writeWithOnlyALogBesideTheLeader() {
+    miss(60, /* freeBytes= */ 0);
+    rig.machine("b").crash();
+    rig.write(1);
+    rig.runSeconds(30);
+    for (int i = 0; i < 700; i++) {
+      rig.world.await(
+          rig.tally("a").write(rig.command().concat(ByteString.copyFrom(new byte[3_000]))));
+    }
   }
 
   private void miss(int kilobytes, long freeBytes) {

@@ -48,6 +48,11 @@ public final class Progress {
   /** Room that is lacking for less than this may only have been taken by a compaction. */
   private static final int LONG_REFUSAL_TICKS = 150;
 
+  /**
+   * A follower gives its state up only for a quorum that has waited longer than a restart takes.
+   */
+  private static final int LONG_NEEDED_TICKS = 100;
+
   private record Flight(long lastIndex, int bytes, LinkQueue.Place place) {}
 
   final RoundTrip roundTrip = new RoundTrip();
@@ -112,6 +117,7 @@ public final class Progress {
   /** Whether nothing can be committed without it. Until the leader has counted, that may be. */
   private boolean isNeeded = true;
 
+  private int neededTicks;
   private int heldBackTicks;
 
   /** Since it last had no room for a snapshot. */
@@ -252,6 +258,15 @@ public final class Progress {
 
   void setNeeded(boolean now) {
     isNeeded = now;
+    neededTicks = now ? neededTicks + 1 : 0;
+  }
+
+  public boolean isLongNeeded() {
+    return neededTicks > LONG_NEEDED_TICKS && log.commit() < log.lastIndex();
+  }
+
+  boolean hasRoom() {
+    return room == null;
   }
 
   /**

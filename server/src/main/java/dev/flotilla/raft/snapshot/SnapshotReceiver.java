@@ -74,7 +74,14 @@ public final class SnapshotReceiver {
     if (room.admits(shard, header, hasState, promisedBytes)) {
       return true;
     }
-    if (!hasState
+    if (header.getIsNeeded()
+        && member.raft.role() instanceof Follower follower
+        && follower.trySkipTo(header)) {
+      LOG.warn("The disk has no room for shard {}, and keeps only its log, for the quorum", shard);
+      transfers.remove(shard);
+      room.onSkipped(shard, hasState);
+      member.settle();
+    } else if (!hasState
         && header.getTerm() == member.raft.term()
         && member.raft.role() instanceof Follower
         && room.givesUp(shard)) {
