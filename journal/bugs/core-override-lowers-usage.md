@@ -9,4 +9,6 @@ An independent tester of the core found it. Of three hosts, two lost their disks
 
 **Cause.** A data shard takes lost counts back from the ledger, and a ledger from the data shards. Here both lost the same seconds.
 
-**Left.** No fix was tried. The counts are on no disk that is left, so keeping them needs a copy outside those hosts.
+**No fix exists.** Take a fleet of three hosts, during a central outage, with one host stopped. The other two must take writes, and count them within 5 s. In one run they take 100, and in another none.
+Every message and every byte of those writes is on the two hosts, whose disks are then lost. What is left is the same in both runs, so the usage afterwards is too. It must not count writes that were never made, and so it lacks the 100.
+A third copy would make a count wait for the centre or for all three hosts. The writes themselves are gone as well, by the operator's order, so the usage matches the data that is left.

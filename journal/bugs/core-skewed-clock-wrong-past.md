@@ -1,9 +1,9 @@
 # One clock that was under a second off gave a wrong past
 
 - **Promise:** A branch from a past time has every write that was acknowledged before that time, and none that was sent after it
-- **State:** partly fixed
-- **Test:** `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers`
-- **Cost:** none
+- **State:** fixed, but for a limit
+- **Test:** `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` and `andOneThatHasJustBeenSetByALittle`
+- **Cost:** A commit waits for a round trip to a member if its leader's two clocks have parted by over 10 ms since the last comparison.
 
 An independent tester of the core found it. A leader's clock was steadily 0.9 s ahead. A branch from 600 ms after a write's answer got 200, and lacked the write.
 
@@ -14,5 +14,7 @@ Taking the peers' time outright was set aside, since a comparison is first judge
 
 That first fix made a new bug, which another tester found: once the clock was put right, its correction lasted until the next comparison. A host now notices such a step against its monotonic clock, and counts by that one until it has compared again.
 
-**Left.** The monotonic clock may err by a fifth, so a step of under 0.5 s can go unnoticed until the next comparison, 2 s later (`andOneThatHasJustBeenSetByALittle`, expected to fail).
-If a clock begins to err while the third member is silent, the two cannot tell which is right, and a difference of under a second is not recorded as a doubt.
+**A third fix.** The monotonic clock may err by a fifth, so a step of under 0.5 s could go unnoticed until the next comparison, 2 s later. One machine cannot tell such a step from a monotonic clock that runs fast, but a member can.
+The time is now provisional once the two clocks have parted by 10 ms, so the commit waits for a comparison. The host then goes by its monotonic count only if the member's answer fits that and not its wall clock.
+
+**The limit.** A reading is only as exact as half of its round trip, so no comparison shows a smaller error. If a clock errs steadily while the third member is silent, the two cannot tell which is right, and a difference of under a second is not recorded as a doubt.

@@ -15,3 +15,7 @@ The test failed without the fix.
 
 The tester of that fix found one more case. The override's copy was from the middle of a move, and its record of the arrival passed for a move that had not ended.
 The restore now applies the removal of that record, and so sees the loss (`norForOneWhoseHandoverAnOverrideLost`).
+
+That tester also left a lead: a database that was deleted before an override came back with the lagging copy's state in two runs of three. The new era's first snapshot can be from before `CatchUp` removes the database, and that removal passed for the delete.
+A replay that ends at such a removal now starts over in the era before (`copyThatAnOverrideWentOnFromNeverStandsInForADeletedDatabase`, which failed without it).
+If that era's backup ends before the delete, the restore is refused for a gap and names the last time that it has. That is right, since the last writes may be missing.

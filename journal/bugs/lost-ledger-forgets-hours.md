@@ -12,3 +12,7 @@ taking those would change hours that are over. `shard restore` in place of the o
 
 **Monthly quotas are fixed.** They started from zero, since a new ledger hears all past usage at once and cannot tell this month's part. From level 5 it puts such an account's month in doubt,
 and `MonthAudit` counts it again from the data shards' hours. The test is `LostLedgerTest.aQuotaCoversTheWholeMonth`.
+
+**Jobs and audit entries** are stored data that no other data implies. A job's script and outcomes are only in its ledger shard, and an edge deletes an audit entry once a ledger shard has it.
+With all three disks gone and no backup, two fleets that differed only in these are left the same, so nothing can bring them back. A fourth copy is what the backup is, and the override refuses to found a shard empty if it has one.
+What the data shards do know is used: [a keyed migration still runs once](keyed-job-after-lost-ledger.md).

@@ -11,3 +11,6 @@ A review of the manual found it.
 
 **No fix keeps both promises.** Neither side can tell a partition from the other's death. If the other is dead, this side has all the requests, and must allow the whole limit or refuse a tenant who is within it.
 If both do so in a partition, together they allow twice the limit. Keeping the last parts would swap this for wrong refusals that last as long as a host or the ledger is down.
+
+**That was tried.** With the host and the ledger both keeping the last parts for good, the test above passed. But a tenant with a limit of 50 whose requests all went to one side was allowed 25 a second, on either side.
+`RateLimitsTest.theSideThatGetsAllRequestsAllowsTheWholeLimit` now guards that case.

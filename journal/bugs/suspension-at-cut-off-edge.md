@@ -1,9 +1,9 @@
-# An edge that was cut off from the ledger served a suspended organization's exports
+# A node that was cut off from the ledger served a suspended organization
 
 - **Promise:** Q9
 - **State:** fixed, but for a limit
-- **Test:** `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator`
-- **Cost:** A grant has one more field, which release 0.4.0 ignores.
+- **Test:** `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` and `aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd`; for the limit, `aLeaderThatIsCutOffFromTheLedgerRefusesToo`, expected to fail
+- **Cost:** A grant and a relay's news each have one more field, which release 0.4.0 ignores.
 
 A review of the manual found it.
 
@@ -11,4 +11,9 @@ A review of the manual found it.
 
 **Fix.** The leader checks those too. The operator's grants name no token, and pass.
 
-**The limit.** A leader that is itself cut off from the ledger goes by what it last heard. It cannot tell that from a ledger that is down, and refusing then would stop every tenant's queries.
+**A second fix.** The news came only from the ledger. A region that had lost its link to the ledger's region, but not to the centre, went on serving though its own routing replicas held the suspension.
+A relay that has not heard from a ledger shard for 1.5 s now passes on what the catalog has said since (`SuspensionNotices`). A notice only ever adds a suspension, or ends one that a notice had added, and the ledger's word replaces it.
+Notices are kept in memory, so they are lost if a node and all the relays that it reaches restart during the partition.
+
+**The limit.** A host may get no message that was sent after the suspension, from the ledger, the centre or anyone who has heard of them. All that it sees is then the same as if they were down and nobody had been suspended.
+In that case it must serve, since no query may depend on the centre or on another region. So it serves in both.

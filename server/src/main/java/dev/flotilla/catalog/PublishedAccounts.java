@@ -7,6 +7,7 @@ import dev.flotilla.wire.catalog.Group;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ public final class PublishedAccounts {
   private final Cache<Long, @Nullable Entry> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
   private final Cache<Long, List<Group>> groups =
       Caches.weighed(CACHED_GROUPS, (Long _, List<Group> list) -> 1 + list.size()).build();
+
+  private Consumer<Entry> onAccountEntry = _ -> {};
 
   PublishedAccounts(AccountMap stored) {
     this.stored = stored;
@@ -50,7 +53,14 @@ public final class PublishedAccounts {
     return changes.between(after, published);
   }
 
+  public void onAccountEntry(Consumer<Entry> listener) {
+    onAccountEntry = listener;
+  }
+
   void onPublished(Entry entry) {
+    if (entry.hasAccount()) {
+      onAccountEntry.accept(entry);
+    }
     changes.onPublished(entry);
     forget(entry);
   }

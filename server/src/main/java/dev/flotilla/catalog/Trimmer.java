@@ -5,6 +5,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Horizon;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Decides when obsolete entries leave a log, and sweeps a node's own log in small steps. */
 public final class Trimmer {
@@ -23,9 +24,13 @@ public final class Trimmer {
   /** About half a millisecond of the loop. */
   private static final int STEP_SEQUENCES = 32;
 
+  /** Some hundred MB, like a shard's log. */
+  private static final long MOST_FOR_BACKUP = 1_000_000;
+
   private final Loop loop;
   private final CatalogLog log;
   private long heldUntilNanos;
+  private LongSupplier backedUp = () -> Long.MAX_VALUE;
 
   public Trimmer(Loop loop, CatalogLog log) {
     this.loop = loop;
@@ -42,6 +47,13 @@ public final class Trimmer {
   /** Keeps the horizon still for a while, because a reader that is behind depends on it. */
   public void hold() {
     heldUntilNanos = loop.nanoTime() + HOLD.toNanos();
+  }
+
+  /**
+   * Keeps what follows an entry in this node's log, since the backup would get a gap without it.
+   */
+  public void keepAfter(LongSupplier lastBackedUp) {
+    backedUp = lastBackedUp;
   }
 
   /**
@@ -78,6 +90,9 @@ public final class Trimmer {
     Horizon horizon = log.horizon();
     long cursor = sweep.cursor(horizon);
     long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);
+    if (log.published().getSequence() - backedUp.getAsLong() <= MOST_FOR_BACKUP) {
+      through = Math.min(through, backedUp.getAsLong());
+    }
     Duration pause = IDLE_PAUSE;
     if (through > cursor && log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {
       List<Entry> next = log.entries(cursor, through, STEP_SEQUENCES);

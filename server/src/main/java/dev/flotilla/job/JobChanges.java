@@ -189,7 +189,8 @@ public record JobChanges(StoredJobs jobs) {
 
   /** If the counts differ, more were settled than the check has seen, and it must run again. */
   private static void onChecked(JobRecord.Builder job, JobCommand.Checked check) {
-    if (job.getMarkedOrThrow(check.getShard()).getCount() == check.getFound().getCount()) {
+    if (job.containsMarked(check.getShard())
+        && job.getMarkedOrThrow(check.getShard()).getCount() == check.getFound().getCount()) {
       job.putMarked(check.getShard(), check.getFound());
     }
   }

@@ -28,11 +28,22 @@ public final class JobRules {
   public static final long MAX_ROW_BYTES = 32 << 20;
   static final long KEPT_ROW_BYTES = 256 << 20;
 
+  private static final long MAKINGS_OF_NUMBER = 1 << 24;
+
   private JobRules() {}
 
   /** Whether the job commits to its databases. */
   public static boolean isMigration(JobTerms terms) {
     return !terms.getReadOnly() && !terms.getDryRun();
+  }
+
+  /**
+   * Tells apart the jobs that have had one id, since a keyed migration whose record is gone is made
+   * again under it. A later job's is higher, unless the ledger has lost the earlier one.
+   */
+  public static long makingOf(JobRecord job) {
+    // A ledger that has lost entries gives numbers out again, so the time has a part in it.
+    return job.getNumber() * MAKINGS_OF_NUMBER + job.getCreatedAtMillis() % MAKINGS_OF_NUMBER;
   }
 
   /** Whether the job has work for a driver. A cancelled one may still have to learn outcomes. */

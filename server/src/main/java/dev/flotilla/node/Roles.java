@@ -57,6 +57,7 @@ public final class Roles {
   private final List<Consumer<NodeStatus.Builder>> describers = new ArrayList<>();
   private final List<Supplier<CompletableFuture<Void>>> handOvers = new ArrayList<>();
   private @Nullable Edge edge;
+  private @Nullable RoutingReplica replica;
   private @Nullable Control control;
   private @Nullable Host host;
   private boolean stopping;
@@ -126,7 +127,7 @@ public final class Roles {
   }
 
   private void startRouting(DiskProbe disk) {
-    RoutingReplica replica = new RoutingReplica(context);
+    replica = new RoutingReplica(context);
     replica.watchDisk(disk::isHung);
     replica.start();
     Gateway.serve(context.network());
@@ -159,8 +160,10 @@ public final class Roles {
     QueryPort port = new QueryPort(context);
     directory.start();
     quotas.start();
-    if (context.self().has(Role.ROUTING)) {
-      new Relay(context, shards).start();
+    if (replica != null) {
+      Relay relay = new Relay(context, shards);
+      replica.onAccountEntry(relay::onAccountEntry);
+      relay.start();
     }
     if (context.self().has(Role.HOST)) {
       AccountDetour.serve(context.network(), routing);

@@ -20,12 +20,14 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Network;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
@@ -68,6 +70,11 @@ public final class RoutingReplica {
   /** A heartbeat needs no disk, so its answer tells the sequencer if the disk hangs. */
   public void watchDisk(BooleanSupplier isHung) {
     isDiskHung = isHung;
+  }
+
+  /** The listener hears of each published entry about an account. */
+  public void onAccountEntry(Consumer<Entry> listener) {
+    log.map().publishedAccounts().onAccountEntry(listener);
   }
 
   public void start() {

@@ -34,6 +34,9 @@ public final class AgreedClock {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final long ROUNDING_MILLIS = 3;
 
+  /** Sound clocks keep far closer than this from one check to the next. */
+  private static final long SMALLEST_STEP_MILLIS = 10;
+
   /** A time, and the monotonic clock's reading at it. That clock's rate may be off by a fifth. */
   private record Reading(long millis, long nanos) {
     long expectedAt(long nowNanos) {
@@ -63,10 +66,21 @@ public final class AgreedClock {
               || ownMillis > own.mostAt(nowNanos) + ROUNDING_MILLIS);
     }
 
+    /** Whether either that clock has been set, or the monotonic one runs at another rate. */
+    boolean mayHaveStepped(long ownMillis, long nowNanos) {
+      long counted = own.expectedAt(nowNanos);
+      return agree(ownMillis, counted)
+          && Math.abs(ownMillis - counted) > SMALLEST_STEP_MILLIS
+          && !hasStepped(ownMillis, nowNanos);
+    }
+
+    long counted(long nowNanos) {
+      return own.expectedAt(nowNanos) + correctionMillis;
+    }
+
     /** A step may have made the error or ended it, so only the next check can judge it. */
     long corrected(long ownMillis, long nowNanos) {
-      return (hasStepped(ownMillis, nowNanos) ? own.expectedAt(nowNanos) : ownMillis)
-          + correctionMillis;
+      return hasStepped(ownMillis, nowNanos) ? counted(nowNanos) : ownMillis + correctionMillis;
     }
 
     boolean allows(long millis, long nowNanos) {
@@ -136,6 +150,14 @@ public final class AgreedClock {
     long latest = last.latest.expectedAt(now);
     if (agree(own, earliest) && agree(own, latest)) {
       long corrected = last.corrected(own, now);
+      if (last.mayHaveStepped(own, now) && !last.equals(unreplaced)) {
+        long counted = last.counted(now);
+        return new CommitTime(
+            Math.min(corrected, counted),
+            Math.max(corrected, counted),
+            last.disputedMillis,
+            /* isProvisional= */ true);
+      }
       return new CommitTime(corrected, corrected, last.disputedMillis);
     }
     // A jump ahead is right if the machine has slept, which only the next check can tell.
@@ -355,10 +377,21 @@ public final class AgreedClock {
               correctionTo(time, own.millis, own.nanos));
     }
 
+    private boolean isBorneOut(long millis, long nowNanos) {
+      return answers.values().stream()
+          .anyMatch(it -> Math.abs(it.expectedAt(nowNanos) - millis) <= errorMillis);
+    }
+
     /** Two clocks cannot tell which of them is off, so the last correction stands between them. */
     private long correctionTo(CommitTime time, long own, long nowNanos) {
       Verdict last = verdict;
       long believed = last == null ? own : last.corrected(own, nowNanos);
+      if (last != null
+          && last.mayHaveStepped(own, nowNanos)
+          && isBorneOut(last.counted(nowNanos), nowNanos)
+          && !isBorneOut(believed, nowNanos)) {
+        believed = last.counted(nowNanos);
+      }
       long right = Math.clamp(believed, time.earliestMillis(), time.latestMillis());
       return agree(right, own) && Math.abs(right - own) > errorMillis ? right - own : 0;
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.usage;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
@@ -65,6 +66,7 @@ public final class QuotaWatcher implements Quotas {
   private final NodeContext context;
   private final ShardClient shards;
   private final RelayClient relays;
+  private final SuspensionNotices notices;
   private final QuotaVersions.Builder known = QuotaVersions.newBuilder();
 
   /** By ledger shard, when the last question that got a current answer was asked. */
@@ -84,6 +86,7 @@ public final class QuotaWatcher implements Quotas {
   public QuotaWatcher(NodeContext context, ShardClient shards) {
     this.context = context;
     this.shards = shards;
+    this.notices = new SuspensionNotices(context.loop());
     this.relays = new RelayClient(context);
     load(VERSION, (shard, version) -> known.putVersions(shard.getInt(), version.getLong()));
     load(BLOCKED, (account, shard) -> overLimit.put(account.getLong(), shard.getInt()));
@@ -113,7 +116,12 @@ public final class QuotaWatcher implements Quotas {
 
   @Override
   public @Nullable Standing standing(long account) {
-    return standings.get(account);
+    Standing standing = standings.get(account);
+    return notices.suspend(account)
+        ? requireNonNullElse(standing, Standing.getDefaultInstance()).toBuilder()
+            .setSuspended(true)
+            .build()
+        : standing;
   }
 
   /** A node that has just started or been paused asks the ledger itself. */
@@ -152,6 +160,7 @@ public final class QuotaWatcher implements Quotas {
 
   private void hear(QuotaNews news, long askedNanos) {
     news.getUpdatesList().forEach(this::apply);
+    news.getNoticesList().forEach(notices::add);
     news.getErasMap()
         .forEach((shard, era) -> {
           if (era > eras.getOrDefault(shard, 0L)) {
@@ -164,6 +173,7 @@ public final class QuotaWatcher implements Quotas {
         apply(QuotaUpdate.newBuilder().setLedgerShard(shard).build());
       }
       currentAtNanos.merge(shard, askedNanos, Math::max);
+      notices.drop(shard, askedNanos);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.usage.QuotaNews;
 import dev.flotilla.wire.usage.QuotaQuery;
@@ -30,12 +31,16 @@ public final class Relay {
   /** A relay that nobody has asked for this long leaves the ledger in peace. */
   private static final Duration UNUSED = Duration.ofSeconds(2);
 
+  /** The catalog publishes a suspension before the ledger has it, by less than this. */
+  private static final Duration DELIVERY = Duration.ofSeconds(3);
+
   private record Waiting(Report report, CompletableFuture<Empty> answer) {}
 
   private final NodeContext context;
   private final Loop loop;
   private final ShardClient shards;
   private final Map<Integer, Line> lines = new TreeMap<>();
+  private final SuspensionNotices notices;
   private long usedUntilNanos;
   private long wokenNanos;
 
@@ -43,6 +48,7 @@ public final class Relay {
     this.context = context;
     this.loop = context.loop();
     this.shards = shards;
+    this.notices = new SuspensionNotices(loop);
     this.usedUntilNanos = loop.nanoTime();
   }
 
@@ -52,6 +58,11 @@ public final class Relay {
         .serve(RelayCalls.REPORT, (_, report) -> line(report.getLedgerShard()).add(report));
     context.network().serve(RelayCalls.QUOTAS, (_, known) -> completedFuture(news(known)));
     loop.repeat(Duration.ZERO, QuotaWatcher.PERIOD, this::askLedger);
+  }
+
+  /** Call it with each entry about an account that this node's routing replica publishes. */
+  public void onAccountEntry(Entry entry) {
+    notices.add(entry);
   }
 
   private Line line(int ledgerShard) {
@@ -95,6 +106,8 @@ public final class Relay {
       }
       if (now - line.currentAtNanos < QuotaWatcher.STALE.toNanos()) {
         news.addCurrent(shard);
+      } else {
+        news.addAllNotices(notices.of(shard));
       }
       // Answers that are only late are no reason to leave: a detour would add to the same slow way.
       if (hasHadItsChance && now - line.heardAtNanos >= QuotaWatcher.STALE.toNanos()) {
@@ -136,6 +149,7 @@ public final class Relay {
             heardAtNanos = loop.nanoTime();
             era = Math.max(era, update.getEra());
             overLimit.follow(update);
+            notices.drop(shard, askedNanos - DELIVERY.toNanos());
           });
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.CatalogLog;
+import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -96,6 +97,23 @@ class TrimmingTest {
     assertThat(rig.store.copy().rows().size()).isLessThan(500);
     assertThat(ledger.cursor).isGreaterThan(created);
     assertThat(rig.stuck()).isEmpty();
+  }
+
+  @Test
+  void theSequencerKeepsWhatTheBackupLacksUntilThatHasIt() {
+    CatalogRig rig = CatalogRig.started();
+    Epoch epoch = rig.control(rig.sequencer()).activeEpoch().orElseThrow();
+    long uploaded = epoch.log.published().getSequence();
+    epoch.onBackedUp(uploaded);
+    for (int i = 0; i < 4; i++) {
+      rig.churn(50);
+      rig.runSeconds(45);
+    }
+    assertThat(epoch.log.horizon().getTrimmed()).isLessThanOrEqualTo(uploaded);
+
+    epoch.onBackedUp(epoch.log.published().getSequence());
+    rig.runSeconds(15);
+    assertThat(epoch.log.horizon().getTrimmed()).isGreaterThan(uploaded);
   }
 
   @Test

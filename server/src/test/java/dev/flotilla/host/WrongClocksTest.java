@@ -112,7 +112,6 @@ class WrongClocksTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the commit's time")
   void andOneThatHasJustBeenSetByALittle() {
     soIsOneThatHasJustBeenSetWrongOrRight(50);
   }

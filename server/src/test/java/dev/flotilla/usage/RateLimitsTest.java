@@ -8,6 +8,8 @@ import dev.flotilla.shard.ShardClient;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two hosts are each asked for twice an account's limit. */
 class RateLimitsTest {
@@ -38,11 +40,25 @@ class RateLimitsTest {
     assertThat(allowedPerSecond(10)).as("the rate of both sides").isBetween(LIMIT - 5, LIMIT + 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theSideThatGetsAllRequestsAllowsTheWholeLimit(int side) {
+    allowedPerSecond(5);
+    rig.world.network().isolate("host");
+    allowedPerSecond(40, List.of(side));
+
+    assertThat(allowedPerSecond(10, List.of(side))).isBetween(LIMIT - 5, LIMIT + 5);
+  }
+
   private int allowedPerSecond(int seconds) {
+    return allowedPerSecond(seconds, List.of(0, 1));
+  }
+
+  private int allowedPerSecond(int seconds, List<Integer> asked) {
     int allowed = 0;
     for (int step = 0; step < 100 * seconds; step++) {
       rig.world.runFor(Duration.ofMillis(10));
-      for (int i = 0; i < HOSTS.size(); i++) {
+      for (int i : asked) {
         Throttle throttle = limits.get(i).of(Tenant.of(7), LedgerRig.SHARD, LIMIT);
         long now = rig.world.context(HOSTS.get(i)).loop().nanoTime();
         if (throttle.allows(LIMIT, /* inTransaction= */ false, now)) {

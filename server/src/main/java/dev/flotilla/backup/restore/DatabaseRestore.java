@@ -16,6 +16,7 @@ import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
@@ -54,6 +55,9 @@ public final class DatabaseRestore {
 
   /** The replay has come to the database's delete, or to a move's freeze. */
   private boolean hasStayEnded;
+
+  /** The last replay was of a copy that an override or a restore had taken from before that end. */
+  private boolean hasCopyMissedEnd;
 
   private DatabaseRestore(
       Backup backup,
@@ -129,9 +133,24 @@ public final class DatabaseRestore {
    * shard had lost the database by {@code lostInEra}.
    */
   private Optional<Restored> write(PlacedSnapshot snapshot, long lostInEra) throws IOException {
+    Optional<Restored> restored = writeFrom(snapshot, lostInEra);
+    if (!hasCopyMissedEnd) {
+      return restored;
+    }
+    hasCopyMissedEnd = false;
+    return write(
+        baseBefore(snapshot.point().era())
+            .orElseThrow(() -> startsAt(snapshot.archive(), snapshot.point())),
+        lostInEra);
+  }
+
+  private Optional<Restored> writeFrom(PlacedSnapshot snapshot, long lostInEra) throws IOException {
     long layer = stay.route().getSequence();
     try (ScratchStore store = ScratchStore.in(file.toAbsolutePath().resolveSibling(""))) {
       ShardReplay shard = replay(snapshot, lostInEra, store);
+      if (hasCopyMissedEnd) {
+        return Optional.empty();
+      }
       Optional<ObjectRecord> record = shard.state.records.find(stay.route());
       hasStayEnded |= record.filter(ObjectRecords::isFrozen).isPresent();
       Optional<History> history =
@@ -221,9 +240,13 @@ public final class DatabaseRestore {
       }
     } else if (Changes.ending(ShardReplay.feedEntryOf(command)).equals(stay.route())) {
       hasStayEnded = true;
-      if (ShardReplay.feedEntryOf(command).hasObjectRemoved() && isArriving(shard)) {
+      Entry end = ShardReplay.feedEntryOf(command);
+      if (end.hasObjectRemoved() && isArriving(shard)) {
         // An override has lost the handover, so the arrival does not show that none took place.
         shard.apply(entry.index(), command);
+      } else if (end.hasObjectRemoved() && end.getSequence() == end.getPreviousInShard()) {
+        // This is how a CatchUp removes what its copy was too old to know the end of.
+        hasCopyMissedEnd = true;
       }
       return false;
     }

@@ -46,7 +46,6 @@ record CatalogSource(Control control, Epoch epoch, AgreedClock clock)
     return Point.position(epoch.log.published().getEpoch(), epoch.log.published().getSequence());
   }
 
-  /** Trimming waits only for an epoch's first look at the backup, and then stays 30 s behind. */
   @Override
   public boolean continues(Position position) {
     var found = epoch.log.position(position.getIndex());
@@ -76,7 +75,9 @@ record CatalogSource(Control control, Epoch epoch, AgreedClock clock)
   }
 
   @Override
-  public void release(Position through) {}
+  public void release(Position through) {
+    epoch.onBackedUp(through.getIndex());
+  }
 
   @Override
   public Copy copy() {

@@ -69,8 +69,9 @@ public final class BirthClock {
 
   /** It is done unless the clock has yet to be compared, at first or after a jump ahead. */
   CompletableFuture<Void> settling() {
-    return firstCheck.isDone()
-        ? agreed.settled(agreed.now(), this::hosts, Duration.ZERO).thenAccept(_ -> {})
+    CommitTime now = agreed.now();
+    return firstCheck.isDone() && !AgreedClock.agree(now.earliestMillis(), now.latestMillis())
+        ? agreed.settled(now, this::hosts, Duration.ZERO).thenAccept(_ -> {})
         : firstCheck;
   }
 

@@ -45,6 +45,11 @@ public final class Epoch {
     return context.loop().nanoTime();
   }
 
+  /** Until the epoch ends, the log keeps the entries after this one. */
+  public void onBackedUp(long sequence) {
+    trimmer.keepAfter(() -> isOver() ? Long.MAX_VALUE : sequence);
+  }
+
   public boolean isOver() {
     return ending.isDone();
   }

@@ -111,7 +111,7 @@ final class JobDriver {
         RunJob.newBuilder()
             .setRef(job.getRef())
             .setTerms(job.getTerms())
-            .setMaking(job.getCreatedAtMillis())
+            .setMaking(JobRules.makingOf(job))
             .setByOperator(job.getByOperator())
             .setScript(log.jobs().script(job.getRef()));
     if (JobRules.isMigration(job.getTerms())
@@ -158,7 +158,10 @@ final class JobDriver {
   private Optional<JobRecord> job() {
     return hasFailed || !log.isCurrent()
         ? Optional.empty()
-        : log.jobs().find(first.getRef()).filter(it -> it.getRound() == first.getRound());
+        : log.jobs()
+            .find(first.getRef())
+            .filter(it -> JobRules.makingOf(it) == template.getMaking())
+            .filter(it -> it.getRound() == first.getRound());
   }
 
   private void enqueue(JobTarget target) {

@@ -126,7 +126,9 @@ final class Lot {
       JobTarget target, Function<JobTarget, CompletableFuture<JobTarget>> visit) {
     if (job.getIsSetBack()
         && JobMarks.mayHaveForgotten(
-            TargetLookup.recordOf(leader, target.getRoute()), job.getEarlierJobsList())) {
+            TargetLookup.recordOf(leader, target.getRoute()),
+            job.getMaking(),
+            job.getEarlierJobsList())) {
       return completedFuture(
           JobPipeline.failed(
               target,

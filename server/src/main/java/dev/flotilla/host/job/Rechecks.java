@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobRules;
 import dev.flotilla.job.StoredJobs;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -46,7 +47,7 @@ final class Rechecks {
   /** How long a caller waits for news of eras, and then for the checks. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private record Check(JobRef job, int shard) {}
+  private record Check(JobRef job, long making, int shard) {}
 
   private final NodeContext context;
   private final ShardClient shards;
@@ -63,7 +64,9 @@ final class Rechecks {
   CompletableFuture<Void> start(JobLog log, List<JobRecord> jobs) {
     List<CompletableFuture<?>> checks = new ArrayList<>();
     for (JobRecord job : jobs) {
-      doubted(job).forEach(shard -> checks.add(join(log, new Check(job.getRef(), shard))));
+      doubted(job)
+          .forEach(shard ->
+              checks.add(join(log, new Check(job.getRef(), JobRules.makingOf(job), shard))));
     }
     return briefly(Futures.all(checks));
   }
@@ -133,11 +136,20 @@ final class Rechecks {
                                 JobCommand.Lose.newBuilder()
                                     .setShard(check.shard)
                                     .addAllTargets(lost);
-                            return log.append(check.job, JobCommand.newBuilder().setLose(targets));
+                            return append(log, check, JobCommand.newBuilder().setLose(targets));
                           },
                           context.loop()));
         })
-        .thenComposeAsync(_ -> log.append(check.job, end), context.loop());
+        .thenComposeAsync(_ -> append(log, check, end), context.loop());
+  }
+
+  /** The job may have been dropped meanwhile, and made again with other targets. */
+  private static CompletableFuture<Void> append(
+      JobLog log, Check check, JobCommand.Builder finding) {
+    if (JobRules.makingOf(log.jobs().require(check.job)) != check.making) {
+      throw Code.NOT_FOUND.because("the job that was checked is gone");
+    }
+    return log.append(check.job, finding);
   }
 
   private static List<JobTarget> doneOn(StoredJobs jobs, Check check) {

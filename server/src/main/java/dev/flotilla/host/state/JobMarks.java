@@ -27,6 +27,8 @@ public final class JobMarks {
 
   public static final int LASTING_UNDO_LEVEL = 5;
 
+  private static final long UNKNOWN_MAKING = Long.MAX_VALUE;
+
   private JobMarks() {}
 
   /**
@@ -50,11 +52,13 @@ public final class JobMarks {
   }
 
   /**
-   * Whether a job's mark may have been displaced, if any but these {@code earlier} jobs may have
-   * followed it. Fewer than {@link JobRules#LIVE_MIGRATIONS} of those can have run after it.
+   * Whether a job's mark may have been displaced, which takes many later jobs. Those with lower
+   * makings are not, nor are the {@code earlier} ones, and fewer than {@link
+   * JobRules#LIVE_MIGRATIONS} of all those can have run after it.
    */
-  public static boolean mayHaveForgotten(ObjectRecord record, List<Long> earlier) {
+  public static boolean mayHaveForgotten(ObjectRecord record, long making, List<Long> earlier) {
     return record.getJobsList().stream()
+                .filter(it -> it.getMaking() > making)
                 .map(JobMark::getJob)
                 .distinct()
                 .filter(it -> !earlier.contains(it))
@@ -123,7 +127,7 @@ public final class JobMarks {
               .filter(it -> it.getJob() == job)
               .findFirst()
               .map(JobMark::getMaking)
-              .orElse(0L);
+              .orElse(level < LASTING_UNDO_LEVEL ? 0 : UNKNOWN_MAKING);
       after.addJobs(mark(job, head, making));
     }
     return after.build();

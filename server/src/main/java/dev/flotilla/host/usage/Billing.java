@@ -86,7 +86,7 @@ public final class Billing {
             MAX_SCANS,
             MAX_SCANS,
             "a shard is already summing usage for " + MAX_SCANS + " calls of this organization");
-    this.reads = new ReadTally(leader::proposeUnhurried);
+    this.reads = new ReadTally(this::propose);
     this.quotas = new DatabaseQuotas(leader, reads);
   }
 
@@ -146,6 +146,10 @@ public final class Billing {
           .findFirst()
           .ifPresent(database -> context.loop().execute(() -> logLastReads(database, served)));
     }
+  }
+
+  private void propose(DataCommand.Builder counts) {
+    quotas.onProposed(leader.proposeUnhurried(counts));
   }
 
   private void logLastReads(Database database, Served served) {

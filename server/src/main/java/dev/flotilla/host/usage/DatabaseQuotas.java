@@ -13,6 +13,10 @@ import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Excess;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a leader's awake databases when they have used up quotas of their own. It belongs to the
@@ -21,6 +25,9 @@ import dev.flotilla.wire.usage.Excess;
 public final class DatabaseQuotas {
   private final ShardLeader leader;
   private final ReadTally unlogged;
+
+  /** Those with limits whose counts have yet to be proposed, by sequence number. */
+  private final Map<Long, Database> used = new LinkedHashMap<>();
 
   DatabaseQuotas(ShardLeader leader, ReadTally unlogged) {
     this.leader = leader;
@@ -32,8 +39,22 @@ public final class DatabaseQuotas {
     activity.setExcess(excessOf(activity.database()));
   }
 
-  /** Counts that are on their way through the log are missed, so use alone never ends an excess. */
   void onUsed(Database database) {
+    if (database.getConfiguration().hasLimits()) {
+      used.put(database.getRoute().getSequence(), database);
+      judgeUse(database);
+    }
+  }
+
+  /** A database may not be used again, so it is also judged once its counts are through the log. */
+  void onProposed(CompletableFuture<Void> counts) {
+    List<Database> counted = List.copyOf(used.values());
+    used.clear();
+    var _ = counts.thenRun(() -> counted.forEach(this::judgeUse));
+  }
+
+  /** Counts that are on their way through the log are missed, so use alone never ends an excess. */
+  private void judgeUse(Database database) {
     DatabaseObject object =
         database.getConfiguration().hasLimits()
             ? leader.awake(database.getRoute().getSequence()).orElse(null)
@@ -49,7 +70,7 @@ public final class DatabaseQuotas {
 
   /** For a copy, which may serve a database that is asleep here. */
   public Excess of(ObjectRecord record) {
-    onUsed(record.getDatabase());
+    judgeUse(record.getDatabase());
     return leader
         .awake(ObjectRecords.sequenceOf(record))
         .map(object -> object.activity().excess())

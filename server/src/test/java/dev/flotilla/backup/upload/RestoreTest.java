@@ -310,6 +310,19 @@ class RestoreTest {
     assertThatThrownBy(this::lastState).hasMessageContaining("shard 1001 had lost the database");
   }
 
+  @Test
+  void copyThatAnOverrideWentOnFromNeverStandsInForADeletedDatabase() throws IOException {
+    Entry deleted = entry(3).setPreviousInShard(2).setDatabaseDeleted(APP).build();
+    catalog.add(5_000, deleted.toByteString());
+    shard.add(5_000, commit(2, 1_500), follow(deleted));
+    shard.term = NEXT_ERA;
+    shard.snapshot(60_000);
+    Entry catchUp = entry(2).setPreviousInShard(2).setRepeat(true).setObjectRemoved(APP).build();
+    shard.add(61_000, follow(created(APP)), commit(1, 900), follow(catchUp));
+
+    assertThat(lastState()).isEqualTo(1_500);
+  }
+
   private Entry moveToShard1001() {
     Route there = APP.getRoute().toBuilder().setShard(1001).setSequence(3).build();
     Entry started =
@@ -388,6 +401,17 @@ class RestoreTest {
 
     assertThat(stateAt(950)).isEqualTo(900);
     assertThatThrownBy(this::lastState).hasMessageContaining("has a gap after");
+  }
+
+  @Test
+  void placeThatTheShardHasLeftAgainGivesWhatWasDeletedThere() throws IOException {
+    Entry deleted = entry(3).setPreviousInShard(2).setDatabaseDeleted(APP).build();
+    catalog.add(12_000, deleted.toByteString());
+    goOnIn("europe", 2, 9_000, 0)
+        .add(12_000, follow(created(APP)), commit(1, 900), commit(2, 11_000), follow(deleted));
+    goOnIn("", 3, 20_000, 3);
+
+    assertThat(lastState()).isEqualTo(11_000);
   }
 
   @Test

@@ -33,6 +33,20 @@ class DatabaseQuotasTest extends OneDatabase {
   }
 
   @Test
+  void countsThatWereInTheLogAtTheLastUseStillUseItUp() {
+    rig.run(database, fill(10));
+    limit(UsageLimits.newBuilder().setRowsRead(25));
+    world.machines().forEach(it -> it.disk().setSyncTime(Duration.ofSeconds(2)));
+    for (int scan = 0; scan < 3; scan++) {
+      assertThat(rig.number(database, COUNT)).isEqualTo(10);
+      pass(Duration.ofMillis(600));
+    }
+    pass(Duration.ofSeconds(10));
+
+    assertRefused(COUNT, Code.QUOTA_EXCEEDED);
+  }
+
+  @Test
   void aScriptThatMayOnlyReadIsRefusedWhole() {
     useUpWrites();
 

@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.TargetState;
 import java.util.List;
@@ -42,7 +44,7 @@ class JobLossTest extends JobsRig {
     kept = run(INCREMENT, PLAIN);
     pause();
     members.getLast().crash();
-    lost = run(INCREMENT, PLAIN);
+    lost = await(call(JobCalls.CREATE, keyed("lost")));
     for (Machine ahead : members.subList(0, 2)) {
       ahead.crash();
       ahead.disk().wipe();
@@ -81,6 +83,28 @@ class JobLossTest extends JobsRig {
     assertThat(call(JobCalls.RESULTS, all).getTargetsList())
         .filteredOn(it -> it.getState() == TargetState.STARTED)
         .hasSameSizeAs(setBack);
+  }
+
+  @Test
+  void aCheckThatOutlivesItsJobLeavesTheNextOfThatIdAlone() {
+    NewJob.Builder idle = keyed("").toBuilder().setTerms(READ_ONLY);
+    idle.getSelectionBuilder().setByName(true);
+    world.network().dropIf(it -> it.method().equals(JobCalls.MARKS));
+    for (int later = 1; later < 100; later++) {
+      call(JobCalls.CREATE, idle.build());
+    }
+    world.runFor(ofSeconds(30));
+    world.network().dropIf(_ -> false);
+    world
+        .network()
+        .setLatency((from, to) -> ofMillis(from.region().equals(to.region()) ? 1 : 200).toNanos());
+    call(JobCalls.CREATE, idle.build());
+
+    JobRecord again = call(JobCalls.CREATE, keyed("lost"));
+
+    assertThat(again.getNumber()).isGreaterThan(lost.getNumber());
+    assertCounts(await(again), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(2L);
   }
 
   private void assertFailedThenMended() {

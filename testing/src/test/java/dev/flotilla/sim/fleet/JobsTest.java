@@ -82,10 +82,26 @@ class JobsTest extends JobsRig {
     }
     Route route = databases.getFirst().getRoute();
     RunJob.Builder lookUp = RunJob.newBuilder().setRef(job.getRef()).setShard(route.getShard());
+    lookUp.setMaking(JobRules.makingOf(job));
     lookUp.addTargetsBuilder().setRoute(route).setState(TargetState.STARTED);
 
     assertThat(stateAfter(lookUp.setIsSetBack(true))).isEqualTo(TargetState.FAILED);
     assertThat(stateAfter(lookUp.addAllEarlierJobs(others))).isEqualTo(TargetState.WAITING);
+  }
+
+  @Test
+  void butEarlierMigrationsCountAsSuchThoughTheirRecordsAreGone() {
+    boot(1);
+    for (int earlier = 0; earlier < 2 * JobRules.LIVE_MIGRATIONS; earlier++) {
+      run("SELECT 1", PLAIN);
+    }
+    JobRecord job = failOn(0);
+    Route route = databases.getFirst().getRoute();
+    RunJob.Builder lookUp = RunJob.newBuilder().setRef(job.getRef()).setShard(route.getShard());
+    lookUp.setMaking(JobRules.makingOf(job));
+    lookUp.addTargetsBuilder().setRoute(route).setState(TargetState.STARTED);
+
+    assertThat(stateAfter(lookUp.setIsSetBack(true))).isEqualTo(TargetState.WAITING);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +102,43 @@ class SuspendedAccountTest extends JobsRig {
     assertThat(run("SELECT n FROM t", READ_ONLY).getDone()).isEqualTo(DATABASES);
     setSuspended(false);
     assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd() {
+    fleet.close();
+    databases.clear();
+    boot(new Globe(2, 3, 1), 1);
+    List<Machine> ledger = membersOf(account.ledgerShard());
+    List<Machine> others = fleet.edges().stream().filter(it -> !ledger.contains(it)).toList();
+    Route route =
+        databases.stream()
+            .map(Database::getRoute)
+            .filter(it -> others.containsAll(membersOf(it.getShard())))
+            .findFirst()
+            .orElseThrow();
+    client = others.getFirst();
+    for (Machine one : ledger) {
+      for (Machine other : others) {
+        world.network().cut(one.name(), other.name());
+        world.network().cut(other.name(), one.name());
+      }
+    }
+
+    setSuspended(true);
+    assertForbidden(export(route));
+    setSuspended(false);
+    world.await(export(route));
+    setSuspended(true);
+    assertForbidden(export(route));
+
+    world.network().heal();
+    for (int i = 0; i < 100; i++) {
+      world.runFor(ofMillis(100));
+      assertForbidden(export(route));
+    }
+    setSuspended(false);
+    world.await(export(route));
   }
 
   @Test
