@@ -25,4 +25,6 @@ The script failed on 923f892. Its replacement, in which that release makes the s
 **Later.** The dump of a unique index that holds duplicates did not load. `Duplicates` now refuses to make it, and names the index and the export that does work.
 That costs an `integrity_check` of each table with a unique index. The test is `ConversionTest.aDumpThatAUniqueColumnWouldKeepFromLoadingIsRefused`.
 
-**Left.** An edge with no room for a copy of the database skips that check, and its dump can still time out. Nothing was tried for those.
+**With no room.** An edge that cannot keep a copy fetches pages as SQLite reads them, and skipped that check. It now makes it if the database fits in its 8 MiB of fetched pages (`ScarceEdgeTest`, which failed before).
+
+**Left.** For a larger one, each search of an index could cost a round trip, so the check is skipped (`alsoOfALargeDatabase`, expected to fail). Such a dump can also still time out. Nothing was tried for that.

@@ -88,6 +88,11 @@ public final class RemoteFile implements VfsFile {
   @Override
   public void close() {}
 
+  /** Whether no page need be fetched twice, in whatever order they are read. */
+  public boolean fitsInMemory() {
+    return pageCount <= KEPT_PAGES;
+  }
+
   /** The pages that have been changed, by their numbers. */
   public Map<Integer, byte[]> written() {
     return written;

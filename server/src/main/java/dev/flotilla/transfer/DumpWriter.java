@@ -2,12 +2,12 @@ package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.sql.schema.GeneratedColumns;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TableText;
-import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.Closeable;
@@ -46,8 +46,8 @@ final class DumpWriter implements Closeable {
           scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));
       writer.database.connection().dropVirtualTableModules();
       writer.database.refuseForeignSchema("export the database as a file");
-      if (file instanceof DiskFile) {
-        // Its searches would cost a file that is read from its shard a round trip each.
+      if (!(file instanceof RemoteFile remote) || remote.fitsInMemory()) {
+        // Its searches would cost a large file that is read from its shard a round trip each.
         Duplicates.refuseIn(writer.database);
         writer.database.restartClock();
       }

@@ -310,6 +310,17 @@ class LimitsTest extends SessionFixture {
   }
 
   @Test
+  void aStreamsCopyOfALargeSchemaCountsAsItsMemory() {
+    Client client = connect();
+    for (int table = 0; table < 20; table++) {
+      client.run("CREATE TABLE t%d (x /* %s */)".formatted(table, "x".repeat(900_000)));
+    }
+    Client writer = connect("INSERT INTO t0 VALUES (1)");
+
+    assertThat(writer.session.memoryBytes()).isGreaterThan(20 * 900_000);
+  }
+
+  @Test
   void noLimitStopsARollback() {
     limits = SMALL;
     Client client = connect("CREATE TABLE t (a);" + fill(5) + ";" + fill(5));

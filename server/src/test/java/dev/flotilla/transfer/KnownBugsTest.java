@@ -2,40 +2,17 @@ package dev.flotilla.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.FairPool;
-import dev.flotilla.pages.Page;
-import dev.flotilla.pages.RemoteFile;
-import dev.flotilla.sql.SessionFixture;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class KnownBugsTest {
-  @Test
-  @ExpectedToFail("the refusal")
-  void anEdgeWithNoRoomRefusesADumpThatWouldNotLoad(@TempDir Path dir) throws IOException {
-    byte[] file = SessionFixture.stored("sqlite-3.40-constraint.db");
-    RemoteFile remote =
-        new RemoteFile(
-            file.length / Page.BYTES,
-            (first, count) ->
-                Arrays.copyOfRange(
-                    file, (first - 1) * Page.BYTES, (first - 1 + count) * Page.BYTES));
-    try (TransferSpace scratch =
-        new TransferSpace(Sqlite.load(), Limits.DEFAULT, () -> 0, dir, new FairPool(1L << 30))) {
-      assertThat(catchThrowable(() -> DumpWriter.open(scratch, remote)))
-          .as("the refusal")
-          .isNotNull();
-    }
-  }
-
   @Test
   @ExpectedToFail("no such collation sequence")
   void aDumpWithACollationOfTheAppsIsImported(@TempDir Path dir) throws IOException {

@@ -198,13 +198,22 @@ public final class Statement implements AutoCloseable {
     return getBytes(api.columnText, column);
   }
 
-  /** Runs a query that has few rows, and gives them as text. */
+  /** About the heap that a text of this length takes, with a copy that is made to work on it. */
+  public static long heapBytesOfText(long length) {
+    return 4 * length + 100;
+  }
+
+  /** Runs a query, and gives its rows as text. They must fit in the connection's memory. */
   public List<List<String>> textRows() {
     List<List<String>> rows = new ArrayList<>();
+    long heapBytes = 0;
     while (step() == Step.ROW) {
       List<String> row = new ArrayList<>();
       for (int column = 0; column < columnCount(); column++) {
-        row.add(new String(getText(column), UTF_8));
+        byte[] text = getText(column);
+        heapBytes += heapBytesOfText(text.length);
+        connection.supervisor().checkAllocation(heapBytes);
+        row.add(new String(text, UTF_8));
       }
       rows.add(row);
     }

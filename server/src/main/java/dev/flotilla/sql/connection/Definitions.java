@@ -1,13 +1,11 @@
 package dev.flotilla.sql.connection;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Definitions {
   private final Connection connection;
-  private final DatabaseFile file;
+  private final Sandbox sandbox;
   private final Freshness freshness;
   private long generation = -1;
   private List<Definition> temporary = List.of();
@@ -26,30 +24,56 @@ final class Definitions {
   /** Null while the pages tell the truth. */
   private @Nullable List<Definition> asked;
 
-  Definitions(Connection connection, DatabaseFile file, Freshness freshness) {
+  Definitions(Connection connection, Sandbox sandbox, Freshness freshness) {
     this.connection = connection;
-    this.file = file;
+    this.sandbox = sandbox;
     this.freshness = freshness;
   }
 
   /** Call it before a statement's first step. It says whether {@link #main} will be needed. */
   void refresh(boolean needsMain) {
     if (generation != freshness.generation()) {
-      temporary =
-          connection.hasTemporaryDatabase() ? Definition.allOf("temp", this::column) : List.of();
-      asked = null;
+      clear();
+      temporary = connection.hasTemporaryDatabase() ? ask("temp") : List.of();
       generation = freshness.generation();
     }
     boolean isUnreadable = freshness.schema().isUnknown();
     if (!isUnreadable && !freshness.hasDefinedInMain()) {
-      asked = null;
+      dropAsked();
     } else if (asked == null && (needsMain || isUnreadable)) {
-      asked = Definition.allOf("main", this::column);
+      asked = ask("main");
     }
   }
 
+  /** Gives their memory back. */
+  void clear() {
+    dropAsked();
+    sandbox.allocated(-heapBytes(temporary));
+    temporary = List.of();
+  }
+
+  private void dropAsked() {
+    if (asked != null) {
+      sandbox.allocated(-heapBytes(asked));
+      asked = null;
+    }
+  }
+
+  /** They count as the connection's memory, since SQLite itself keeps no comments. */
+  private List<Definition> ask(String database) {
+    List<Definition> all = Definition.allOf(database, this::column);
+    sandbox.allocated(heapBytes(all));
+    return all;
+  }
+
+  private static long heapBytes(List<Definition> definitions) {
+    return definitions.stream()
+        .mapToLong(it -> Statement.heapBytesOfText(it.sql().length() + it.name().length()))
+        .sum();
+  }
+
   List<Definition> main() {
-    return asked != null ? asked : file.readDefinitions();
+    return asked != null ? asked : sandbox.database().readDefinitions();
   }
 
   List<Definition> temporary() {
@@ -57,13 +81,9 @@ final class Definitions {
   }
 
   private List<String> column(String query) {
-    List<String> values = new ArrayList<>();
     try (Script script = Script.of(query);
         Statement statement = requireNonNull(connection.prepareNext(script))) {
-      while (statement.step() == Statement.Step.ROW) {
-        values.add(new String(statement.getText(0), UTF_8));
-      }
+      return statement.textRows().stream().map(List::getFirst).toList();
     }
-    return values;
   }
 }

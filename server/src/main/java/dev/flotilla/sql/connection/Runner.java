@@ -103,7 +103,7 @@ public final class Runner {
     }
     this.freshness = new Freshness(connection, sandbox, statements, bucket);
     this.compiler = new Compiler(connection, sandbox, statements, freshness, limits);
-    this.definitions = new Definitions(connection, file, freshness);
+    this.definitions = new Definitions(connection, sandbox, freshness);
     this.rights = new RightsCheck(connection, sandbox, freshness, definitions);
     this.execution =
         new Execution(
@@ -926,6 +926,7 @@ public final class Runner {
       connection.close();
     } finally {
       file.close();
+      definitions.clear();
       sandbox.trim();
     }
   }
