@@ -17,16 +17,19 @@ final class VectorImport {
   /** libSQL's list of the indexes that have a graph. */
   static final String GRAPHS = "libsql_vector_meta_shadow";
 
+  private static final String COLUMNS =
+      """
+      SELECT c.name FROM sqlite_schema s, temp.pragma_table_info(?1, 'main') c
+      WHERE s.type = 'table' AND s.name = ?1
+      """;
+
   private VectorImport() {}
 
   static void adoptIndexes(TransferSpace scratch, DiskFile file) throws IOException {
     try (LocalDatabase database = scratch.openWatched(file, file.size())) {
       Connection connection = database.connection();
       Integrity.prepare(database);
-      boolean hasGraphs =
-          !database
-              .column("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = ?", GRAPHS)
-              .isEmpty();
+      boolean hasGraphs = database.column(COLUMNS, GRAPHS).equals(List.of("name", "metadata"));
       List<String> graphs = hasGraphs ? database.column("SELECT name FROM " + GRAPHS) : List.of();
       for (VectorIndex index : VectorIndex.allOf(connection)) {
         adopt(index, graphs.contains(index.text().name()));
