@@ -9,6 +9,8 @@ import { isMainThread, parentPort, Worker, workerData } from "node:worker_thread
 interface Orders {
   url: string;
   losses: string[];
+  /** Whether it puts the edge in the `Host` header, as nginx does by default. */
+  namesUpstream: boolean;
 }
 
 /** Gives a URL like `url`. For each of `losses` in turn, the first statement with that text loses its answer. */
@@ -16,16 +18,23 @@ export async function lossyProxy(
   test: TestContext,
   url: string,
   losses: string[],
+  { namesUpstream = false } = {},
 ): Promise<string> {
-  const worker = new Worker(new URL(import.meta.url), { workerData: { url, losses } });
+  const worker = new Worker(new URL(import.meta.url), {
+    workerData: { url, losses, namesUpstream },
+  });
   test.after(() => worker.terminate());
   const [port] = (await once(worker, "message")) as [number];
   return `http://127.0.0.1:${port}${new URL(url).pathname}`;
 }
 
-async function forward({ url, losses }: Orders, asked: IncomingMessage, reply: ServerResponse) {
+async function forward(
+  { url, losses, namesUpstream }: Orders,
+  asked: IncomingMessage,
+  reply: ServerResponse,
+) {
   const body = await buffer(asked);
-  const { headers } = asked;
+  const headers = namesUpstream ? { ...asked.headers, host: new URL(url).host } : asked.headers;
   const sent = request(url, { method: asked.method, path: asked.url, headers }).end(body);
   const [answer] = (await once(sent, "response")) as [IncomingMessage];
   const bytes = await buffer(answer);

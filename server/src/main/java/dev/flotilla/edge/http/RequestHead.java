@@ -25,8 +25,6 @@ import java.util.regex.Pattern;
 
 /** The head of a request. Whatever is absent reads as empty. */
 public final class RequestHead {
-  private static final List<String> PROXY_HEADERS =
-      List.of("forwarded", "x-forwarded-for", "x-forwarded-proto", "via");
 
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
   private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdef").precomputed();
@@ -121,16 +119,21 @@ public final class RequestHead {
     return channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";
   }
 
-  /** Whether its host is the very socket that it came to, in the clear and through no proxy. */
+  /** Whether its host is the very socket that it came to, in the clear. */
   public boolean namesOwnAddress() {
     if (!(connection.channel().localAddress() instanceof InetSocketAddress own)
-        || connection.channel().pipeline().get(SslHandler.class) != null
-        || PROXY_HEADERS.stream().anyMatch(name -> !header(name).isEmpty())) {
+        || connection.channel().pipeline().get(SslHandler.class) != null) {
       return false;
     }
     String host = header(HttpHeaderNames.HOST);
     return host.equals(NetUtil.toSocketAddressString(own))
         || (own.getAddress().isLoopbackAddress() && host.equals("localhost:" + own.getPort()));
+  }
+
+  /** Whether it is HTTP/1.1, and has no fields but some of these, in this order and spelling. */
+  public boolean hasOnlyFields(List<String> expected) {
+    List<String> names = headers.entries().stream().map(Map.Entry::getKey).toList();
+    return !head.isHttp10() && expected.stream().filter(names::contains).toList().equals(names);
   }
 
   public boolean acceptsGzip() {

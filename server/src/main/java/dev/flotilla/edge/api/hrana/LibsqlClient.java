@@ -37,6 +37,17 @@ final class LibsqlClient {
   static final String HEADER = "x-libsql-client-version";
 
   private static final Pattern VERSION = Pattern.compile("libsql-remote-(?!go-).*");
+
+  /** All that it sends, as it sends them. A proxy that writes the head anew shows by any change. */
+  private static final List<String> FIELDS =
+      List.of(
+          "authorization",
+          HEADER,
+          "x-namespace",
+          "x-turso-encryption-key",
+          "host",
+          "content-length");
+
   private static final String KEYS = "foreign_keys";
 
   /** How {@code migrate()} begins. Its one transaction follows, and then the opposite. */
@@ -66,7 +77,8 @@ final class LibsqlClient {
     List<String> base = request.path().subList(0, request.path().size() - 2);
     return new LibsqlClient(
         context,
-        urls.originOf(request).map(origin -> origin + "/" + String.join("/", base)),
+        urls.originOf(request, request.hasOnlyFields(FIELDS))
+            .map(origin -> origin + "/" + String.join("/", base)),
         request.parameter(KEYS).filter("off"::equals).isPresent());
   }
 

@@ -38,18 +38,20 @@ public final class Urls {
 
   /**
    * The scheme and authority by which the sender of {@code request} has come here, if that is sure.
-   * A proxy may have ended TLS and left no trace, so plain HTTP is sure only at our own address, or
-   * at a port that the public URL names.
+   * A proxy may have ended TLS and left no trace, so plain HTTP is sure only at a port that the
+   * public URL names, or with no public URL at our own address.
+   *
+   * @param isUntouched whether the request is as its client writes it. A proxy often puts our own
+   *     address in place of the host that the client named.
    */
-  public Optional<String> originOf(RequestHead request) {
+  public Optional<String> originOf(RequestHead request, boolean isUntouched) {
     String host = request.header(HttpHeaderNames.HOST);
     String edge = settings.publicUrl();
     boolean isSecure = edge.startsWith("https://");
-    if (!isSecure && request.namesOwnAddress()) {
-      return Optional.of("http://" + host);
-    }
     if (edge.isEmpty()) {
-      return Optional.empty();
+      return isUntouched && request.namesOwnAddress()
+          ? Optional.of("http://" + host)
+          : Optional.empty();
     }
     String authority = withoutScheme(edge);
     String name = withoutPort(fromHost(request).name().isEmpty() ? authority : host);
