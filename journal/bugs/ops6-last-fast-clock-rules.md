@@ -25,7 +25,12 @@ Four cases failed without it. On a real cluster, a branch that lacked a write no
 
 **A fourth fix, for a shard whose clocks are all wrong.** A review pointed out that other nodes can contradict them. Each host poll now tells the sequencer's time. A host that disagrees asks the four farthest hosts,
 and if one bears the sequencer out, it refuses in the same way. The test is `BirthTimeTest.aRegionWhoseClocksAreAllFastGivesNoPastWhileOthersContradictThem`.
-The doubt is not stored, since two wrong clocks elsewhere would then put a right shard's history out of reach for good. So once the clocks are put right, a restore into that span can still give another moment. Usage still lands in the wrong hour.
+The doubt was not stored, since two wrong clocks elsewhere would then put a right shard's history out of reach for good. So once the clocks were put right, a restore into that span gave another moment.
+
+**A fifth fix stores it only for the side that was wrong.** When the dispute ends, the monotonic clock shows which side has come round to the other. If it was the members, each host keeps the span on its disk (`WrongSpells`), and goes on refusing times in it that are near a commit.
+A dispute of under 4 s leaves nothing, since a host that has just started or woken has one by itself. The tests are `BirthTimeTest.norOnceTheyHaveBeenPutRight`, which failed without it, and `butClocksElsewhereThatWereWrongLeaveNoDoubt`.
+
+The span is not noted if a reboot puts the clocks right, since the monotonic clock then shows nothing, and it does not follow a database to other hosts. Usage still lands in the wrong hour.
 
 **What cannot be told.** While every host's clock agrees on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
 also those from while one clock disagreed, and a restore from the backup goes by the dates alone. Only a clock outside the fleet could show it.

@@ -155,7 +155,7 @@ public record JobChanges(StoredJobs jobs) {
       return;
     }
     switch (outcome.getState()) {
-      case DONE -> countDone(job, lot.getShard(), 1, lot.getEra());
+      case DONE -> countDone(job, lot.getShard(), 1, lot.getEra(), lot.getLosses());
       case FAILED -> job.setFailed(job.getFailed() + 1);
       case SKIPPED -> job.setSkipped(job.getSkipped() + 1);
       case WAITING -> {}
@@ -170,7 +170,7 @@ public record JobChanges(StoredJobs jobs) {
       JobRecord.Builder job, TargetStates states, JobCommand.Lose lose, Batch batch) {
     for (JobTarget lost : lose.getTargetsList()) {
       if (states.current(lost).getState() == TargetState.DONE) {
-        countDone(job, lose.getShard(), -1, Integer.MAX_VALUE);
+        countDone(job, lose.getShard(), -1, Integer.MAX_VALUE, Long.MAX_VALUE);
         // The canaries that have succeeded in this round still count.
         job.setFailed(job.getFailed() + 1).setDoneBeforeRound(job.getDoneBeforeRound() - 1);
         states.put(lost.toBuilder().setRound(job.getRound()), batch);
@@ -178,11 +178,14 @@ public record JobChanges(StoredJobs jobs) {
     }
   }
 
-  private static void countDone(JobRecord.Builder job, int shard, int change, int era) {
+  private static void countDone(
+      JobRecord.Builder job, int shard, int change, int era, long losses) {
     job.setDone(job.getDone() + change);
     if (JobRules.isMigration(job.getTerms())) {
-      Marked before = job.getMarkedOrDefault(shard, Marked.newBuilder().setEra(era).build());
+      Marked before =
+          job.getMarkedOrDefault(shard, Marked.newBuilder().setEra(era).setLosses(losses).build());
       Marked.Builder after = Marked.newBuilder().setCount(before.getCount() + change);
+      after.setLosses(Math.min(losses, before.getLosses()));
       job.putMarked(shard, after.setEra(Math.min(era, before.getEra())).build());
     }
   }

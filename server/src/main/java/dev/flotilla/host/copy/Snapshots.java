@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Committed revisions that a leader hands out, for branches and exports. No object wakes for one.
@@ -73,10 +74,14 @@ public final class Snapshots {
   private final NodeContext context;
   private final ShardLeader leader;
 
+  /** For a time, how far off the dates of commits around it are known to be. */
+  private final LongUnaryOperator clockErrors;
+
   private final TreeMap<Pin, Use> pins = new TreeMap<>();
   private final Leases leases;
 
-  public Snapshots(NodeContext context, ShardLeader leader) {
+  public Snapshots(NodeContext context, ShardLeader leader, LongUnaryOperator clockErrors) {
+    this.clockErrors = clockErrors;
     this.context = context;
     this.leader = leader;
     this.leases = new Leases(context.loop(), leader);
@@ -209,6 +214,13 @@ public final class Snapshots {
                   now.disputedMillis(),
                   record.getDatabase().getName(),
                   Instant.ofEpochMilli(atMillis)));
+    }
+    long errorMillis = clockErrors.applyAsLong(atMillis);
+    if (errorMillis > 0 && history.hasCommitNear(atMillis, errorMillis)) {
+      throw Code.BAD_REQUEST.because(
+          "its hosts' clocks were %s ms off, so it is not known which writes to %s came before %s"
+              .formatted(
+                  errorMillis, record.getDatabase().getName(), Instant.ofEpochMilli(atMillis)));
     }
     return history
         .at(atMillis)

@@ -29,6 +29,7 @@ public final class CommitClock {
   private final NodeContext context;
   private final AgreedClock agreed;
   private final OutsideClocks outside;
+  private final WrongSpells spells;
 
   /** Of the sequencer's wall clock over this host's monotonic one, at the last poll. */
   private @Nullable Long sequencersLeadMillis;
@@ -36,7 +37,8 @@ public final class CommitClock {
   public CommitClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
     this.context = context;
-    this.outside = new OutsideClocks(context);
+    this.spells = new WrongSpells(context);
+    this.outside = new OutsideClocks(context, spells);
     this.agreed = new AgreedClock(context, saved == null ? 0 : Longs.fromByteArray(saved));
   }
 
@@ -72,13 +74,23 @@ public final class CommitClock {
                 span.latestMillis()));
   }
 
+  /** See {@link WrongSpells#errorMillisAt}. */
+  public long errorMillisAt(long millis) {
+    return spells.errorMillisAt(millis);
+  }
+
   private long monotonicMillis() {
     return context.loop().nanoTime() / 1_000_000;
   }
 
   public void onSequencersTime(long wallMillis) {
     sequencersLeadMillis = wallMillis - monotonicMillis();
-    outside.compare(wallMillis, agreed.now().latestMillis());
+    CommitTime now = agreed.now();
+    boolean isAgreed =
+        agreed.isChecked()
+            && now.disputedMillis() == 0
+            && AgreedClock.agree(now.earliestMillis(), now.latestMillis());
+    outside.compare(wallMillis, now.latestMillis(), isAgreed);
   }
 
   /** See {@link AgreedClock#settled}. */

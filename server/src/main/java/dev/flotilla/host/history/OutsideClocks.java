@@ -23,20 +23,43 @@ final class OutsideClocks {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int ASKED_HOSTS = 4;
 
+  /**
+   * A shorter dispute may only show that this host had yet to compare its clock with the members'.
+   */
+  private static final Duration LASTING = AgreedClock.PERIOD.multipliedBy(2);
+
   /** The time by those two clocks, and by the members', when they last differed. */
-  private record Dispute(long outsideMillis, long insideMillis, long nanos) {}
+  private record Dispute(long outsideMillis, long insideMillis, long nanos) {
+    long millis() {
+      return Math.abs(outsideMillis - insideMillis);
+    }
+  }
+
+  /** The disputes since the clocks last agreed. */
+  private record Run(Dispute first, Dispute widest, Dispute last) {
+    Run with(Dispute next) {
+      return new Run(first, next.millis() >= widest.millis() ? next : widest, next);
+    }
+  }
 
   private final NodeContext context;
+  private final WrongSpells spells;
   private volatile @Nullable Dispute dispute;
 
-  OutsideClocks(NodeContext context) {
+  private @Nullable Run run;
+
+  OutsideClocks(NodeContext context, WrongSpells spells) {
+    this.spells = spells;
     this.context = context;
   }
 
-  /** A poll that came late shows a time that no host bears out, so it raises no doubt. */
-  void compare(long sequencersMillis, long insideMillis) {
+  /**
+   * A poll that came late shows a time that no host bears out, so it raises no doubt. Only a time
+   * that {@code isAgreed} among the members can leave a lasting one.
+   */
+  void compare(long sequencersMillis, long insideMillis, boolean isAgreed) {
     if (AgreedClock.agree(sequencersMillis, insideMillis)) {
-      dispute = null;
+      onAgreement(insideMillis);
       return;
     }
     Dispute alleged = new Dispute(sequencersMillis, insideMillis, context.loop().nanoTime());
@@ -47,9 +70,32 @@ final class OutsideClocks {
                     .network()
                     .call(host, FleetCalls.CLOCK, Empty.getDefaultInstance(), TIMEOUT)
                     .thenApply(answer -> bearsOut(alleged, answer.getWallMillis())))
-        .thenAccept(answers ->
-            dispute =
-                isSecondClockAmong(Maps.filterValues(answers, it -> it).keySet()) ? alleged : null);
+        .thenAccept(answers -> {
+          dispute =
+              isSecondClockAmong(Maps.filterValues(answers, it -> it).keySet()) ? alleged : null;
+          if (dispute != null && isAgreed) {
+            run = run == null ? new Run(alleged, alleged, alleged) : run.with(alleged);
+          }
+        });
+  }
+
+  /** The monotonic clock shows which side has come round to the other, and so had been wrong. */
+  private void onAgreement(long nowMillis) {
+    if (run != null && run.last.nanos - run.first.nanos >= LASTING.toNanos()) {
+      Dispute widest = run.widest;
+      long thenMillis = timeOf(widest, nowMillis);
+      if (Math.abs(thenMillis - widest.outsideMillis)
+          < Math.abs(thenMillis - widest.insideMillis)) {
+        long fromMillis = run.first.outsideMillis - LASTING.toMillis();
+        spells.add(fromMillis - widest.millis(), nowMillis + widest.millis(), widest.millis());
+      }
+    }
+    dispute = null;
+    run = null;
+  }
+
+  private long timeOf(Dispute past, long nowMillis) {
+    return nowMillis - TimeUnit.NANOSECONDS.toMillis(context.loop().nanoTime() - past.nanos);
   }
 
   /** A host on the sequencer's machine only reads the sequencer's clock again. */
@@ -65,14 +111,11 @@ final class OutsideClocks {
   /** How far off the members' time may be, or 0. For any thread. */
   long disputedMillis(long insideMillis) {
     Dispute last = dispute;
-    return last == null || bearsOut(last, insideMillis)
-        ? 0
-        : Math.abs(last.outsideMillis - last.insideMillis);
+    return last == null || bearsOut(last, insideMillis) ? 0 : last.millis();
   }
 
   private boolean bearsOut(Dispute alleged, long nowMillis) {
-    long thenMillis =
-        nowMillis - TimeUnit.NANOSECONDS.toMillis(context.loop().nanoTime() - alleged.nanos);
+    long thenMillis = timeOf(alleged, nowMillis);
     return AgreedClock.agree(thenMillis, alleged.outsideMillis)
         && !AgreedClock.agree(thenMillis, alleged.insideMillis);
   }

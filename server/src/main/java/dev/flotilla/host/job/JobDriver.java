@@ -233,6 +233,7 @@ final class JobDriver {
             .setFailuresToStop(JobRules.failuresToStop(job().orElseThrow()))
             .setLot(context.random().nextLong())
             .build();
+    long losses = Rechecks.losses(shards, log);
     awaited.add(run.getLot());
     then(
         shards
@@ -241,10 +242,10 @@ final class JobDriver {
             .thenApply(JobTargets::getTargetsList)
             .thenCompose(outcomes -> catalog.locate(first.getRef().getAccount(), outcomes))
             .exceptionally(_ -> lot),
-        outcomes -> settle(lane, outcomes, run));
+        outcomes -> settle(lane, outcomes, run, losses));
   }
 
-  private void settle(Lane lane, List<JobTarget> outcomes, RunJob run) {
+  private void settle(Lane lane, List<JobTarget> outcomes, RunJob run, long losses) {
     List<JobTarget> known =
         outcomes.stream().filter(it -> it.getState() != TargetState.STARTED).toList();
     CompletableFuture<Void> logged =
@@ -257,7 +258,10 @@ final class JobDriver {
                         some,
                         it ->
                             JobCommand.newBuilder()
-                                .setSettle(it.setShard(run.getShard()).setEra(run.getEra()))));
+                                .setSettle(
+                                    it.setShard(run.getShard())
+                                        .setEra(run.getEra())
+                                        .setLosses(losses))));
     then(logged, _ -> furtherTargets -= run.getTargetsCount() - 1);
     if (outcomes.stream().allMatch(it -> it.getState() == TargetState.DONE)) {
       // The next lot's start then shares a sync with this one's end.

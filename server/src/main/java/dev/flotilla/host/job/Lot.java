@@ -14,7 +14,9 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.RenewMark;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.job.TargetState;
 import java.time.Duration;
@@ -115,11 +117,37 @@ final class Lot {
         completedFuture(target)
             .thenCompose(_ ->
                 isApplied(target.getRoute())
-                    ? completedFuture(inState(target, TargetState.DONE))
+                    ? passOver(target)
                     : unlessForgotten(target, unlessApplied))
             .exceptionally(thrown -> TargetLookup.unreached(target, Failure.of(thrown)))
             .thenApply(this::count));
     return outcomes.getLast();
+  }
+
+  private CompletableFuture<JobTarget> passOver(JobTarget target) {
+    if (!needsRenewal(target)) {
+      return completedFuture(inState(target, TargetState.DONE));
+    }
+    RenewMark.Builder renewal =
+        RenewMark.newBuilder()
+            .setSequence(target.getRoute().getSequence())
+            .setJob(job.getRef().getId())
+            .setMaking(making());
+    return leader
+        .propose(DataCommand.newBuilder().setRenewMark(renewal))
+        .thenApply(_ -> doneIfMarked(target));
+  }
+
+  /** Otherwise it stays started, and is asked for again. */
+  private JobTarget doneIfMarked(JobTarget target) {
+    return isApplied(target.getRoute()) && !needsRenewal(target)
+        ? inState(target, TargetState.DONE)
+        : target;
+  }
+
+  private boolean needsRenewal(JobTarget target) {
+    return JobMarks.needsRenewal(
+        TargetLookup.recordOf(leader, target.getRoute()), job.getRef().getId(), making());
   }
 
   private CompletableFuture<JobTarget> unlessForgotten(
@@ -200,7 +228,7 @@ final class Lot {
 
   private JobTarget refused(JobTarget target, Failure failure) {
     if (isApplied(target.getRoute())) {
-      return inState(target, TargetState.DONE);
+      return doneIfMarked(target);
     }
     return switch (failure.code()) {
       case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL ->

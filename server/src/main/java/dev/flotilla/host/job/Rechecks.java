@@ -41,6 +41,7 @@ import java.util.stream.Stream;
  */
 final class Rechecks {
   private static final int LOT = 1_000;
+  private static final int LOSSES_LEVEL = 5;
   private static final int MAX_MOVES = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -86,12 +87,30 @@ final class Rechecks {
         .exceptionally(_ -> null);
   }
 
-  /** The shards that may have lost commits of the job. */
+  /**
+   * A number that rises whenever any data shard loses entries. A database may have moved to that
+   * shard since its migration, and been restored as it was before.
+   */
+  private static long losses(ShardClient shards) {
+    return shards.directory().known().stream()
+        .filter(it -> !Shards.isLedger(it.getShard()))
+        .mapToLong(Shards::wholeSinceEra)
+        .sum();
+  }
+
+  /** The same, as far as this ledger shard can store it. */
+  static long losses(ShardClient shards, JobLog log) {
+    return log.ledger().level() < LOSSES_LEVEL ? 0 : losses(shards);
+  }
+
+  /** The shards whose commits of the job may have been lost. */
   Set<Integer> doubted(JobRecord job) {
     Set<Integer> doubted = new TreeSet<>();
+    long losses = context.level().get() < LOSSES_LEVEL ? 0 : losses(shards);
     for (Placement shard : shards.directory().known()) {
       Marked marked = job.getMarkedMap().get(shard.getShard());
-      if (marked != null && marked.getEra() < Shards.lastLossEra(shard)) {
+      if (marked != null
+          && (marked.getEra() < Shards.lastLossEra(shard) || marked.getLosses() < losses)) {
         doubted.add(shard.getShard());
       }
     }
@@ -119,7 +138,7 @@ final class Rechecks {
   private CompletableFuture<?> run(JobLog log, Check check) {
     JobCommand.Builder end = JobCommand.newBuilder();
     Marked.Builder found = end.getCheckedBuilder().setShard(check.shard).getFoundBuilder();
-    found.setEra(shards.directory().era(check.shard));
+    found.setEra(shards.directory().era(check.shard)).setLosses(losses(shards, log));
     return context
         .offload(() -> doneOn(log.jobs(), check))
         .thenCompose(done -> {
@@ -128,7 +147,7 @@ final class Rechecks {
           return Futures.whileTrue(
               lots::hasNext,
               () ->
-                  lostOf(query(log.jobs(), check.job), lots.next(), MAX_MOVES)
+                  lostOf(query(log.jobs(), check), lots.next(), MAX_MOVES)
                       .thenComposeAsync(
                           lost -> {
                             found.setCount(found.getCount() - lost.size());
@@ -167,8 +186,9 @@ final class Rechecks {
     return done;
   }
 
-  private static MarksQuery query(StoredJobs jobs, JobRef ref) {
-    MarksQuery.Builder query = MarksQuery.newBuilder().setRef(ref);
+  private static MarksQuery query(StoredJobs jobs, Check check) {
+    JobRef ref = check.job;
+    MarksQuery.Builder query = MarksQuery.newBuilder().setRef(ref).setMaking(check.making);
     jobs.ofAccount(ref.getAccount()).stream()
         .takeWhile(it -> it.getRef().getId() != ref.getId())
         .forEach(it -> query.addLaterJobs(it.getRef().getId()));

@@ -24,15 +24,17 @@ public final class TargetLookup {
     return leader.readLatest(() -> {
       JobTargets.Builder answer = JobTargets.newBuilder();
       for (JobTarget target : query.getTargetsList()) {
-        answer.addTargets(recheck(leader, target, query.getRef().getId(), later));
+        answer.addTargets(recheck(leader, target, query, later));
       }
       return answer.build();
     });
   }
 
-  private static JobTarget recheck(Leadership leader, JobTarget target, long job, Set<Long> later) {
+  private static JobTarget recheck(
+      Leadership leader, JobTarget target, MarksQuery query, Set<Long> later) {
     try {
-      return JobMarks.hasEverHad(recordOf(leader, target.getRoute()), job, later)
+      return JobMarks.hasEverHad(
+              recordOf(leader, target.getRoute()), query.getRef().getId(), query.getMaking(), later)
           ? target.toBuilder().setState(TargetState.DONE).build()
           : JobPipeline.failed(
               target,

@@ -141,7 +141,7 @@ public final class Leadership implements ShardPort, ShardLeader {
     this.requests = services.awake().requests();
     this.restrictions = new Restrictions(services, shard.replica());
     this.gate = new CutOverGate(services.context().loop());
-    this.snapshots = new Snapshots(services.context(), this);
+    this.snapshots = new Snapshots(services.context(), this, services.commitClock()::errorMillisAt);
     this.templates = new Templates(services.context(), services.shards(), this);
     this.deduplicator =
         new Deduplicator(

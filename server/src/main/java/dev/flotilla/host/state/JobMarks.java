@@ -1,5 +1,6 @@
 package dev.flotilla.host.state;
 
+import com.google.common.collect.Iterables;
 import dev.flotilla.job.JobRules;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -42,12 +43,14 @@ public final class JobMarks {
   }
 
   /**
-   * Whether any version has had the job. Its mark may have been displaced, which takes at least
-   * {@link JobRules#LIVE_MIGRATIONS} of the {@code later} jobs.
+   * Whether the data has had the job, or had until its owner undid what this making did. Its mark
+   * may have been displaced, which takes at least {@link JobRules#LIVE_MIGRATIONS} of the {@code
+   * later} jobs.
    */
-  public static boolean hasEverHad(ObjectRecord record, long job, Set<Long> later) {
+  public static boolean hasEverHad(ObjectRecord record, long job, long making, Set<Long> later) {
     List<Long> jobs = record.getJobsList().stream().map(JobMark::getJob).distinct().toList();
-    return jobs.contains(job)
+    return has(record, job, making)
+        || record.getJobsList().stream().anyMatch(it -> it.getJob() == job && it.getMaking() == 0)
         || jobs.stream().filter(later::contains).count() >= JobRules.LIVE_MIGRATIONS;
   }
 
@@ -65,6 +68,24 @@ public final class JobMarks {
                 .count()
             > KEPT - JobRules.LIVE_MIGRATIONS
         && record.getJobsCount() >= KEPT;
+  }
+
+  /** Whether the present data has had the job, by a mark that is not of this making. */
+  public static boolean needsRenewal(ObjectRecord record, long job, long making) {
+    return making != 0
+        && record.getJobsList().stream()
+            .anyMatch(it -> it.getJob() == job && !isUndone(it) && it.getMaking() != making);
+  }
+
+  /** Makes a job's mark the newest, so that it lasts for as long as this making may ask for it. */
+  static ObjectRecord renew(ObjectRecord record, long job, long making) {
+    int index = Iterables.indexOf(record.getJobsList(), it -> it.getJob() == job && !isUndone(it));
+    return index < 0
+        ? record
+        : record.toBuilder()
+            .removeJobs(index)
+            .addJobs(record.getJobs(index).toBuilder().setMaking(making))
+            .build();
   }
 
   /** The jobs that a version has had, oldest first. */

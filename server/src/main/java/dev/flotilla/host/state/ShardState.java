@@ -27,6 +27,7 @@ import dev.flotilla.wire.host.Recount;
 import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.host.Unstage;
+import dev.flotilla.wire.job.RenewMark;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.usage.Total;
@@ -325,6 +326,7 @@ public final class ShardState {
       case RECOUNT -> recount(index, command.getRecount(), batch);
       case KEEP_OUTCOMES -> pinnedOutcomes.keep(command.getKeepOutcomes(), batch);
       case DROP_OUTCOMES -> pinnedOutcomes.drop(command.getDropOutcomes(), batch);
+      case RENEW_MARK -> renewMark(command.getRenewMark(), batch);
       case LEASED -> setLeased(command.getLeased(), true, batch);
       case UNLEASED -> setLeased(command.getUnleased(), false, batch);
       case UNSTAGE -> unstage(command.getUnstage(), batch);
@@ -334,6 +336,14 @@ public final class ShardState {
       case REMOVE_OUTPOST -> sums.removeOutpost(command.getRemoveOutpost());
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer release");
     }
+  }
+
+  private void renewMark(RenewMark renewal, Batch batch) {
+    records
+        .get(renewal.getSequence())
+        .filter(record -> !ObjectRecords.isFrozen(record))
+        .ifPresent(record ->
+            records.update(JobMarks.renew(record, renewal.getJob(), renewal.getMaking()), batch));
   }
 
   /**

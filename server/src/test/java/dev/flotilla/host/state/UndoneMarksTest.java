@@ -17,7 +17,7 @@ class UndoneMarksTest {
             List.of(
                 JobMarks.add(undone, undone.getVolume(), 7, 9, 5),
                 JobMarks.replace(undone, List.of(), 5)))
-        .allMatch(it -> JobMarks.hasEverHad(it, 1, Set.of()) && !JobMarks.has(it, 1, 9));
+        .allMatch(it -> JobMarks.hasEverHad(it, 1, 9, Set.of()) && !JobMarks.has(it, 1, 9));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BirthTimeTest {
   private Fleet fleet = new Globe(1, 3, 1).boot(1);
@@ -149,10 +152,7 @@ class BirthTimeTest {
     Database app = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
     List<String> region = List.of("site-1-a", "site-2-a", "site-3-a");
     // Steps this small pass for no jump, as when a time server drifts.
-    for (int step = 0; step < 30; step++) {
-      region.forEach(it -> world.machine(it).jumpWallClock(ofMillis(400)));
-      world.runFor(ofSeconds(3));
-    }
+    drift(region, 400);
     world.await(Demand.write(edge, app));
     world.runFor(ofSeconds(5));
 
@@ -160,6 +160,58 @@ class BirthTimeTest {
         NewDatabases.restore("past", "", "app", World.wallTime(world.nanos()).minusSeconds(2));
     assertThat(world.awaitFailure(NewDatabases.create(edge, account, past)))
         .hasMessageContaining("ms apart");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, -400})
+  void norOnceTheyHaveBeenPutRight(int stepMillis) {
+    List<String> region = List.of("site-1-a", "site-2-a", "site-3-a");
+    Spell spell = writeWhileWrong(region, stepMillis);
+    region.forEach(it -> world.machine(it).restart());
+    world.runFor(ofSeconds(20));
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+
+    assertThat(world.awaitFailure(spell.branch(edge, ofMillis(5L * stepMillis))))
+        .hasMessageContaining("ms off");
+    world.await(spell.branch(edge, ofSeconds(60)));
+  }
+
+  @Test
+  void butClocksElsewhereThatWereWrongLeaveNoDoubt() {
+    Spell spell =
+        writeWhileWrong(List.of("control-1", "control-2", "site-4-a", "site-5-a", "site-6-a"), 400);
+
+    world.await(spell.branch(fleet.edge(world.machine("site-1-a")), ofSeconds(2)));
+  }
+
+  private record Spell(Claims.Api account, Instant written) {
+    CompletableFuture<Database> branch(Edge edge, Duration after) {
+      return NewDatabases.create(
+          edge, account, NewDatabases.restore("past", "", "app", written.plus(after)));
+    }
+  }
+
+  /** The clocks drift 12 s off, and back. */
+  private Spell writeWhileWrong(List<String> nodes, int stepMillis) {
+    fleet.close();
+    fleet = new Globe(2, 3, 1).boot(1);
+    world = fleet.world();
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    Database app = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+    drift(nodes, stepMillis);
+    world.await(Demand.write(edge, app));
+    Instant written = World.wallTime(world.nanos());
+    drift(nodes, -stepMillis);
+    world.runFor(ofSeconds(30));
+    return new Spell(account, written);
+  }
+
+  private void drift(List<String> nodes, int stepMillis) {
+    for (int step = 0; step < 30; step++) {
+      nodes.forEach(it -> world.machine(it).jumpWallClock(ofMillis(stepMillis)));
+      world.runFor(ofSeconds(3));
+    }
   }
 
   @Test

@@ -10,10 +10,13 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
+import dev.flotilla.wire.job.MarksQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.TargetState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,8 +76,36 @@ class JobLossTest extends JobsRig {
   }
 
   @Test
+  void soIsOneThatWasMigratedElsewhereSinceARestoreMayHaveRepeatedItsMove() {
+    Set<String> checked = new HashSet<>();
+    world
+        .network()
+        .observe(it -> {
+          if (it.body() instanceof MarksQuery asked && asked.getRef().equals(lost.getRef())) {
+            asked.getTargetsList().forEach(target -> checked.add(target.getName()));
+          }
+        });
+    await(lost);
+
+    assertThat(checked)
+        .containsAll(
+            databases.stream()
+                .filter(it -> !membersOf(it.getRoute().getShard()).contains(client))
+                .map(Database::getName)
+                .toList());
+    checked.clear();
+    await(lost);
+    assertThat(checked).isEmpty();
+  }
+
+  @Test
   void untilTheShardAnswersItsDatabasesAreUnderWay() {
-    world.network().dropIf(it -> it.method().name().equals("job.marks"));
+    world
+        .network()
+        .dropIf(it ->
+            it.body() instanceof MarksQuery asked
+                && setBack.stream()
+                    .anyMatch(database -> database.getRoute().getShard() == asked.getShard()));
     JobRecord job = call(JobCalls.LIST, lost.getRef()).getJobs(0);
     assertCounts(job, JobStatus.RUNNING, DATABASES - setBack.size(), 0, 0);
     assertThat(job.getStarted()).isEqualTo(setBack.size());

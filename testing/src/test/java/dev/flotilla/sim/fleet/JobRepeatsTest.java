@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTargets;
+import dev.flotilla.wire.job.MarksQuery;
 import dev.flotilla.wire.job.NewJob;
+import dev.flotilla.wire.job.TargetState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +90,28 @@ class JobRepeatsTest extends JobsRig {
     JobRecord again = await(call(JobCalls.CREATE, keyed("once")));
 
     assertCounts(again, JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void aDatabaseThatItPassesOverRemembersItForAsLongAsANewOne() {
+    boot(1);
+    await(call(JobCalls.CREATE, keyed("once")));
+    for (int i = 0; i < 105; i++) {
+      run("SELECT 1", i < 80 ? READ_ONLY : PLAIN);
+    }
+    JobRecord again = await(call(JobCalls.CREATE, keyed("once")));
+    for (int i = 0; i < 8; i++) {
+      run("SELECT 1", PLAIN);
+    }
+
+    Route route = databases.getFirst().getRoute();
+    MarksQuery.Builder check =
+        MarksQuery.newBuilder().setRef(again.getRef()).setShard(route.getShard());
+    check.addTargetsBuilder().setRoute(route);
+    var found =
+        edge().shards().call(route.getShard(), JobCalls.MARKS, check.build(), Fleet.PATIENCE);
+    assertThat(world.await(found).getTargets(0).getState()).isEqualTo(TargetState.DONE);
     assertThat(counters()).containsOnly(1L);
   }
 
