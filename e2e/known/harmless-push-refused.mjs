@@ -4,12 +4,9 @@ import { CONTROL, repro, up } from "./lib/cluster.mjs";
 import { push } from "./lib/push.mjs";
 
 const SETUP = `
-  CREATE TABLE carts (id INTEGER PRIMARY KEY, owner); INSERT INTO carts VALUES (1, 'ann');
-  CREATE TABLE items (id TEXT PRIMARY KEY, cart REFERENCES carts ON DELETE CASCADE);
-  INSERT INTO items VALUES ('x', 1);
+  CREATE TABLE carts (id INTEGER PRIMARY KEY, owner); INSERT INTO carts VALUES (1, 'ann'), (2, 'cy');
   CREATE TABLE tags (id TEXT PRIMARY KEY, n); INSERT INTO tags VALUES ('a', 1), ('b', 2);
   CREATE TABLE notes (id TEXT PRIMARY KEY, body, edits); INSERT INTO notes VALUES ('n', '', 0);
-  CREATE TABLE names (k TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO names VALUES ('ann');
   CREATE TRIGGER t AFTER DELETE ON tags BEGIN UPDATE notes SET edits = 1; END`;
 
 await repro(async () => {
@@ -17,9 +14,9 @@ await repro(async () => {
   const wrong = [];
   for (const [name, query, trigger, control] of [
     [
-      "upsert",
+      "upserts",
       "SELECT owner FROM carts",
-      "INSERT INTO carts VALUES (1, '') ON CONFLICT DO UPDATE SET owner = 'bob'",
+      "INSERT INTO carts VALUES (1, ''), (2, '') ON CONFLICT DO UPDATE SET owner = 'bob'",
       "UPDATE carts SET owner = 'bob'",
     ],
     [
@@ -27,18 +24,6 @@ await repro(async () => {
       "SELECT sum(n) FROM tags",
       "BEGIN; DELETE FROM tags; INSERT INTO tags VALUES ('a', 7); COMMIT",
       "BEGIN; DELETE FROM tags; INSERT INTO tags VALUES ('c', 7); COMMIT",
-    ],
-    [
-      "like-row",
-      "SELECT id FROM carts",
-      "BEGIN; DELETE FROM carts; INSERT INTO carts VALUES (2, 'ann'); COMMIT",
-      "BEGIN; INSERT INTO carts VALUES (2, 'ann'); DELETE FROM carts WHERE id = 1; COMMIT",
-    ],
-    [
-      "respelled-key",
-      "SELECT k FROM names",
-      "UPDATE names SET k = 'Ann'",
-      "BEGIN; DELETE FROM names; INSERT INTO names VALUES ('Ann'); COMMIT",
     ],
   ]) {
     const { refused, same } = await push(org, name, SETUP, CONTROL ? control : trigger, query);

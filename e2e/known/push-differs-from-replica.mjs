@@ -4,29 +4,21 @@ import { CONTROL, repro, up } from "./lib/cluster.mjs";
 import { push } from "./lib/push.mjs";
 
 const SETUP = `
-  CREATE TABLE carts (id INTEGER PRIMARY KEY, owner); INSERT INTO carts VALUES (1, 'ann');
-  CREATE TABLE items (id TEXT PRIMARY KEY, cart REFERENCES carts ON DELETE CASCADE);
-  INSERT INTO items VALUES ('x', 1);
-  CREATE TABLE tags (id TEXT PRIMARY KEY, n); INSERT INTO tags VALUES ('a', 1), ('b', 2);
   CREATE TABLE notes (id TEXT PRIMARY KEY, body, edits); INSERT INTO notes VALUES ('n', '', 0);
   CREATE TRIGGER t AFTER UPDATE ON notes WHEN new.edits = old.edits
   BEGIN UPDATE notes SET edits = new.edits + 1 WHERE id = new.id; END`;
+const NEW_TABLE =
+  "CREATE TABLE tags (id TEXT PRIMARY KEY, n); INSERT INTO tags VALUES ('a', 1), ('b', 2)";
 
 await repro(async () => {
   const org = await up(["--sites", 1]).account("acme");
   const wrong = [];
   for (const [name, query, trigger, control] of [
     [
-      "key-and-value",
+      "key-in-new-table",
       "SELECT count(*) FROM tags",
-      "UPDATE OR REPLACE tags SET id = 'b', n = 3 WHERE id = 'a'",
-      "UPDATE OR REPLACE tags SET id = 'b' WHERE id = 'a'",
-    ],
-    [
-      "rowid-and-value",
-      "SELECT count(*) FROM items",
-      "INSERT INTO carts VALUES (1, '') ON CONFLICT DO UPDATE SET id = 5, owner = 'bob'",
-      "INSERT INTO carts VALUES (1, '') ON CONFLICT DO UPDATE SET id = 5",
+      `${NEW_TABLE}; UPDATE OR REPLACE tags SET id = 'b', n = 3 WHERE id = 'a'`,
+      `${NEW_TABLE}; UPDATE tags SET n = 3 WHERE id = 'a'`,
     ],
     [
       "saved-stamp",

@@ -1,4 +1,4 @@
-// Expected: a change is applied once, though it is pushed while a pull's answer is on its way.
+// Expected: 1,001 changes are applied once, though they are pushed while a pull's answer is on its way.
 // With --control, the pull ends first.
 import { connect } from "@tursodatabase/sync";
 import { CONTROL, repro, sleep, until, up, work } from "./lib/cluster.mjs";
@@ -19,12 +19,12 @@ await repro(async () => {
     },
   });
   await org.must("app", "INSERT INTO log VALUES ('theirs')");
-  await db.exec("INSERT INTO log VALUES ('mine')");
+  await db.exec("INSERT INTO log SELECT 'mine' FROM generate_series(1, 1001)");
   const pull = db.pull();
   await (CONTROL ? pull : until(30, () => pullsAnswered > 1));
   await db.push();
   await pull;
   await db.push();
-  const bodies = (await org.must("app", "SELECT body FROM log")).join();
-  return [bodies === "theirs,mine", `the server has ${bodies}`];
+  const [[count]] = await org.must("app", "SELECT count(*) FROM log WHERE body = 'mine'");
+  return [count === "1001", `the server has ${count}`];
 });

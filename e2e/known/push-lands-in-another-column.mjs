@@ -1,4 +1,4 @@
-// Expected: a replica's unpushed update keeps its column when the server drops an earlier one.
+// Expected: a replica's unpushed update of a last column does not land in the next to take that place.
 // With --control, it pushes first.
 import { connect } from "@tursodatabase/sync";
 import { join } from "node:path";
@@ -9,23 +9,17 @@ await repro(async () => {
   await app.create("db");
   const replica = (name) =>
     connect({ path: join(work, name), url: app.url("db"), authToken: app.jwt });
-  await app.sql("db", "CREATE TABLE users(id INTEGER PRIMARY KEY, fax, nickname, role)");
-  await app.sql("db", "INSERT INTO users VALUES (1, NULL, 'al', 'guest')");
+  await app.sql("db", "CREATE TABLE users(id INTEGER PRIMARY KEY, nickname)");
+  await app.sql("db", "INSERT INTO users VALUES (1, 'al')");
   const db = await replica("a.db");
   await db.exec("UPDATE users SET nickname = 'boss' WHERE id = 1");
   if (CONTROL) await db.push();
-  await app.sql("db", "ALTER TABLE users DROP COLUMN fax");
-  await app.sql("db", "ALTER TABLE users ADD COLUMN phone");
-  const synced = await db
+  await app.sql("db", "ALTER TABLE users DROP COLUMN nickname");
+  await app.sql("db", "ALTER TABLE users ADD COLUMN role");
+  await db
     .pull()
     .then(() => db.push())
-    .then(
-      () => true,
-      () => false,
-    );
-  const [[nickname, role]] = (await app.sql("db", "SELECT nickname, role FROM users")).rows;
-  return [
-    role === "guest" && (!synced || nickname === "boss"),
-    `pull and push ${synced ? "succeeded" : "threw"}; after SET nickname = 'boss', the server has nickname ${nickname} and role ${role}`,
-  ];
+    .catch(() => {});
+  const [[bosses]] = await app.must("db", "SELECT count(role) FROM users");
+  return [bosses === "0", `after SET nickname = 'boss', ${bosses} users have a role`];
 });

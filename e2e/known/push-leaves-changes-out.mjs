@@ -20,22 +20,10 @@ await repro(async () => {
     ],
     ["version", "PRAGMA user_version", "PRAGMA user_version = 4", "CREATE TABLE version (n)"],
     [
-      "upserted-key",
-      "SELECT max(id) FROM tags",
-      "INSERT INTO tags VALUES ('old') ON CONFLICT DO UPDATE SET id = 'new'",
-      "DELETE FROM tags; INSERT INTO tags VALUES ('new')",
-    ],
-    [
       "upserted-column",
       "SELECT count(*) FROM tags",
       "INSERT INTO notes (id) VALUES (1) ON CONFLICT DO UPDATE SET a = 1",
       "UPDATE notes SET a = 1",
-    ],
-    [
-      "rowid",
-      "SELECT id FROM notes",
-      "UPDATE notes SET id = 2",
-      "DELETE FROM notes; INSERT INTO notes VALUES (2, 0, 0)",
     ],
   ]) {
     const { refused, same } = await push(org, name, SETUP, CONTROL ? control : trigger, query);

@@ -281,7 +281,6 @@ describe("a push", () => {
     const options = { path: await newFile(), url: database.url(), authToken: database.token };
     const plain = await connect(options);
     await plain.exec(upsert(1, "A"));
-    await assert.rejects(plain.push(), /would overwrite/);
     await plain.close();
     const client = await connect({
       ...options,
@@ -330,11 +329,16 @@ describe("a push", () => {
     assert.deepEqual(await database.column(BODIES), ["A", "b"]);
   });
 
-  it("upserts a row with an integer key after a pull", async () => {
+  it("upserts several rows with integer keys at once after a pull", async () => {
     const database = await cluster.newDatabase(SETUP);
     await (await openTurso(database, await newFile())).write(add("b"));
     const replica = await openTurso(database, await newFile());
-    await assert.rejects(replica.write(upsert(2, "B")), /would overwrite/);
+    await assert.rejects(
+      replica.write(
+        "INSERT INTO notes VALUES (1, 'a'), (2, 'B') ON CONFLICT DO UPDATE SET body = excluded.body",
+      ),
+      /would overwrite/,
+    );
     await replica.sync();
     await replica.write("SELECT 1");
     assert.deepEqual(await database.column(BODIES), ["a", "B"]);
@@ -376,7 +380,7 @@ describe("a push", () => {
       "delete the children of a row that gets another key",
       "INSERT INTO tags VALUES ('x', 1)",
       "INSERT INTO notes VALUES (1, '') ON CONFLICT DO UPDATE SET id = 5",
-      /ON DELETE/,
+      /would not be pushed/,
     ],
     [
       "skip a row whose key is NULL",
@@ -481,6 +485,20 @@ describe("a libSQL replica's writes", () => {
     await configure(database, { requests_per_second: 1 });
     await client.executeMultiple(add("b"));
     assert.equal((await client.execute(BODIES)).rows.length, 2);
+  });
+
+  it("are followed by a sync whatever other replicas have used, and after a move", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const writer = await open(database.url(), database.token);
+    const other = await open(database.url(), database.token);
+    await database.column(add("b"));
+    await configure(database, { requests_per_second: 1 });
+    await moveElsewhere(database);
+    await assert.rejects(async () => {
+      for (;;) await other.sync();
+    }, /429/);
+    await writer.sync();
+    assert.equal((await writer.execute(BODIES)).rows.length, 2);
   });
 
   it("go on in the database that has taken its name", async () => {
@@ -588,6 +606,15 @@ describe("sync", () => {
     );
     await configure(database, { quota: { egress_bytes: 6_000_000 } });
     await assertSyncs(replica, "a");
+  });
+
+  it("serves a libSQL replica that was first opened while its name had no database", async () => {
+    const first = await cluster.newDatabase(SETUP);
+    const path = await newFile();
+    ok(await first.account.tryDelete("app"));
+    assert.equal((await call(`${first.url()}info`, { token: first.token })).status, 404);
+    await assert.rejects(async () => (await openLibsql(first, path)).sync(), /404/);
+    await assertSyncs(await openLibsql(await first.account.create("app", SETUP), path), "a");
   });
 
   it("gives a generation whatever the rate limit, since libSQL asks only once", async () => {

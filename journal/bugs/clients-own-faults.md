@@ -9,12 +9,9 @@
 
 | Script | How it shows | Why the server does not mend it |
 |---|---|---|
-| `pull-overwrites-anothers-row` | The same replay overwrites a row with the same key. | The push then has an ordinary update, such as an app's save of a whole row. |
-| `push-lands-in-another-column` | The client keeps changes by a column's position. | The push has an ordinary update of the wrong column. |
-| `push-drops-rename` | A rename is never pushed. | Nothing is sent. |
 | `sync-cannot-open` | Its engine lacks generated columns, FTS5 and `auto_vacuum`. | A replica gets the database's own pages. It fails with an error. |
 | `replica-has-older-sqlite` | libSQL spells a real with fewer digits than the server's index has. | The same. Refusing such a database would also stop the replicas that never use that index. |
-| `push-leaves-changes-out` | The rows of a `CREATE TABLE … AS` and `user_version` never arrive. An upsert keeps its row's old key, and sets every column. An `UPDATE` of a rowid makes every push throw. | The first is sent as a plain `CREATE TABLE`, byte for byte, and an upsert as a plain insert. For the others no change is sent. |
+| `push-leaves-changes-out` | The rows of a `CREATE TABLE … AS` and `user_version` never arrive. | The first is sent as a plain `CREATE TABLE`, byte for byte. For the second no change is sent. |
 | `protobuf-cursor-doubles-rowid` | The client reads a `sint64` as a `uint64`. | Any other encoding would mislead the clients that follow the specification. |
 
-Two rows of this table were wrong: the server could mend [a pull that broke its replica](sync-pull-breaks-replica.md) and [writes after a failed script](writes-after-failed-script.md).
+Several rows of this table were wrong: the server could mend [what a pull replays, keys and renames](../guards-in-replicas.md), [a pull that broke its replica](sync-pull-breaks-replica.md) and [writes after a failed script](writes-after-failed-script.md).

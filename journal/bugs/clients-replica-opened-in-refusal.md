@@ -10,4 +10,5 @@
 **Cause.** If `info` fails, libSQL turns to its gRPC protocol for good. It also syncs after each statement, and throws that sync's error in place of the statement's result.
 
 **Fix.** The edge answers `info` in spite of a 429 or a 5xx, since it only draws a number. Each query that an object lets in earns one sync, which `SyncPlanner` draws on only when a limit would refuse it.
-That credit is in the leader's memory, so a change of leader between a write and its sync loses it.
+That credit is in the leader's memory, so a failover or a move lost it, and other replicas' syncs could use it up.
+So `SyncsAfterCommits` also lets each known replica sync once after each commit, for two minutes. The test is "are followed by a sync whatever other replicas have used".

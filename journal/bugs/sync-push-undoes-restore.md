@@ -1,8 +1,8 @@
 # A replica's next push undid a restore
 
 - **Promise:** `restores-in-place`; each write is applied once
-- **State:** fixed for restores; open for a name that is used again
-- **Test:** "is not sent again after a restore" in `e2e/src/sync.test.ts`; for what is left, `e2e/known/push-reaches-next-database.mjs`, expected to fail
+- **State:** fixed
+- **Test:** "is not sent again after a restore" in `e2e/src/sync.test.ts`; "the next database of a name" in `e2e/src/replica-guards.test.ts`
 - **Cost:** a restore reads the schema while its database is stopped, and copies the marks if there are any
 
 **Found by** an independent test of replicas. `@tursodatabase/sync` pushed a mistaken `DELETE`, and the owner restored in place. The replica pulled and pushed with no new write, and the table was empty again.
@@ -13,6 +13,4 @@
 
 An override, or a shard's restore from its backup, loses a push together with its mark. The replica then sends it again, and it is applied once in the history that remains. This was reasoned, and not run.
 
-**What is left.** A new database under an old name has no marks. A replica with a group token pushes to it what it had pushed to the old one since its last pull.
-A push names only its replica, and a pull only its content, so the new database cannot tell this from a first push of one of its own replicas.
-A fix needs a record of each replica's database that outlives the database and is reached from any shard. It was not built.
+A new database under an old name has no marks either, and got the same changes. [A tag in each change's number](sync-push-names-no-revision.md) now refuses them.

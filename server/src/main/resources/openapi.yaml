@@ -1817,7 +1817,7 @@ paths:
     get:
       operationId: replicaInfo
       summary: Begin an embedded replica
-      description: For libSQL's `syncUrl`. Each answer has a new `current_generation`, which is that replica's own.
+      description: For libSQL's `syncUrl`. Each answer has a new `current_generation`, which is that replica's own. A request with neither `User-Agent` nor `Accept`, as libSQL's is, gets one even if the database is missing, and its next call gets the 404.
       tags: [Queries]
       security: [{ query: [] }]
       parameters:

@@ -268,6 +268,11 @@ final class SessionView implements Backing {
   }
 
   @Override
+  public String databaseId() {
+    return database.record.getRoute().getId();
+  }
+
+  @Override
   public boolean hasListeners() {
     return database.shard.hasListeners(database.record.getRoute().getSequence());
   }

@@ -5,6 +5,7 @@ import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.schema.ReplicaGuards;
 import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
@@ -34,6 +35,7 @@ final class DatabaseCheck {
     Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
     try {
       refuseRandomRowids(scratch, file);
+      removeReplicaGuards(scratch, file);
       VectorImport.adoptIndexes(scratch, file);
       integrity.checkOrdinaryTables();
       integrity.tryExtras();
@@ -74,6 +76,13 @@ final class DatabaseCheck {
           throw found.get().refusal();
         }
       }
+    }
+  }
+
+  private static void removeReplicaGuards(TransferSpace scratch, DiskFile file) throws IOException {
+    try (LocalDatabase database = scratch.openWatched(file, file.size())) {
+      Integrity.prepare(database);
+      ReplicaGuards.removeFrom(database.connection());
     }
   }
 

@@ -3,8 +3,8 @@ package dev.flotilla.sql;
 import static dev.flotilla.sql.Requests.stmt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sql.pipeline.Push;
+import dev.flotilla.sql.pipeline.PushCodes;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
@@ -265,10 +265,19 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("has got a new primary key")
   void aRowidMayBeSetToItself() {
     connect(SCHEMA);
-    assertApplied(stmt("UPDATE \"parent\" SET \"id\" = ? WHERE \"id\" = ?", 1, 1));
+    assertApplied(stmt("UPDATE \"parent\" SET \"id\" = ? WHERE \"id\" = ?", 1, 1), guardedMark(1));
+  }
+
+  @Test
+  void butNotInATableThatCameAfterTheGuards() {
+    connect(SCHEMA);
+    Stmt.Builder create = stmt("CREATE TABLE t AS SELECT 1 AS id");
+    Stmt.Builder setKey = stmt("UPDATE t SET id = ? WHERE id = ?", 1, 1);
+    assertRefused("new primary key", create, setKey, guardedMark(2));
+    assertApplied(create, guardedMark(1));
+    assertRefused("new primary key", setKey, guardedMark(2));
   }
 
   @Test
@@ -287,7 +296,6 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
-  @ExpectedToFail("has got a new primary key")
   void aKeyMayBeSpelledAnewOrSavedWithItsWholeRow() {
     connect(
         """
@@ -295,10 +303,10 @@ final class PushTest extends SessionFixture {
         CREATE TABLE links (a, b, PRIMARY KEY (a, b)); INSERT INTO links VALUES (1, 2)
         """);
     Stmt.Builder respell = stmt("UPDATE names SET k = ? WHERE k = ?", "Ann", "Ann");
-    assertApplied(respell);
+    assertApplied(respell, guardedMark(1));
     assertRefused("new primary key", respell);
     assertApplied(
-        stmt("UPDATE links SET a = ?, b = ? WHERE a = ? AND b = ?", 1, 2, 1, 2), mark(0, 1));
+        stmt("UPDATE links SET a = ?, b = ? WHERE a = ? AND b = ?", 1, 2, 1, 2), guardedMark(2));
     assertRefused("new primary key", stmt("UPDATE links SET b = ? WHERE a = ? AND b = ?", 2, 1, 2));
   }
 
@@ -402,7 +410,11 @@ final class PushTest extends SessionFixture {
         insert.getSql() + " ON CONFLICT(id) DO UPDATE SET id = excluded.id, name = excluded.name");
   }
 
-  private static Stmt.Builder mark(int pulls, int lastChange) {
+  private static Stmt.Builder guardedMark(int lastChange) {
+    return mark(0, ((long) PushCodes.databaseTag("") << PushCodes.CHANGE_BITS) + lastChange);
+  }
+
+  private static Stmt.Builder mark(int pulls, long lastChange) {
     return stmt(
         "INSERT INTO "
             + Push.MARKS

@@ -39,7 +39,9 @@ public final class PulledPages extends PlannedPages {
       put(number, page, out);
     }
     for (int at = 0; isLast && at < patched.size(); at++) {
-      put(patched.get(at), adapted(patched.get(at), plan.getPatch(at).toByteArray()), out);
+      if (!plan.getPatch(at).isEmpty()) {
+        put(patched.get(at), adapted(patched.get(at), plan.getPatch(at).toByteArray()), out);
+      }
     }
   }
 

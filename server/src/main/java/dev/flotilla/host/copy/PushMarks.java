@@ -57,7 +57,7 @@ public final class PushMarks {
   }
 
   /** A quick look at the schema, for any thread. */
-  public static boolean mayBeIn(RemoteFile file) {
+  static boolean mayBeIn(RemoteFile file) {
     if (file.size() == 0) {
       return false;
     }
@@ -76,10 +76,10 @@ public final class PushMarks {
     return found.get();
   }
 
-  /** Adds the table, with no rows. Empty if it is there, or if SQLite cannot use the schema. */
-  public Optional<Patch> addTable() {
+  /** Adds the table if it is missing, and more. Empty if SQLite cannot use the schema. */
+  public Optional<Patch> addTable(Consumer<Connection> more) {
     try {
-      return change(_ -> {});
+      return change(more);
     } catch (SqliteException e) {
       return unchanged(e);
     }
@@ -93,7 +93,7 @@ public final class PushMarks {
     try (Connection from = library.open(new Bounds(current));
         Statement marks =
             from.prepare(
-                "SELECT format('(%Q, %d, %d)', client_id, pull_gen, change_id) FROM "
+                "SELECT format('(%Q, %d, %s)', client_id, pull_gen, quote(change_id)) FROM "
                     + Push.MARKS)) {
       return change(to -> copy(marks, to));
     } catch (SqliteException e) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Tells edges which pages an embedded replica lacks, for one term. It wakes no database. */
 public final class SyncPlanner {
   private final ShardLeader leader;
+  private final SyncsAfterCommits afterCommits;
   private final Snapshots snapshots;
   private final RestoreSql sql;
   private final WalPlanner wals;
@@ -27,6 +28,7 @@ public final class SyncPlanner {
       NodeContext context, ShardLeader leader, Snapshots snapshots, AwakeDatabases awake) {
     this.sql = new RestoreSql(context.loop(), awake.workers, awake.library);
     this.leader = leader;
+    this.afterCommits = new SyncsAfterCommits(context.loop(), leader);
     this.snapshots = snapshots;
     this.wals = new WalPlanner(context, leader);
   }
@@ -56,10 +58,11 @@ public final class SyncPlanner {
       boolean mayFollowWrite =
           request.hasPlace()
               && (refusal.code() == Code.RATE_LIMITED || refusal.code() == Code.QUOTA_EXCEEDED)
-              && leader
-                  .awake(request.getRoute().getSequence())
-                  .filter(DatabaseObject::takeOwedSyncCall)
-                  .isPresent();
+              && (afterCommits.admit(record, request.getPlace().getGeneration())
+                  || leader
+                      .awake(request.getRoute().getSequence())
+                      .filter(DatabaseObject::takeOwedSyncCall)
+                      .isPresent());
       if (!mayFollowWrite) {
         throw refusal;
       }

@@ -82,6 +82,11 @@ public interface Backing extends DiskUser {
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
 
+  /** Empty where nothing can be committed to a database. */
+  default String databaseId() {
+    return "";
+  }
+
   /** Whether somebody is to be told which rows each commit changes. */
   default boolean hasListeners() {
     return false;

@@ -110,6 +110,10 @@ public final class PipelineTerms {
     return backing.tenant();
   }
 
+  public String databaseId() {
+    return backing.databaseId();
+  }
+
   public long account() {
     return backing.account();
   }

@@ -307,19 +307,22 @@ final class Pipeline {
       batchAt = WireWriter.begin(out, BatchRan.RESULT_FIELD_NUMBER);
       if (batch.isPush()) {
         terms.beforeLongWork();
-        push = new Push(session.runner(), terms, batch.mark());
+        push = new Push(session.runner(), terms, batch.mark(), new PushedSteps(batch.later()));
         hasPushed = true;
       }
     }
     while (waiting || batch.nextStep(!session.inTransaction())) {
-      if (push != null && !waiting) {
-        push.beforeStep(batch.step());
+      WireReader step =
+          push == null || waiting ? batch.step() : push.beforeStep(batch.index(), batch.step());
+      if (step == null) {
+        batch.succeeded();
+        continue;
       }
       int before = out.size();
       int entry = beginEntry(out, BatchResult.STEP_RESULTS_FIELD_NUMBER);
       lastStepFailure = null;
       try {
-        if (!execute(batch.step(), BatchSteps.STMT_FIELD, MAP_VALUE)) {
+        if (!execute(step, BatchSteps.STMT_FIELD, MAP_VALUE)) {
           out.truncate(before);
           return false;
         }

@@ -3,6 +3,7 @@ package dev.flotilla.sql.pipeline;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.base.Suppliers;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.connection.PipelineTerms;
@@ -17,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch in which {@code @tursodatabase/sync} sends a replica's changes, a statement for each row.
@@ -47,6 +50,7 @@ public final class Push {
   private final FailedRows failed = new FailedRows();
   private final PushedRowids rowids;
   private final Optional<PushMark> mark;
+  private final PushedSteps steps;
 
   /** The tables whose rows could not be read. They must be dropped before the commit. */
   private final Set<String> unfilled = new LinkedHashSet<>();
@@ -57,14 +61,19 @@ public final class Push {
   private boolean hasRun;
   private long changesBefore;
   private int stepsRun;
+  private Optional<AppliedChanges> applied = Optional.empty();
 
-  Push(Runner runner, PipelineTerms terms, Optional<PushMark> mark) {
+  /** Whether the replica's guards have kept it from changing a key so far. */
+  private Supplier<Boolean> keepsKeys = () -> false;
+
+  Push(Runner runner, PipelineTerms terms, Optional<PushMark> mark, PushedSteps steps) {
+    this.steps = steps;
     this.mark = mark;
     this.runner = runner;
     this.terms = terms;
     this.sql = new OwnStatements(runner, terms);
     this.doubled = new DoubledWrites(runner::definitions);
-    this.replaced = new ReplacedRows(sql);
+    this.replaced = new ReplacedRows(sql, () -> keepsKeys.get());
     this.rowids = new PushedRowids(sql);
   }
 
@@ -75,8 +84,15 @@ public final class Push {
             step.array(), step.from(), step.until(), SECOND_STEP, 0, SECOND_STEP.length);
   }
 
-  void beforeStep(WireReader step) {
+  /** Gives what to run for the step, or null if it counts as done. */
+  @Nullable WireReader beforeStep(int index, WireReader step) {
     change = PushedChange.in(step);
+    if (change.isNote()) {
+      rowids.onNote(change);
+    }
+    if (steps.isLeftOut(index) || (steps.onlyMakesRoom(index) && table().triggers().isEmpty())) {
+      return null;
+    }
     if (change.kind() == Kind.COMMIT) {
       failed.check();
       if (!unfilled.isEmpty()) {
@@ -85,6 +101,7 @@ public final class Push {
       }
       doubled.check();
       replaced.beforeCommit();
+      applied.ifPresent(it -> it.add(steps.newChanges()));
     }
     if (change.kind() == Kind.DROP_COLUMN) {
       shifted.beforeDrop(change.columns().getFirst(), table());
@@ -98,6 +115,7 @@ public final class Push {
       shifted.add(change, table());
     } else {
       tables.clear();
+      keepsKeys = () -> false;
       replaced.onSchemaChange();
     }
     if (change.kind() == Kind.DELETE) {
@@ -105,6 +123,7 @@ public final class Push {
     }
     hasRun = false;
     changesBefore = runner.numbers().getTotalChanges();
+    return step.rewind();
   }
 
   /** The step's statement has been compiled. */
@@ -141,7 +160,7 @@ public final class Push {
 
   private void afterRow(boolean wasFound, boolean hadSideEffect) {
     // The client looks for the row under its new key, where there is none, or another.
-    if (wasFound ? change.setsOnlyKey() : change.setsKey()) {
+    if ((wasFound ? change.setsOnlyKey() : change.setsKey()) && !keepsKeys.get()) {
       throw SQLITE_CONSTRAINT.because(
           "a row of %s has got a new primary key, and the replica does not send its old one"
               .formatted(change.table()));
@@ -164,12 +183,21 @@ public final class Push {
    * The client asks for its mark before it sends a push, and an earlier try may commit after that.
    */
   private void applyOnlyOnce(PushMark sent) {
-    if (sent.isReached(sql)) {
+    if (sent.databaseTag() != 0
+        && sent.databaseTag() != PushCodes.databaseTag(terms.databaseId())) {
+      throw SQLITE_CONSTRAINT.because(
+          "the replica has changes that were made for another database; open a new replica");
+    } else if (sent.isReached(sql)) {
       // The other steps are then skipped, which the client takes for success.
       runner.rollBack();
     } else if (sent.repeatsChanges(sql)) {
       throw SQLITE_CONSTRAINT.because(
           "an earlier push has just applied some of these changes; push again");
+    } else if (terms.tableRules() == null) {
+      AppliedChanges earlier = new AppliedChanges(sent, sql);
+      applied = Optional.of(earlier);
+      steps.leaveOutRepeats(earlier);
+      keepsKeys = Suppliers.memoize(earlier::leftSchemaAlone);
     }
   }
 

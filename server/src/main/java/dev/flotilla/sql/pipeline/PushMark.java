@@ -34,17 +34,26 @@ record PushMark(String client, long pulls, long lastChange, int changes) {
 
   /** Whether an earlier try has applied the whole push. */
   boolean isReached(OwnStatements sql) {
-    return rowid(sql, "(pull_gen, change_id) >= (%s, %s)".formatted(pulls, lastChange)).isPresent();
+    return isStored(sql, "(pull_gen, change_id) >= (%s, %s)".formatted(pulls, lastChange));
   }
 
   /** Whether it has more changes than there are numbers after the last one that was applied. */
   boolean repeatsChanges(OwnStatements sql) {
-    return rowid(sql, "pull_gen = %s AND change_id > %s".formatted(pulls, lastChange - changes))
-        .isPresent();
+    return isStored(sql, "pull_gen = %s AND change_id > %s".formatted(pulls, lastChange - changes));
   }
 
-  Optional<Long> rowid(OwnStatements sql) {
-    return rowid(sql, "TRUE");
+  boolean isFirstSincePull(OwnStatements sql) {
+    return !isStored(sql, "pull_gen = %s AND change_id > 0".formatted(pulls));
+  }
+
+  /** See {@link PushCodes}. */
+  long databaseTag() {
+    return lastChange >> PushCodes.CHANGE_BITS;
+  }
+
+  /** See {@link AppliedChanges}. */
+  long changesLetGo() {
+    return pulls >> PushCodes.PULL_BITS;
   }
 
   /**
@@ -61,10 +70,10 @@ record PushMark(String client, long pulls, long lastChange, int changes) {
     var _ = sql.tryRun(Push.CREATE_MARKS) && sql.tryRun(note);
   }
 
-  private Optional<Long> rowid(OwnStatements sql, String condition) {
+  private boolean isStored(OwnStatements sql, String condition) {
     String query =
-        "SELECT rowid || '' FROM main.%s WHERE client_id = %s AND %s"
+        "SELECT '' FROM main.%s WHERE client_id = %s AND %s"
             .formatted(Push.MARKS, Quote.text(client), condition);
-    return sql.column(query).stream().map(Long::valueOf).findAny();
+    return !sql.column(query).isEmpty();
   }
 }

@@ -43,16 +43,23 @@ record PushedChange(
     OTHER
   }
 
+  record Rowid(int tableTag, long id) {}
+
   static final PushedChange NONE = of(Kind.OTHER, "");
 
   static PushedChange in(WireReader step) {
-    if (!step.next(Step.STMT_FIELD_NUMBER)) {
-      return NONE;
-    }
-    Stmt statement =
-        Records.parse(
+    return of(statementIn(step));
+  }
+
+  static Stmt statementIn(WireReader step) {
+    return step.next(Step.STMT_FIELD_NUMBER)
+        ? Records.parse(
             Stmt.parser(),
-            UnsafeByteOperations.unsafeWrap(step.array(), step.from(), step.until() - step.from()));
+            UnsafeByteOperations.unsafeWrap(step.array(), step.from(), step.until() - step.from()))
+        : Stmt.getDefaultInstance();
+  }
+
+  static PushedChange of(Stmt statement) {
     List<Value> arguments = statement.getArgsList();
     SqlTokens tokens = new SqlTokens(statement.getSql());
     return switch (Ascii.toUpperCase(tokens.next())) {
@@ -124,13 +131,23 @@ record PushedChange(
     return Maps.filterKeys(valuesOf(columns, 0), names::contains);
   }
 
-  /** The key of a new row, if that is one integer. */
-  Optional<Long> newRowid() {
-    return kind == Kind.INSERT && key.size() == 1
-        ? Optional.ofNullable(keyValues().get(key.getFirst()))
-            .filter(Value::hasInteger)
-            .map(Value::getInteger)
-        : Optional.empty();
+  /** See {@link PushCodes#NOTES}. */
+  boolean isNote() {
+    return table.equals(PushCodes.NOTES);
+  }
+
+  /** The row that it changes or notes, if that has one integer as its key. */
+  Optional<Rowid> rowid() {
+    Value id = key.size() == 1 ? keyValues().get(key.getFirst()) : null;
+    if (id == null || !id.hasInteger()) {
+      return Optional.empty();
+    }
+    int tag = isNote() ? (int) arguments.getLast().getInteger() : PushCodes.nameTag(table);
+    return Optional.of(new Rowid(tag, id.getInteger()));
+  }
+
+  Optional<Rowid> newRowid() {
+    return rowid().filter(_ -> kind == Kind.INSERT);
   }
 
   private Map<String, Value> valuesOf(List<String> names, int first) {

@@ -3,6 +3,7 @@ package dev.flotilla.sql.pipeline;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.pipeline.PushedChange.Rowid;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.hrana.Value;
@@ -11,13 +12,12 @@ import java.util.Set;
 
 /**
  * A replica numbers its rows by itself, so here the same number may be another client's row. It
- * sends a new row just as it does an upsert, and does not say which rows it has had.
+ * sends a new row just as it does an upsert, which only a note of ours tells apart.
  */
 final class PushedRowids {
-  private record Row(String table, long rowid) {}
 
   private final OwnStatements sql;
-  private final Set<Row> written = new HashSet<>();
+  private final Set<Rowid> written = new HashSet<>();
   private boolean hasRefusedOverwrite;
 
   PushedRowids(OwnStatements sql) {
@@ -26,27 +26,28 @@ final class PushedRowids {
 
   void check(PushedChange change, PushedTable table) {
     checkNamesRow(change, table);
-    Row row = change.newRowid().map(rowid -> new Row(change.table(), rowid)).orElse(null);
-    if (row != null
-        && table.hasRowidAsKey()
-        && written.add(row)
-        && exists(row, change.key().getFirst())) {
+    Rowid row = change.newRowid().orElse(null);
+    if (row != null && table.hasRowidAsKey() && written.add(row) && exists(change, row.id())) {
       hasRefusedOverwrite = true;
       throw SQLITE_CONSTRAINT.because(
-          ("the replica's row %s of %s would overwrite one that it may never have seen; have the"
-                  + " client's transform send an UPDATE if it should, and else give it another key")
-              .formatted(row.rowid(), row.table()));
+          ("the replica's row %s of %s would overwrite one that it may never have seen; pull,"
+                  + " and if that fails too, have the client's transform give the row another key")
+              .formatted(row.id(), change.table()));
     }
+  }
+
+  void onNote(PushedChange note) {
+    note.newRowid().ifPresent(written::add);
   }
 
   boolean hasRefusedOverwrite() {
     return hasRefusedOverwrite;
   }
 
-  private boolean exists(Row row, String key) {
+  private boolean exists(PushedChange change, long id) {
     String query =
         "SELECT '' FROM main.%s WHERE %s = %s"
-            .formatted(Quote.name(row.table()), Quote.name(key), row.rowid());
+            .formatted(Quote.name(change.table()), Quote.name(change.key().getFirst()), id);
     return !sql.column(query).isEmpty();
   }
 

@@ -1,6 +1,8 @@
 package dev.flotilla.sql.pipeline;
 
+import com.google.common.base.Ascii;
 import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sqlite.Quote;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +20,8 @@ record PushedTable(
     List<String> columns,
     List<String> key,
     boolean hasIntegerKey,
-    Optional<String> keyIndex) {
+    Optional<String> keyIndex,
+    List<Definition> triggers) {
   static PushedTable read(String name, OwnStatements sql) {
     List<String> key = names("table_info", name, "pk", sql);
     return new PushedTable(
@@ -26,7 +29,10 @@ record PushedTable(
         names("table_info", name, "TRUE", sql),
         key,
         key.size() == 1 && names("table_info", name, "type = 'INTEGER'", sql).containsAll(key),
-        names("index_list", name, "origin = 'pk'", sql).stream().findAny());
+        names("index_list", name, "origin = 'pk'", sql).stream().findAny(),
+        sql.definitions().stream()
+            .filter(it -> it.type().equals("trigger") && Ascii.equalsIgnoreCase(it.table(), name))
+            .toList());
   }
 
   boolean hasRowidAsKey() {

@@ -2,7 +2,6 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds the rows that a {@link Push} drops, or deletes and puts back, at the cost of other rows. A
@@ -27,6 +27,7 @@ final class ReplacedRows {
   private record Watched(String reaction, RowIdentities identities) {}
 
   private final OwnStatements sql;
+  private final BooleanSupplier keepsKeys;
   private final Map<String, Optional<Watched>> watched = new HashMap<>();
 
   /** By table, the identities of the rows whose deletes changed other rows. */
@@ -35,7 +36,8 @@ final class ReplacedRows {
   private final Set<String> dropped = new LinkedHashSet<>();
   private List<HashCode> deleting = List.of();
 
-  ReplacedRows(OwnStatements sql) {
+  ReplacedRows(OwnStatements sql, BooleanSupplier keepsKeys) {
+    this.keepsKeys = keepsKeys;
     this.sql = sql;
   }
 
@@ -74,13 +76,17 @@ final class ReplacedRows {
         table.name(),
         name ->
             deleteAction(name)
-                .or(() -> deleteTrigger(name))
-                .map(it -> new Watched(it, new RowIdentities(table, tellingIndexes(table), sql))));
+                .or(() -> deleteTrigger(table))
+                .map(it ->
+                    new Watched(
+                        it,
+                        new RowIdentities(
+                            table, tellingIndexes(table), keepsKeys.getAsBoolean(), sql))));
   }
 
   /** The children of a key that does not come back have lost their parent in the replica too. */
   private List<String> tellingIndexes(PushedTable table) {
-    return deleteTrigger(table.name())
+    return deleteTrigger(table)
             .or(() -> DeleteActions.childByOtherKey(table.name(), sql))
             .isPresent()
         ? table.uniqueIndexes(sql)
@@ -91,9 +97,8 @@ final class ReplacedRows {
     return DeleteActions.childOf(table, sql).map(child -> "the ON DELETE action of " + child);
   }
 
-  private Optional<String> deleteTrigger(String table) {
-    return sql.definitions().stream()
-        .filter(it -> it.type().equals("trigger") && Ascii.equalsIgnoreCase(it.table(), table))
+  private static Optional<String> deleteTrigger(PushedTable table) {
+    return table.triggers().stream()
         .filter(it -> TriggerText.of(it.sql()).event().equals("DELETE"))
         .map(it -> "the trigger " + it.name())
         .findFirst();

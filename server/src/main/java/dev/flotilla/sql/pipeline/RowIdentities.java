@@ -32,12 +32,15 @@ final class RowIdentities {
   private final List<String> terms = new ArrayList<>();
   private final List<Identity> identities = new ArrayList<>();
 
-  RowIdentities(PushedTable table, List<String> uniqueIndexes, OwnStatements sql) {
+  RowIdentities(
+      PushedTable table, List<String> uniqueIndexes, boolean keepsRowids, OwnStatements sql) {
     this.table = table;
     this.sql = sql;
     uniqueIndexes.forEach(this::addIndex);
     if (table.hasRowidAsKey()) {
       addColumns("its rowid", table.key());
+    }
+    if (table.hasRowidAsKey() && !keepsRowids) {
       addColumns(
           "the rest", table.columns().stream().filter(it -> !table.key().contains(it)).toList());
     }

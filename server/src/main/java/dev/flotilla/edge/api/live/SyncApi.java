@@ -86,14 +86,19 @@ final class SyncApi {
 
   /**
    * Each replica gets a generation of its own, by which it is known from then on. A client that is
-   * refused one turns to gRPC for good, so a refusal that may pass is left to its next call.
+   * refused one turns to gRPC for good, so a refusal that may pass is left to its next call. That
+   * of a missing database is, for libSQL alone, which sends neither of the usual headers.
    */
   private CompletableFuture<Response> info(Asked asked) {
+    boolean isLibsql =
+        asked.request().header("user-agent").isEmpty()
+            && asked.request().header("accept").isEmpty();
     return syncs
         .plan(asked.access(), PlanSync.newBuilder())
         .exceptionally(thrown -> {
           Failure failure = Failure.of(thrown);
-          if (failure.code().httpStatus() < Code.OVERLOADED.httpStatus()) {
+          if (failure.code().httpStatus() < Code.OVERLOADED.httpStatus()
+              && !(isLibsql && failure.code() == Code.NOT_FOUND)) {
             throw failure;
           }
           return SyncPlan.getDefaultInstance();

@@ -1,0 +1,263 @@
+import { connect } from "@tursodatabase/sync";
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, describe, it } from "node:test";
+import type { Database } from "./support/account.js";
+import { Cluster } from "./support/cluster.js";
+import { ok } from "./support/http.js";
+
+const SETUP = `
+  CREATE TABLE notes (id INTEGER PRIMARY KEY, body); INSERT INTO notes VALUES (1, 'a');
+  CREATE TABLE tags (id TEXT COLLATE NOCASE PRIMARY KEY, note REFERENCES notes ON DELETE CASCADE);
+  INSERT INTO tags VALUES ('x', 1), ('y', 1);
+  CREATE TABLE links (a, b, PRIMARY KEY (a, b)); INSERT INTO links VALUES (1, 2), (1, 3);
+  CREATE TABLE log (body)`;
+const BODIES = "SELECT body FROM notes ORDER BY id";
+const TAGS = "SELECT id FROM tags ORDER BY id";
+const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
+const log = (body: string) => `INSERT INTO log VALUES ('${body}')`;
+
+const cluster = await Cluster.start("replica-guards", ["--sites", "1"]);
+const folder = await mkdtemp(join(tmpdir(), "flotilla-guards-"));
+after(() => rm(folder, { recursive: true }));
+
+type Options = Partial<Parameters<typeof connect>[0]>;
+
+async function open(database: Database, options: Options = {}) {
+  const path = options.path ?? join(await mkdtemp(join(folder, "replica-")), "local.db");
+  let meanwhile: (() => Promise<unknown>) | undefined;
+  const client = await connect({
+    url: database.url(),
+    authToken: database.token,
+    fetch: async (url, request) => {
+      const answer = await fetch(url, request);
+      const body = await answer.arrayBuffer();
+      const work = meanwhile;
+      meanwhile = undefined;
+      await work?.();
+      return new Response(body, answer);
+    },
+    ...options,
+    path,
+  });
+  return Object.assign(client, {
+    path,
+    column: async (sql: string) =>
+      ((await client.prepare(sql)) as { pluck(): { all(): Promise<unknown[]> } }).pluck().all(),
+    /** It pushes when the server has answered the pull. */
+    pushDuringPull: async () => {
+      await database.column("UPDATE links SET b = b + 10");
+      meanwhile = () => client.push();
+      await client.pull();
+    },
+  });
+}
+
+describe("a pull", () => {
+  it("gives no unsent row the id of another client's", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await open(database);
+    await replica.exec(add("mine"));
+    await database.column(add("theirs"));
+    for (let round = 0; round < 2; round++) {
+      await assert.rejects(replica.pull(), /has the id of a row of the server/);
+      await assert.rejects(replica.push(), /would overwrite/);
+    }
+    assert.deepEqual(await replica.column(BODIES), ["a", "mine"]);
+    await replica.close();
+
+    const mended = await open(database, {
+      path: replica.path,
+      transform: ({ tableName, id }) =>
+        tableName === "notes" && id === 2
+          ? { operation: "rewrite", stmt: { sql: add("mine"), values: [] } }
+          : null,
+    });
+    await mended.pull();
+    await mended.push();
+    assert.deepEqual(await database.column(BODIES), ["a", "theirs", "mine"]);
+  });
+
+  for (const [name, local, remote] of [
+    ["drops", "UPDATE users SET nick = 'boss'", "ALTER TABLE users DROP fax"],
+    ["adds", "ALTER TABLE users ADD own; UPDATE users SET nick = 'boss', own = 1", ""],
+  ] as const) {
+    it(`puts no unsent value in another column after the server ${name} one`, async () => {
+      const database = await cluster.newDatabase(
+        "CREATE TABLE users (id TEXT PRIMARY KEY, fax, nick, role); INSERT INTO users VALUES ('u', 0, 'al', 'guest')",
+      );
+      const replica = await open(database);
+      await replica.exec(local);
+      await database.client().executeMultiple(`${remote}; ALTER TABLE users ADD phone`);
+      await assert.rejects(replica.pull(), /push before you pull/);
+      await replica.push();
+      await replica.pull();
+      await replica.exec("UPDATE users SET role = upper(role)");
+      await replica.push();
+      const user = "SELECT json_array(nick, role, phone) FROM users";
+      assert.deepEqual(await database.column(user), ['["boss","GUEST",null]']);
+    });
+  }
+});
+
+describe("a push during a pull", () => {
+  for (const pulls of [0, 1, 3]) {
+    it(`is applied once, with ${pulls} more pulls before the next`, async () => {
+      const database = await cluster.newDatabase(SETUP);
+      const replica = await open(database);
+      for (const body of ["b", "c"]) {
+        await replica.exec(`${add(body)}; UPDATE notes SET body = '' WHERE id = 1; ${log("same")}`);
+        await replica.exec("DELETE FROM tags WHERE id = 'x'");
+        await replica.pushDuringPull();
+        await database.column("UPDATE notes SET body = 'later' WHERE id = 1");
+        await database.column("INSERT INTO tags VALUES ('x', 1)");
+        await replica.exec(log("same"));
+        for (let round = 0; round < pulls; round++) {
+          await database.column("UPDATE links SET a = a + 1");
+          await replica.pull();
+        }
+        await replica.push();
+        await replica.pull();
+      }
+      assert.deepEqual(await database.column(BODIES), ["later", "b", "c"]);
+      assert.deepEqual(await database.column(TAGS), ["x", "y"]);
+      assert.deepEqual(await database.column("SELECT count(*) FROM log"), [4]);
+      assert.deepEqual(await replica.column("SELECT count(*) FROM log"), [4]);
+    });
+  }
+
+  it("is not taken for a later change that is just like it", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await open(database);
+    await replica.exec(`${log("once")}; DELETE FROM tags WHERE id = 'x'`);
+    await replica.pushDuringPull();
+    await replica.pull();
+    await database.column("INSERT INTO tags VALUES ('x', 1)");
+    await replica.pull();
+    await replica.exec("DELETE FROM tags WHERE id = 'x'");
+    await replica.push();
+    assert.deepEqual(await database.column("SELECT id FROM tags, log"), ["y"]);
+  });
+
+  it("lets no other unsent row take another client's id", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await open(database);
+    await replica.exec(add("b"));
+    await replica.pushDuringPull();
+    await replica.exec(add("mine"));
+    await database.column(add("theirs"));
+    await assert.rejects(replica.pull(), /has the id of a row of the server/);
+    await assert.rejects(replica.push(), /would overwrite/);
+  });
+});
+
+describe("the next database of a name", () => {
+  for (const [name, setup, change] of [
+    ["row", SETUP, log("old")],
+    ["table", "", `CREATE TABLE log (body); ${log("old")}`],
+  ] as const) {
+    it(`gets no ${name} that was pushed to the last`, async () => {
+      const first = await cluster.newDatabase(setup);
+      const replica = await open(first.withToken(await first.account.groupToken()));
+      await replica.exec(change);
+      await replica.push();
+      ok(await first.account.tryDelete("app"));
+      const second = await first.account.create("app", setup);
+      for (let round = 0; round < 3; round++) {
+        await assert.rejects(replica.push(), /another database/);
+        await assert.rejects(replica.pull(), /another database/);
+      }
+      await second.column("CREATE TABLE IF NOT EXISTS log (body)");
+      assert.deepEqual(await second.column("SELECT body FROM log"), []);
+      assert.deepEqual(await replica.column("SELECT body FROM log"), ["old"]);
+    });
+  }
+
+  it("takes the pushes of a replica that came to it with no changes", async () => {
+    const first = await cluster.newDatabase(SETUP);
+    const replica = await open(first.withToken(await first.account.groupToken()));
+    await replica.exec(log("same"));
+    await replica.push();
+    await replica.pull();
+    ok(await first.account.tryDelete("app"));
+    const second = await first.account.create("app", SETUP);
+    await replica.push();
+    await replica.pull();
+    await replica.exec(log("same"));
+    await replica.push();
+    assert.deepEqual(await second.column("SELECT body FROM log"), ["same"]);
+  });
+});
+
+describe("a replica", () => {
+  for (const change of [
+    "UPDATE notes SET id = 2",
+    "UPDATE notes SET id = 1, body = 'b'",
+    "INSERT INTO notes VALUES (1, '') ON CONFLICT DO UPDATE SET id = 5, body = 'b'",
+    "UPDATE OR REPLACE tags SET id = 'y', note = NULL WHERE id = 'x'",
+    "INSERT INTO tags VALUES ('x', 1) ON CONFLICT DO UPDATE SET id = 'z'",
+    "UPDATE OR REPLACE links SET a = 1, b = 3",
+    "ALTER TABLE notes RENAME TO memos",
+    "ALTER TABLE notes RENAME body TO title",
+  ]) {
+    it(`refuses ${change}, and goes on`, async () => {
+      const database = await cluster.newDatabase(SETUP);
+      const first = await open(database);
+      await first.exec(`BEGIN; ${log("kept")}`);
+      await assert.rejects(first.exec(change), /would not be pushed/);
+      await first.exec("COMMIT");
+      await first.close();
+      const replica = await open(database, { path: first.path });
+      await replica.exec(add("b"));
+      await replica.push();
+      for (const side of [replica, database]) {
+        assert.deepEqual(await side.column(BODIES), ["a", "b"]);
+        assert.deepEqual(await side.column(TAGS), ["x", "y"]);
+        assert.deepEqual(await side.column("SELECT body FROM log"), ["kept"]);
+      }
+    });
+  }
+
+  const ALL = `SELECT group_concat(id || body, '') FROM notes UNION ALL SELECT id FROM tags`;
+  for (const [change, expected] of [
+    ["INSERT INTO notes VALUES (1, '') ON CONFLICT DO UPDATE SET body = 'b'", "1b,x,y"],
+    ["INSERT INTO notes VALUES (1, '') ON CONFLICT DO UPDATE SET id = 1, body = 'b'", "1b,x,y"],
+    ["UPDATE tags SET id = 'X' WHERE id = 'x'", "1a,X,y"],
+    [`UPDATE links SET a = 1, b = 2 WHERE b = 2; ${add("b")}`, "1a2b,x,y"],
+    ["BEGIN; DELETE FROM notes; INSERT INTO notes VALUES (2, 'a'); COMMIT", "2a"],
+  ] as const) {
+    for (const pulls of [0, 2]) {
+      it(`pushes ${change} after ${pulls} pulls`, async () => {
+        const database = await cluster.newDatabase(SETUP);
+        const replica = await open(database);
+        await replica.exec(change);
+        for (let round = 0; round < pulls; round++) {
+          await database.column(log(""));
+          await replica.pull();
+        }
+        await replica.push();
+        assert.deepEqual(await database.column(ALL), expected.split(","));
+      });
+    }
+  }
+
+  it("can be uploaded, and leaves its guards behind", async () => {
+    const replica = await open(await cluster.newDatabase(SETUP));
+    await replica.exec(log("once"));
+    await replica.checkpoint();
+    const database = await cluster.newDatabase();
+    const uploaded = await fetch(`${database.url()}v1/upload`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${database.token}` },
+      body: await readFile(replica.path),
+    });
+    assert.equal(uploaded.status, 200, await uploaded.text());
+    await database.column("UPDATE tags SET id = 'z' WHERE id = 'x'");
+    const next = await open(database);
+    await next.exec(log("next"));
+    await next.push();
+    assert.deepEqual(await database.column("SELECT body FROM log"), ["once", "next"]);
+  });
+});

@@ -1,0 +1,260 @@
+package dev.flotilla.host.sync;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.sql.pipeline.Push;
+import dev.flotilla.sql.pipeline.PushCodes;
+import dev.flotilla.sql.schema.ReplicaGuards;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.wire.sync.Puller;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * What one pull adds to a content, so that the replica itself refuses what its client would get
+ * wrong, and says in its pushes what the client leaves out. docs/internals/sync.md explains it.
+ *
+ * <p>The client puts the pulled pages in place, writes its mark, <em>replays</em> the changes that
+ * the pages lack, commits, and writes its mark again. Our triggers keep their state in its table of
+ * versions, since it records no change of that.
+ */
+final class ReplicaSchema {
+  private static final List<String> TABLES =
+      List.of("turso_cdc", "turso_cdc_version", PushCodes.NOTES);
+  private static final String IS_REPLAY = state("marks") + " = 1";
+
+  /** The revision must fit in a small request. */
+  private static final int MAX_LAYOUT_BYTES = 32 << 10;
+
+  private static final int BYTES_FOR_TABLE = 10;
+
+  private final Puller before;
+  private final int database;
+  private final ReplicaGuards guards = new ReplicaGuards();
+  private final Puller.Builder after = Puller.newBuilder();
+
+  ReplicaSchema(String databaseId, Puller before) {
+    this.before = before;
+    this.database = PushCodes.databaseTag(databaseId);
+  }
+
+  private static boolean isTheApps(String table) {
+    return !table.startsWith("sqlite_")
+        && !table.startsWith(ReplicaGuards.UNPUSHED)
+        && !table.equals(Push.MARKS)
+        && !TABLES.contains(table);
+  }
+
+  void addTo(Connection content) {
+    addTables(content);
+    followMark();
+    // The client passes over a view that it cannot parse, except when it renames something.
+    guards.addView("SELECT array [x 'a rename would not be pushed, so make it on the server']");
+    int layoutBytes = 0;
+    for (ReplicaTable table : ReplicaTable.allOf(content, ReplicaSchema::isTheApps)) {
+      table
+          .rowidKey()
+          .ifPresentOrElse(
+              id -> {
+                noteUpserts(table, id);
+                guardRowids(table, id);
+              },
+              () -> guardKey(table));
+      guardColumns(table);
+      layoutBytes += BYTES_FOR_TABLE + table.layout().size();
+      if (layoutBytes <= MAX_LAYOUT_BYTES) {
+        after.putLayouts(PushCodes.nameTag(table.name()), table.layout());
+      }
+    }
+    guards.writeTo(content);
+    after.setDatabase(database);
+  }
+
+  /** What the replica is once it has all that. */
+  Puller.Builder puller() {
+    return after;
+  }
+
+  private boolean wasOfAnotherDatabase() {
+    return before.getDatabase() != 0 && before.getDatabase() != database;
+  }
+
+  private void addTables(Connection content) {
+    // A replica's file may have been uploaded.
+    TABLES.forEach(it -> content.execute("DROP TABLE IF EXISTS " + it));
+    content.execute(
+        "CREATE TABLE turso_cdc (change_id INTEGER PRIMARY KEY, change_time INTEGER, change_txn_id"
+            + " INTEGER, change_type INTEGER, table_name TEXT, id, before BLOB, after BLOB, updates"
+            + " BLOB)");
+    content.execute("CREATE TABLE turso_cdc_version (table_name TEXT PRIMARY KEY, version)");
+    content.execute("CREATE TABLE " + PushCodes.NOTES + " (id INTEGER PRIMARY KEY, tag)");
+    content.execute(
+        "INSERT INTO turso_cdc_version VALUES ('turso_cdc', 'v2'), ('marks', 0), ('let go', 0),"
+            + " ('held', '')");
+    content.execute(numberChanges(wasOfAnotherDatabase() ? PushCodes.NO_DATABASE : database, "1"));
+  }
+
+  /** The client counts on from the highest row, and this one stands for an empty commit. */
+  private static String numberChanges(long databaseTag, String condition) {
+    return "INSERT OR IGNORE INTO turso_cdc (change_id, change_time, change_txn_id, change_type)"
+        + " SELECT %s, 0, 0, 2 WHERE %s;"
+            .formatted(databaseTag << PushCodes.CHANGE_BITS, condition);
+  }
+
+  private void followMark() {
+    String applied =
+        "FROM %s WHERE client_id > NEW.client_id || ' ' AND client_id < NEW.client_id || '!'"
+            .formatted(Push.MARKS);
+    // An earlier pull that prepared nothing has let go of changes without counting them.
+    String heedsMark =
+        before.getDatabase() == 0 ? "1" : "OLD.pull_gen + 1 = NEW.pull_gen AND OLD.change_id > 0";
+    String letGo =
+        set(
+                "let go",
+                "(SELECT ifnull(max(pull_gen), 0) " + applied + ")",
+                IS_REPLAY + " AND " + heedsMark)
+            + "UPDATE %s SET pull_gen = %2$s WHERE client_id = NEW.client_id AND pull_gen < %2$s;"
+                .formatted(Push.MARKS, state("let go") + " << " + PushCodes.PULL_BITS);
+    String held =
+        "(SELECT ifnull(group_concat(iif(pull_gen > %1$s + %2$s, '*', change_id)), '') %3$s AND pull_gen > %1$s)"
+            .formatted(
+                "max(%s, NEW.pull_gen >> %s)".formatted(state("let go"), PushCodes.PULL_BITS),
+                PushCodes.REMEMBERED_CHANGES,
+                applied);
+    String needsEnd =
+        "NOT %s AND %s != '' AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND id < 0)"
+            .formatted(IS_REPLAY, state("held"), isNote(0));
+    String count = set("marks", state("marks") + " + 1", "1");
+    guards.addTrigger("AFTER INSERT", Push.MARKS, "1", count);
+    guards.addTrigger(
+        "AFTER UPDATE OF change_id",
+        Push.MARKS,
+        "1",
+        count
+            + note("-NEW.pull_gen", PushCodes.END_OF_REPLAY, needsEnd)
+            + letGo
+            + set("held", held, IS_REPLAY)
+            + (wasOfAnotherDatabase() ? adoptIfClean() : ""));
+  }
+
+  /** A pull that fails after its commit keeps its old revision, so the next one fails too. */
+  private String adoptIfClean() {
+    return refuse(
+            "the replica has changes that were made for another database; open a new replica",
+            "EXISTS (SELECT 1 FROM turso_cdc WHERE table_name != '%s')".formatted(Push.MARKS))
+        + numberChanges(database, "NOT " + IS_REPLAY);
+  }
+
+  private void guardKey(ReplicaTable table) {
+    if (table.key().isEmpty()) {
+      return;
+    }
+    String differs =
+        table.key().stream()
+            .map(it ->
+                "OLD.%1$s IS NOT NEW.%1$s COLLATE %2$s"
+                    .formatted(Quote.name(it.name()), Quote.name(it.collation())))
+            .collect(joining(" OR "));
+    guards.addTrigger(
+        "BEFORE UPDATE OF " + table.keyColumns(),
+        table.name(),
+        differs,
+        refuse("a new primary key would not be pushed; insert a row, and delete the old one", "1"));
+  }
+
+  /**
+   * Puts a note before an insert whose row the replica has. An earlier note goes if no change has
+   * followed it, so that ignored inserts leave no heap of them.
+   */
+  private void noteUpserts(ReplicaTable table, String id) {
+    guards.addTrigger(
+        "BEFORE INSERT",
+        table.name(),
+        "EXISTS (SELECT 1 FROM %s t WHERE t.%2$s = NEW.%2$s) AND NOT %3$s"
+            .formatted(Quote.name(table.name()), id, IS_REPLAY),
+        "DELETE FROM turso_cdc WHERE %s AND id >= 0;".formatted(isNote(0))
+            + note("CAST(NEW." + id + " AS INT)", PushCodes.nameTag(table.name()), "1"));
+    // It was a REPLACE, whose delete has come after the note.
+    guards.addTrigger(
+        "AFTER INSERT",
+        table.name(),
+        "EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND change_type = -1 AND id = NEW.%s) AND NOT %s"
+            .formatted(isLast(0), id, IS_REPLAY),
+        "DELETE FROM turso_cdc WHERE " + isNote(1) + " AND id = NEW." + id + ";");
+  }
+
+  /** A replay makes each insert an upsert that sets every column. */
+  private void guardRowids(ReplicaTable table, String id) {
+    String isAnothers =
+        "%s AND NOT instr(%2$s, '*') AND NOT instr(%2$s, '%3$s' || OLD.%4$s || ' ')"
+            .formatted(IS_REPLAY, state("held"), PushCodes.beforeRowid(table.name()), id);
+    String isUpsert =
+        "%s OR EXISTS (SELECT 1 FROM turso_cdc WHERE %s)".formatted(IS_REPLAY, isNote(0));
+    guards.addTrigger(
+        "BEFORE UPDATE OF " + id,
+        table.name(),
+        "1",
+        refuse(
+                "an unsent row of %s has the id of a row of the server; have transform give it another"
+                    .formatted(table.name()),
+                isAnothers)
+            + refuse(
+                "setting an INTEGER PRIMARY KEY would not be pushed; leave that column out",
+                "OLD.%1$s IS NOT NEW.%1$s OR NOT (%2$s)".formatted(id, isUpsert)));
+  }
+
+  /** The client keeps a change's values by the positions of their columns. */
+  private void guardColumns(ReplicaTable table) {
+    ByteString earlier =
+        before.getLayoutsOrDefault(PushCodes.nameTag(table.name()), table.layout());
+    if (earlier.equals(table.layout())) {
+      return;
+    }
+    // The server's new column may have the place of one that the replica has added.
+    String condition =
+        table.hasMovedColumnsSince(earlier)
+            ? "1"
+            : "EXISTS (SELECT 1 FROM turso_cdc WHERE table_name = 'sqlite_schema' AND change_type ="
+                + " 0)";
+    String refusal =
+        refuse(
+            "the columns of %s have moved on the server; push before you pull"
+                .formatted(table.name()),
+            condition);
+    for (String event : List.of("INSERT", "UPDATE", "DELETE")) {
+      guards.addTrigger("BEFORE " + event, table.name(), IS_REPLAY, refusal);
+    }
+  }
+
+  /** The blob is SQLite's record of a NULL and the tag. */
+  private static String note(String id, int tag, String condition) {
+    return "INSERT INTO turso_cdc SELECT NULL, unixepoch(), 0, 1, '%s', %s, NULL, x'030004%s', NULL WHERE %s;"
+        .formatted(PushCodes.NOTES, id, HexFormat.of().toHexDigits(tag), condition);
+  }
+
+  /** Finds the change that so many others have followed. A commit is none. */
+  private static String isLast(int laterChanges) {
+    return "change_id = (SELECT change_id FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1 OFFSET %s)"
+        .formatted(laterChanges);
+  }
+
+  private static String isNote(int laterChanges) {
+    return "%s AND table_name = '%s'".formatted(isLast(laterChanges), PushCodes.NOTES);
+  }
+
+  private static String state(String name) {
+    return "(SELECT version FROM turso_cdc_version WHERE table_name = '%s')".formatted(name);
+  }
+
+  /** An UPDATE of that table would abort the client's process. */
+  private static String set(String name, String value, String condition) {
+    return "REPLACE INTO turso_cdc_version SELECT '%s', %s WHERE %s;"
+        .formatted(name, value, condition);
+  }
+
+  private static String refuse(String message, String condition) {
+    return "SELECT RAISE(ABORT, %s) WHERE %s;".formatted(Quote.text(message), condition);
+  }
+}

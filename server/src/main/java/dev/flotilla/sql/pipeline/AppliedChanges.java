@@ -1,0 +1,148 @@
+package dev.flotilla.sql.pipeline;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.pipeline.PushedChange.Kind;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.wire.hrana.Stmt;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The changes that a replica has pushed, and still holds. It lets go of them when a pull brings
+ * their mark. A pull that was planned before they committed numbers them anew instead, and the next
+ * {@link Push} then begins with them.
+ *
+ * <p>Each push has a row beside its replica's in {@link Push#MARKS}, with the count of all that
+ * replica's changes so far, and a list with a word for each of its own.
+ */
+final class AppliedChanges {
+  private static final String INSERT = "+";
+  private static final String UPDATE = "=";
+  private static final String DELETE = "-";
+  private static final String SCHEMA = "!";
+
+  /**
+   * One change of a push.
+   *
+   * @param row a hash of its table and key
+   */
+  record Entry(int step, String word, int row) {
+    static Entry of(int step, PushedChange change, Stmt statement) {
+      // A replay can put a table's name in lower case.
+      Stmt plain = statement.toBuilder().setSql(Ascii.toLowerCase(statement.getSql())).build();
+      byte[] digest = Hashing.farmHashFingerprint64().hashBytes(plain.toByteArray()).asBytes();
+      return new Entry(
+          step,
+          signOf(change.kind())
+              + BaseEncoding.base64Url().omitPadding().encode(digest)
+              + change
+                  .newRowid()
+                  .map(it -> PushCodes.beforeRowid(change.table()) + it.id())
+                  .orElse(""),
+          List.of(change.table(), change.keyValues()).hashCode());
+    }
+
+    private boolean makesRoomFor(Entry next) {
+      return word.startsWith(DELETE) && next.word.startsWith(INSERT) && row == next.row;
+    }
+  }
+
+  private final OwnStatements sql;
+  private final PushMark mark;
+  private final String ownRows;
+  private final long count;
+  private final List<String> held;
+
+  AppliedChanges(PushMark mark, OwnStatements sql) {
+    this.sql = sql;
+    this.mark = mark;
+    this.ownRows =
+        " FROM main.%s WHERE client_id > %s AND client_id < %s"
+            .formatted(
+                Push.MARKS, Quote.text(mark.client() + " "), Quote.text(mark.client() + "!"));
+    this.count =
+        sql
+            .column("SELECT format('%d', pull_gen)" + ownRows + " ORDER BY client_id DESC LIMIT 1")
+            .stream()
+            .map(Long::valueOf)
+            .reduce(mark.changesLetGo(), Math::max);
+    this.held = mark.isFirstSincePull(sql) ? readHeld() : List.of();
+  }
+
+  /**
+   * How many of a push's first changes have been applied before. A pull leaves out those that find
+   * no row, and puts a delete before an insert whose row is there.
+   */
+  int repeatsIn(List<Entry> push) {
+    int repeats = 0;
+    for (String word : held) {
+      if (repeats < push.size() && push.get(repeats).word().equals(word)) {
+        repeats++;
+      } else if (repeats + 1 < push.size()
+          && push.get(repeats + 1).word().equals(word)
+          && push.get(repeats).makesRoomFor(push.get(repeats + 1))) {
+        repeats += 2;
+      } else if (word.startsWith(INSERT)) {
+        break;
+      }
+    }
+    return repeats;
+  }
+
+  /** Whether all of the replica's tables came with its last pull, and so have our guards. */
+  boolean leftSchemaAlone() {
+    String query =
+        "SELECT ''%s AND client_id > %s AND instr(change_id, '%s')"
+            .formatted(ownRows, nameOf(mark.changesLetGo()), SCHEMA);
+    return areAllKnown() && sql.column(query).isEmpty();
+  }
+
+  void add(List<Entry> applied) {
+    long total = count + applied.size();
+    long forgotten = Math.max(mark.changesLetGo(), total - PushCodes.REMEMBERED_CHANGES);
+    sql.run("DELETE" + ownRows + " AND client_id <= " + nameOf(forgotten));
+    if (!applied.isEmpty()) {
+      String list =
+          applied.stream()
+              .limit(PushCodes.REMEMBERED_CHANGES)
+              .map(it -> it.word() + " ")
+              .collect(joining());
+      sql.run(
+          "INSERT INTO main.%s VALUES (%s, %s, %s)"
+              .formatted(Push.MARKS, nameOf(total), total, Quote.text(list)));
+    }
+  }
+
+  private boolean areAllKnown() {
+    return mark.databaseTag() != 0 && count - mark.changesLetGo() <= PushCodes.REMEMBERED_CHANGES;
+  }
+
+  private List<String> readHeld() {
+    if (!areAllKnown()) {
+      return List.of();
+    }
+    String query =
+        "SELECT change_id || ''%s AND client_id > %s ORDER BY client_id"
+            .formatted(ownRows, nameOf(mark.changesLetGo()));
+    return Splitter.on(' ').omitEmptyStrings().splitToList(String.join("", sql.column(query)));
+  }
+
+  private String nameOf(long changes) {
+    return Quote.text(String.format(Locale.ROOT, "%s %012d", mark.client(), changes));
+  }
+
+  private static String signOf(Kind kind) {
+    return switch (kind) {
+      case INSERT -> INSERT;
+      case UPDATE -> UPDATE;
+      case DELETE -> DELETE;
+      default -> SCHEMA;
+    };
+  }
+}
