@@ -14,6 +14,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.FeedStatus;
+import dev.flotilla.wire.feed.FeedStatusOrBuilder;
 import dev.flotilla.wire.feed.Position;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -108,7 +109,7 @@ final class CatchUpRounds {
     started.increment();
     Quorums before = quorums();
     Position own = log.last();
-    String counted = voter.counts() ? context.name() : "";
+    String counted = vouches(voter.status()) ? context.name() : "";
     boolean alone = before.canRead(counted::equals) && voter.isFed();
     return QuorumPoll.take(
             context,
@@ -143,7 +144,14 @@ final class CatchUpRounds {
   }
 
   private static boolean isEnough(Quorums quorums, QuorumPoll poll, String counted) {
-    return quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted));
+    return quorums.canRead(replica ->
+        replica.equals(counted)
+            || vouches(poll.statuses().getOrDefault(replica, FeedStatus.getDefaultInstance())));
+  }
+
+  /** Old disks may elect a sequencer, which refills them, but cannot tell where the log ends. */
+  private static boolean vouches(FeedStatusOrBuilder replica) {
+    return replica.getCounts() && !replica.getKnownOld();
   }
 
   private Quorums quorums() {

@@ -115,5 +115,6 @@ final class ReplicaFreshness {
 
   private void wasCurrentAt(long nanos) {
     currentAtNanos += Math.max(0, nanos - currentAtNanos);
+    voter.onCurrent();
   }
 }

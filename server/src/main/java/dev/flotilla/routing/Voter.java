@@ -9,6 +9,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ClockReading;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
+import dev.flotilla.storage.KnownOld;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.catalog.Entry;
@@ -39,6 +40,7 @@ final class Voter {
   private final CatalogLog log;
   private final FeedReader reader;
   private Promise promise;
+  private KnownOld knownOld;
 
   /** The last status that a sequencer was given. All of it is on disk. */
   private FeedStatus durable = FeedStatus.getDefaultInstance();
@@ -54,6 +56,7 @@ final class Voter {
     this.reader = reader;
     Promise stored = Records.get(context.store(), Space.ROUTING, PROMISE, Promise.parser());
     this.promise = stored == null ? Promise.getDefaultInstance() : stored;
+    this.knownOld = KnownOld.ofCatalog(context.store());
     this.acceptedNanos = context.loop().nanoTime() - SILENCE.toNanos();
   }
 
@@ -64,6 +67,14 @@ final class Voter {
 
   boolean counts() {
     return remembers() && log.isAboveFloor();
+  }
+
+  /** The log has every published entry, so an old disk has been made good. */
+  void onCurrent() {
+    if (!knownOld.isEmpty()) {
+      context.store().write(knownOld.clearing());
+      knownOld = KnownOld.ofCatalog(context.store());
+    }
   }
 
   /** Whether a sequencer is keeping the log up to date. */
@@ -172,6 +183,7 @@ final class Voter {
         .setPromised(promised())
         .setWhole(log.isWhole())
         .setCounts(counts())
+        .setKnownOld(!knownOld.isEmpty())
         .setSequencer(isRecent(heardNanos) ? sequencer : "");
   }
 

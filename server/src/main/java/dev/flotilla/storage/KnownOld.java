@@ -3,6 +3,7 @@ package dev.flotilla.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Set;
  */
 public final class KnownOld {
   private static final byte[] PREFIX = "known-old".getBytes(UTF_8);
+  private static final byte[] CATALOG_PREFIX = "old-catalog".getBytes(UTF_8);
   private static final int EVERY_SHARD = -1;
 
   private final Set<Integer> shards = new HashSet<>();
@@ -26,20 +28,35 @@ public final class KnownOld {
   private KnownOld() {}
 
   static void note(Tables tables, long incarnation) {
+    tables.write(
+        new Batch()
+            .put(Space.STORE, key(CATALOG_PREFIX, incarnation), Ints.toByteArray(EVERY_SHARD)));
     note(tables, incarnation, Set.of(EVERY_SHARD));
   }
 
   static void note(Tables tables, long incarnation, Set<Integer> shards) {
     ByteBuffer value = ByteBuffer.allocate(shards.size() * Integer.BYTES);
     shards.forEach(value::putInt);
-    byte[] key = Bytes.concat(PREFIX, Longs.toByteArray(incarnation));
-    tables.write(new Batch().put(Space.STORE, key, value.array()));
+    tables.write(new Batch().put(Space.STORE, key(PREFIX, incarnation), value.array()));
     tables.flush();
   }
 
+  private static byte[] key(byte[] prefix, long incarnation) {
+    return Bytes.concat(prefix, Longs.toByteArray(incarnation));
+  }
+
   public static KnownOld of(View store) {
+    return read(store, PREFIX);
+  }
+
+  /** The routing replica has notes of its own, since it clears them in its own time. */
+  public static KnownOld ofCatalog(View store) {
+    return read(store, CATALOG_PREFIX);
+  }
+
+  private static KnownOld read(View store, byte[] prefix) {
     KnownOld notes = new KnownOld();
-    try (View.Scan scan = store.scanPrefix(Space.STORE, PREFIX)) {
+    try (View.Scan scan = store.scanPrefix(Space.STORE, prefix)) {
       while (scan.next()) {
         for (ByteBuffer value = ByteBuffer.wrap(scan.value()); value.hasRemaining(); ) {
           notes.shards.add(value.getInt());

@@ -6,12 +6,14 @@ import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
+import dev.flotilla.sim.Disk;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
@@ -33,7 +35,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What routing replicas answer when they have missed entries, or lost them. */
@@ -196,6 +200,43 @@ class RoutingTest {
     rig.await(() -> rig.stuck().isEmpty());
     world.machine("site-1-a").crash();
     assertThat(rig.list("site-3-a")).containsExactly(app);
+  }
+
+  @Test
+  void replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled() {
+    assertUnsureUntilRefilled(Disk::restoreUnderMark);
+  }
+
+  @Test
+  @ExpectedToFail("sure of a missing name")
+  void soAreThoseWhoseMachinesHaveRebooted() {
+    assertUnsureUntilRefilled(Disk::restore);
+  }
+
+  private void assertUnsureUntilRefilled(BiConsumer<Disk, Image> setBack) {
+    List<Machine> replicas =
+        Stream.of("site-1-a", "site-2-a", "site-3-a").map(world::machine).toList();
+    List<Image> backups = replicas.stream().map(it -> it.disk().copy()).toList();
+    Database app = rig.create("app");
+    rig.controls.forEach(control -> world.machine(control).crash());
+    replicas.forEach(Machine::crash);
+    replicas.forEach(it -> setBack.accept(it.disk(), backups.get(replicas.indexOf(it))));
+    replicas.forEach(Machine::restart);
+    rig.runSeconds(3);
+    replicas.forEach(Machine::crash);
+    replicas.forEach(Machine::restart);
+    rig.runSeconds(3);
+
+    assertThat(rig.lookUp("site-1-a", "other").getComplete())
+        .as("sure of a missing name")
+        .isFalse();
+
+    rig.controls.forEach(control -> world.machine(control).restart());
+    rig.awaitHealth();
+    rig.runSeconds(3);
+    rig.controls.forEach(control -> world.machine(control).crash());
+    assertThat(rig.list("site-1-a")).containsExactly(app);
+    assertThat(rig.lookUp("site-1-a", "other").getComplete()).isTrue();
   }
 
   @Test

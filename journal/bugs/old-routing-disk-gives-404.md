@@ -1,0 +1,15 @@
+# Routing replicas on old disks gave false 404s, and revived a revoked API token
+
+- **Promise:** C2, C8, K4, S10
+- **State:** partly fixed
+- **Test:** `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled`, and `soAreThoseWhoseMachinesHaveRebooted`, expected to fail
+- **Cost:** Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both.
+
+The tester of the core found it in its record. During a central outage, a fleet's only routing replica started on an old disk. A live database got 404, and a revoked API token minted a token that wrote. Three old disks of three did the same.
+
+**Cause.** A recovery ends once every voter has been heard, even if none of them counts. That is needed after a power cut everywhere. But it ignored the mark, which had shown the disk to be old.
+
+**Fix.** Such a replica counts in no catch-up round until it has been current once. Keeping it out of every quorum would not do, since no sequencer could then start and refill it.
+
+**Left.** A reboot removes the mark. The replicas then hold the very bytes that they would hold after a power cut at the time of the copy, and in that case they must serve without the centre.
+Only the central store has seen a revocation, so nothing in reach tells the two apart. The shards could show a missing create, and asking them all was not tried.
