@@ -201,7 +201,7 @@ final class Integrity {
             database.connection().execute("COMMIT");
           });
           isKept = file.size() <= Math.max(before.size(), scratch.limits().databaseBytes());
-        } catch (SqliteException _) {
+        } catch (SqliteException | Failure _) {
           isKept = false;
         }
       }

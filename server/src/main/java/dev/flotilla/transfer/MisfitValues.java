@@ -2,6 +2,7 @@ package dev.flotilla.transfer;
 
 import dev.flotilla.sql.schema.GeneratedColumns;
 import dev.flotilla.sql.text.TableText;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import java.nio.charset.StandardCharsets;
@@ -48,11 +49,13 @@ final class MisfitValues {
       }
     }
     database.connection().execute("PRAGMA ignore_check_constraints = ON");
+    TextTally tally = new TextTally();
     try (Statement check = database.prepare("PRAGMA quick_check(" + Integer.MAX_VALUE + ")")) {
       while (check.step() == Statement.Step.ROW) {
         var finding = FINDING.matcher(new String(check.getText(0), StandardCharsets.UTF_8));
-        if (finding.matches()) {
-          (finding.group(1).equals("NULL") ? withNull : withType).add(finding.group(2));
+        if (finding.matches()
+            && (finding.group(1).equals("NULL") ? withNull : withType).add(finding.group(2))) {
+          tally.add(finding.group(2));
         }
       }
     } catch (SqliteException e) {

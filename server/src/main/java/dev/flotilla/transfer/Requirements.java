@@ -7,6 +7,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.schema.FullTextIndexes;
 import dev.flotilla.sql.schema.GeneratedColumns;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqliteException;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ final class Requirements {
   private static final Pattern NO_TABLE = Pattern.compile("no such table: (?:main\\.)?(.*)");
 
   private final LocalDatabase database;
+  private final TextTally tally = new TextTally();
 
   /** The names, in lower case, that views and triggers may use as table-valued functions. */
   private final Set<String> tableFunctions = new HashSet<>();
@@ -75,8 +77,8 @@ final class Requirements {
     for (SqlTokens tokens = new SqlTokens(definition); !tokens.isAt(""); ) {
       if (tokens.skip("FROM") || tokens.skip("JOIN") || tokens.skip(",") || tokens.skip("IN")) {
         String name = tokens.next();
-        if (tokens.isAt("(")) {
-          tableFunctions.add(Ascii.toLowerCase(SqlTokens.unquote(name)));
+        if (tokens.isAt("(") && tableFunctions.add(Ascii.toLowerCase(SqlTokens.unquote(name)))) {
+          tally.add(name);
         }
       } else {
         tokens.next();

@@ -3,6 +3,7 @@ package dev.flotilla.sql.alter;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Quote;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ record BrokenReferences(Map<String, Long> counts) {
 
   static BrokenReferences around(SchemaEditor sql, String table) {
     Map<String, Long> counts = new LinkedHashMap<>();
+    TextTally tally = new TextTally();
     String related =
         """
         SELECT DISTINCT s.name FROM main.sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
@@ -26,7 +28,7 @@ record BrokenReferences(Map<String, Long> counts) {
     for (String child : sql.column(related)) {
       for (String found : brokenIn(sql, child)) {
         String[] countAndKey = found.split(" ", 2);
-        counts.put(countAndKey[1], Long.valueOf(countAndKey[0]));
+        counts.put(tally.add(countAndKey[1]), Long.valueOf(countAndKey[0]));
       }
     }
     return new BrokenReferences(counts);

@@ -13,6 +13,7 @@ import dev.flotilla.sql.schema.StoredValueCopies;
 import dev.flotilla.sql.schema.TableColumns;
 import dev.flotilla.sql.text.Affinity;
 import dev.flotilla.sql.text.TableText;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.StoredTable;
 import java.util.ArrayList;
@@ -207,6 +208,7 @@ final class ColumnChange {
 
   private void refuseLoss(StoredTable rows, List<Affinity> affinities) {
     List<String> cases = new ArrayList<>();
+    TextTally tally = new TextTally();
     for (int index = 0; index < affinities.size(); index++) {
       String each = rows.columns().get(index);
       cases.add(
@@ -215,6 +217,7 @@ final class ColumnChange {
                   affinities.get(index).loses(name(each)),
                   name(each),
                   text(" in " + table + "." + each)));
+      tally.add(cases.getLast());
     }
     for (List<String> some : Lists.partition(cases, COLUMNS_PER_QUERY)) {
       List<String> lost =

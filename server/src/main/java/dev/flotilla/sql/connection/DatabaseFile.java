@@ -82,6 +82,10 @@ final class DatabaseFile implements VfsFile {
   /** The schema that the connection was last made ready for, or made itself. */
   private SchemaMemo seenSchema;
 
+  /** That of the last snapshot, so that a large schema is not read again in mid-transaction. */
+  @SuppressWarnings("UnusedVariable") // A memo refers to it only weakly.
+  private @Nullable Bucket pinnedBucket;
+
   /** Whether SQLite has read or written some other schema than it was made ready for. */
   private boolean strayed;
 
@@ -149,7 +153,7 @@ final class DatabaseFile implements VfsFile {
   }
 
   private SchemaMemo knownSchema() {
-    var _ = bucketOf(backing, shared);
+    pinnedBucket = bucketOf(backing, shared);
     return backing.schema();
   }
 
@@ -319,7 +323,7 @@ final class DatabaseFile implements VfsFile {
     Schema schema = bucketOf(backing, shared).schema;
     return !schema.isPlain()
         && IntStream.iterate(staged.after(0), it -> it != StagedPages.NONE, staged::after)
-            .anyMatch(schema.isRemembered());
+            .anyMatch(schema::isRemembered);
   }
 
   private boolean changesSettings() {

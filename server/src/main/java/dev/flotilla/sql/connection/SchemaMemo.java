@@ -10,6 +10,7 @@ import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,14 @@ import org.jspecify.annotations.Nullable;
  * connection. Thread-safe.
  */
 public final class SchemaMemo {
+  /** Every awake database counts for the same few bytes, so none may keep a larger schema. */
+  private static final long MAX_KEPT_BYTES = 2048;
+
   private volatile ConnectionPool.@Nullable Bucket bucket;
+
+  /** In place of that for a larger one. It lasts while a connection, which is counted, has it. */
+  private volatile @Nullable WeakReference<ConnectionPool.Bucket> largeBucket;
+
   private volatile @Nullable ConnectionPool pool;
   private volatile UpgradeNeed upgradeNeed = UpgradeNeed.NONE;
   private volatile boolean keepsFirstEdition;
@@ -28,11 +36,11 @@ public final class SchemaMemo {
 
   /** Whether any stream has used the schema yet. */
   public boolean isKnown() {
-    return bucket != null;
+    return bucket != null || largeBucket != null;
   }
 
   public void onDatabaseDeleted() {
-    ConnectionPool.Bucket known = bucket;
+    ConnectionPool.Bucket known = keptBucket();
     if (known != null) {
       requireNonNull(pool).onUserDeleted(known);
     }
@@ -40,24 +48,39 @@ public final class SchemaMemo {
 
   /** {@code backing} must hold a snapshot that has this memo. */
   ConnectionPool.Bucket bucket(Backing backing, SessionResources shared) {
-    ConnectionPool.Bucket known = bucket;
+    ConnectionPool.Bucket known = keptBucket();
     if (known == null) {
       Schema schema = SchemaReader.read(backing);
-      WriterMark writer =
-          backing.pageCount() == 0
-              ? WriterMark.of(shared.library())
-              : new WriterMark(Header.writerVersion(backing.header()));
-      upgradeNeed = upgradeNeedOf(writer, schema, shared.library());
-      keepsFirstEdition = mayStoreFirstEdition(writer, schema);
+      if (!isKnown()) {
+        noteNeeds(schema, backing, shared.library());
+      }
       ByteString format =
           backing.pageCount() == 0 ? ByteString.EMPTY : Header.format(backing.header());
       known = shared.connections().bucket(backing.account(), format, schema);
-      hasBacklog = known.schema.hasBacklog();
       known.users++;
       pool = shared.connections();
-      bucket = known;
+      if (schema.heapBytes() > MAX_KEPT_BYTES) {
+        largeBucket = new WeakReference<>(known);
+      } else {
+        bucket = known;
+      }
     }
     return known;
+  }
+
+  private ConnectionPool.@Nullable Bucket keptBucket() {
+    WeakReference<ConnectionPool.Bucket> large = largeBucket;
+    return large == null ? bucket : large.get();
+  }
+
+  private void noteNeeds(Schema schema, Backing backing, Sqlite library) {
+    WriterMark writer =
+        backing.pageCount() == 0
+            ? WriterMark.of(library)
+            : new WriterMark(Header.writerVersion(backing.header()));
+    upgradeNeed = upgradeNeedOf(writer, schema, library);
+    keepsFirstEdition = mayStoreFirstEdition(writer, schema);
+    hasBacklog = schema.hasBacklog();
   }
 
   /**

@@ -20,6 +20,7 @@ import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
 import dev.flotilla.sql.text.JsonInputs;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.SqlFunction;
 import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
@@ -51,6 +52,7 @@ final class SchemaReader {
   private final Map<String, Integer> rootPages = new HashMap<>();
 
   private final ImmutableSet.Builder<Unindexing> unindexings = ImmutableSet.builder();
+  private final TextTally names = new TextTally();
   private final List<String> withStored = new ArrayList<>();
   private final ImmutableSet.Builder<SqlFunction> functions = ImmutableSet.builder();
   private boolean mayHavePartialIndex;
@@ -78,7 +80,12 @@ final class SchemaReader {
   /** The rows of that snapshot's schema, which must not be {@link Schema#UNKNOWN}. */
   static List<Definition> definitions(Backing backing) {
     List<Definition> definitions = new ArrayList<>();
-    new SchemaReader(backing).walkSchema(definitions::add);
+    TextTally tally = new TextTally();
+    new SchemaReader(backing)
+        .walkSchema(definition -> {
+          tally.addBytes(definition.heapBytes());
+          definitions.add(definition);
+        });
     return definitions;
   }
 
@@ -113,7 +120,7 @@ final class SchemaReader {
         plain ? hasher.hash() : null,
         virtualTables,
         unindexings.build(),
-        ImmutableSet.copyOf(pagesRead)::contains,
+        ImmutableSet.copyOf(pagesRead),
         mayHavePartialIndex,
         mayJoinByName,
         mayStorePatterns,
@@ -171,10 +178,14 @@ final class SchemaReader {
     mayIgnoreCase |= text.contains("NOCASE");
     hasBacklog |= kind.equals("view") && IndexLists.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {
-      unindexings.addAll(Unindexing.in(Ascii.toLowerCase(definition.name()), text));
+      for (Unindexing found :
+          Unindexing.in(names.add(Ascii.toLowerCase(definition.name())), text)) {
+        names.add(found.table());
+        unindexings.add(found);
+      }
     }
     if (kind.equals("table")) {
-      rootPages.put(Ascii.toLowerCase(definition.name()), definition.rootPage());
+      rootPages.put(names.add(Ascii.toLowerCase(definition.name())), definition.rootPage());
       if (text.contains("STORED")) {
         withStored.add(definition.name());
       }

@@ -7,6 +7,7 @@ import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.StoredValueCopies;
 import dev.flotilla.sql.schema.TableColumns;
 import dev.flotilla.sql.text.SetClause;
+import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.sqlite.RowUpdate;
 import java.util.BitSet;
 import java.util.List;
@@ -62,6 +63,7 @@ final class WatchedColumn {
    * copy, the clause must also show that the change is meant, by setting the input to itself.
    */
   boolean isSafeUnder(List<SetClause> clauses) {
+    TextWork.current().step(clauses.size());
     List<SetClause> own =
         clauses.stream().filter(it -> Ascii.equalsIgnoreCase(it.table(), table.table())).toList();
     return !own.isEmpty()

@@ -8,6 +8,7 @@ import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.SetClause;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sql.text.TriggerText;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,6 +50,7 @@ final class DoubledWrites {
   private final Set<Write> pushed = new HashSet<>();
   private final Map<Write, String> triggers = new LinkedHashMap<>();
   private final Set<Firing> noted = new HashSet<>();
+  private final TextTally tally = new TextTally();
 
   DoubledWrites(Supplier<List<Definition>> definitions) {
     this.definitions = definitions;
@@ -66,6 +68,7 @@ final class DoubledWrites {
     if (!change.changesRow()) {
       noted.clear();
     } else if (!fired.isEmpty() && noted.add(firing)) {
+      fired.forEach(tally::add);
       noteTriggers(firing);
     }
   }

@@ -208,7 +208,6 @@ final class Pipeline {
       try {
         session.runner().start(statement);
         onStarted();
-        compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
       } catch (SqlFailure failure) {
         compound = AlterColumn.inPlaceOf(failure, statement);
       }
@@ -217,9 +216,15 @@ final class Pipeline {
   }
 
   private void onStarted() {
-    droppedParents.onStarted(session.runner());
-    if (push != null) {
-      push.onStarted();
+    try {
+      droppedParents.onStarted(session.runner());
+      if (push != null) {
+        push.onStarted();
+      }
+      compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
+    } catch (SqlFailure failure) {
+      session.runner().dropStatement();
+      throw failure;
     }
   }
 
@@ -391,7 +396,6 @@ final class Pipeline {
         return false;
       }
       onStarted();
-      compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
     } catch (SqlFailure failure) {
       compound = AlterColumn.inPlaceOf(failure, text);
     }

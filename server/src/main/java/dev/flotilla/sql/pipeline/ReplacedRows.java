@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sql.text.TriggerText;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class ReplacedRows {
 
   private final Set<String> dropped = new LinkedHashSet<>();
   private List<HashCode> deleting = List.of();
+  private TextTally watchedTexts = new TextTally();
 
   ReplacedRows(OwnStatements sql, BooleanSupplier keepsKeys) {
     this.keepsKeys = keepsKeys;
@@ -65,6 +67,7 @@ final class ReplacedRows {
 
   void onSchemaChange() {
     watched.clear();
+    watchedTexts = new TextTally();
   }
 
   void beforeCommit() {
@@ -81,7 +84,11 @@ final class ReplacedRows {
                     new Watched(
                         it,
                         new RowIdentities(
-                            table, tellingIndexes(table), keepsKeys.getAsBoolean(), sql))));
+                            table,
+                            tellingIndexes(table),
+                            keepsKeys.getAsBoolean(),
+                            sql,
+                            watchedTexts))));
   }
 
   /** The children of a key that does not come back have lost their parent in the replica too. */

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.IndexText;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Value;
@@ -29,11 +30,17 @@ final class RowIdentities {
 
   private final PushedTable table;
   private final OwnStatements sql;
+  private final TextTally tally;
   private final List<String> terms = new ArrayList<>();
   private final List<Identity> identities = new ArrayList<>();
 
   RowIdentities(
-      PushedTable table, List<String> uniqueIndexes, boolean keepsRowids, OwnStatements sql) {
+      PushedTable table,
+      List<String> uniqueIndexes,
+      boolean keepsRowids,
+      OwnStatements sql,
+      TextTally tally) {
+    this.tally = tally;
     this.table = table;
     this.sql = sql;
     uniqueIndexes.forEach(this::addIndex);
@@ -100,7 +107,7 @@ final class RowIdentities {
   }
 
   private Part part(String term, String collation) {
-    terms.add(term);
+    terms.add(tally.add(term));
     return new Part(terms.size() - 1, collation);
   }
 

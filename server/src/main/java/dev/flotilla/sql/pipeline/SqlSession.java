@@ -9,8 +9,10 @@ import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.SessionResources;
 import dev.flotilla.sql.connection.StoredSql;
+import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.StatementCounts;
+import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
@@ -39,6 +41,7 @@ final class SqlSession implements Session {
   private final StoredSql storedSql;
   private final PipelineTerms terms;
   private final Pipeline pipeline;
+  private final TurnBounds bounds;
   private final BooleanSupplier maySetAutoVacuum;
   private State state = State.IDLE;
 
@@ -55,6 +58,7 @@ final class SqlSession implements Session {
     this.storedSql = new StoredSql(shared.limits().requestBytes());
     this.terms = new PipelineTerms(shared, backing);
     this.pipeline = new Pipeline(this, storedSql, terms);
+    this.bounds = new TurnBounds(terms, new Allowance(shared.memory(), backing::tenant));
     this.maySetAutoVacuum = () -> pipeline.streamMayMention("auto_vacuum");
   }
 
@@ -72,12 +76,17 @@ final class SqlSession implements Session {
     state = State.RUNNING;
     terms.setBrief(brief);
     boolean finished;
+    TextWork work = TextWork.current();
+    TextWork.Bounds outer = work.keepTo(bounds);
     try {
       finished = pipeline.advance();
     } catch (NeedsWorker _) {
       checkState(brief, "only a brief turn may give up");
       state = State.GAVE_UP;
       return Progress.NEEDS_WORKER;
+    } finally {
+      var _ = work.keepTo(outer);
+      bounds.memory().trim();
     }
     if (runner != null && !pipeline.closedStream()) {
       runner.rest(finished);

@@ -11,6 +11,8 @@ import com.google.common.graph.Traverser;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.SetClause;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
+import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.sql.text.TriggerText;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +31,7 @@ final class TriggerReads {
   private final SetMultimap<String, String> ofChangedRows = HashMultimap.create();
 
   private final List<Definition> views;
+  private final TextTally tally = new TextTally();
 
   TriggerReads(List<Definition> schema) {
     this.views = schema.stream().filter(it -> it.type().equals("view")).toList();
@@ -36,6 +39,7 @@ final class TriggerReads {
 
   /** With no column, it asks whether the table has been queried. Names are in lower case. */
   boolean has(String table, String column) {
+    TextWork.current().step(queried.size());
     return ofChangedRows.containsEntry(table, column)
         || queried.stream()
             .anyMatch(it -> it.contains(table) && (column.isEmpty() || it.contains(column)));
@@ -58,9 +62,11 @@ final class TriggerReads {
             .map(Name::name)
             .collect(toSet());
     queried.add(ImmutableSet.copyOf(Traverser.forGraph(this::namesInView).breadthFirst(direct)));
+    queried.getLast().forEach(tally::add);
   }
 
   private List<String> namesInView(String name) {
+    TextWork.current().step(views.size());
     return views.stream()
         .filter(it -> Ascii.equalsIgnoreCase(it.name(), name))
         .flatMap(it -> namesFrom("SELECT", it.sql()).stream())
@@ -72,7 +78,8 @@ final class TriggerReads {
   void addInputs(String statement) {
     addQueries(statement);
     for (SetClause set : SetClause.in(statement)) {
-      Set<Name> values = namesIn(new SqlTokens(String.join(", ", set.values().values())));
+      Set<Name> values =
+          namesIn(new SqlTokens(String.join(", ", ImmutableSet.copyOf(set.values().values()))));
       addOfChangedRows(set.table(), values);
       Set<Name> joined = namesFrom("FROM", statement);
       if (!joined.isEmpty()) {

@@ -92,7 +92,9 @@ public final class SqlFailure extends RuntimeException {
   }
 
   public static RuntimeException unreadable(RuntimeException cause) {
-    if (cause instanceof NeedsWorker || cause instanceof OlderSqliteException) {
+    if (cause instanceof NeedsWorker
+        || cause instanceof OlderSqliteException
+        || cause instanceof SqlFailure) {
       return cause;
     }
     if (!(cause instanceof Failure)) {

@@ -1,6 +1,7 @@
 package dev.flotilla.sql.schema;
 
 import dev.flotilla.pages.Header;
+import dev.flotilla.sql.text.TextTally;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -72,6 +73,7 @@ public final class BTreeReader {
     if (length > MAX_RECORD_BYTES) {
       throw new IndexOutOfBoundsException(length);
     }
+    new TextTally().addBytes(Character.BYTES * length);
     int local = minLocal + (int) ((length - minLocal) % (usableBytes - Integer.BYTES));
     local = local <= maxLocal ? local : minLocal;
     ByteBuffer whole = ByteBuffer.allocate((int) length).put(cell.slice(cell.position(), local));

@@ -3,6 +3,7 @@ package dev.flotilla.sql.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.sql.text.IndexText;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.ResultCode;
@@ -93,6 +94,7 @@ public final class BlobSearch {
    */
   private String sql(String source, List<String> columns) {
     List<String> tables = new ArrayList<>();
+    TextTally tally = new TextTally();
     String groups = "(SELECT 1)";
     String rows = source;
     String values = "";
@@ -108,6 +110,7 @@ public final class BlobSearch {
             WHERE %3$s NOTNULL)
           """
               .formatted(table, values, value, columns.get(position), rows, groups));
+      tally.add(tables.getLast());
       groups = table;
       rows += " AND %s IS %s".formatted(columns.get(position), value);
       values += value + ",";

@@ -1,5 +1,7 @@
 package dev.flotilla.sql.schema;
 
+import static dev.flotilla.sql.text.TextTally.bytesOf;
+
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,6 +34,10 @@ public record Definition(String type, String name, String table, int rootPage, S
                 Integer.parseInt(rootPages.get(at)),
                 texts.get(at)))
         .toList();
+  }
+
+  public long heapBytes() {
+    return bytesOf(type) + bytesOf(name) + bytesOf(table) + bytesOf(sql);
   }
 
   public boolean isOrdinaryTable() {

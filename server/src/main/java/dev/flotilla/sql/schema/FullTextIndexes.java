@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Quote;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +72,9 @@ public final class FullTextIndexes {
     String virtual =
         " FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 ORDER BY rowid";
     var definitions = sql.apply("SELECT sql" + virtual).iterator();
+    TextTally tally = new TextTally();
     return sql.apply("SELECT name" + virtual).stream()
-        .flatMap(name -> read(name, definitions.next()).stream())
+        .flatMap(name -> read(name, definitions.next(), tally).stream())
         .filter(table -> !onlyPatterns || restsOnPattern(table))
         .toList();
   }
@@ -81,7 +83,7 @@ public final class FullTextIndexes {
     return tables().stream().map(Table::name).toList();
   }
 
-  private static Optional<Table> read(String name, String definition) {
+  private static Optional<Table> read(String name, String definition, TextTally tally) {
     SqlTokens tokens = new SqlTokens(definition);
     while (!tokens.isAt("") && !tokens.isAt("USING")) {
       tokens.next();
@@ -95,7 +97,7 @@ public final class FullTextIndexes {
       String first = tokens.isAt(",") ? "" : tokens.next();
       keepsContent &= !(tokens.isAt("=") && TEXT_IS_THE_APPS.matcher(first).matches());
       if (tokens.isAt("UNINDEXED")) {
-        unindexed.add(Quote.name(SqlTokens.unquote(first)));
+        unindexed.add(tally.add(Quote.name(SqlTokens.unquote(first))));
       }
       tokens.skipItem();
     }

@@ -3,6 +3,7 @@ package dev.flotilla.sql.schema;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Quote;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,21 +40,22 @@ public record IndexLists(List<String> waiting, List<String> byHand) {
   public static IndexLists in(List<String> definitions) {
     List<String> waiting = new ArrayList<>();
     List<String> byHand = new ArrayList<>();
+    TextTally tally = new TextTally();
     for (String definition : definitions) {
       Matcher list = LIST.matcher(definition);
       if (list.lookingAt()) {
-        (list.group("byHand") == null ? waiting : byHand).addAll(strings(definition));
+        (list.group("byHand") == null ? waiting : byHand).addAll(strings(definition, tally));
       }
     }
     return new IndexLists(waiting, byHand);
   }
 
-  private static List<String> strings(String sql) {
+  private static List<String> strings(String sql, TextTally tally) {
     List<String> strings = new ArrayList<>();
     for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
       String token = tokens.next();
       if (token.startsWith("'")) {
-        strings.add(SqlTokens.unquote(token));
+        strings.add(tally.add(SqlTokens.unquote(token)));
       }
     }
     return strings;

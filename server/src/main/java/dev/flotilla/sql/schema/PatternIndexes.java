@@ -3,6 +3,7 @@ package dev.flotilla.sql.schema;
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.text.RegularCalls;
 import dev.flotilla.sql.text.SqlTokens;
+import dev.flotilla.sql.text.TextTally;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,9 +31,12 @@ public final class PatternIndexes {
                 || (need == UpgradeNeed.PATTERNS
                     && !Collections.disjoint(SqlTokens.words(sql), WILDCARD_FUNCTIONS));
     Map<String, TableColumns> tables = new HashMap<>();
+    TextTally tally = new TextTally();
     for (Definition table : definitions) {
       if (table.isOrdinaryTable() && hasPattern.test(table.sql())) {
-        tables.put(Ascii.toLowerCase(table.name()), new TableColumns(table.name(), table.sql()));
+        TableColumns columns = new TableColumns(table.name(), table.sql());
+        tally.addBytes(columns.heapBytes());
+        tables.put(Ascii.toLowerCase(table.name()), columns);
       }
     }
     return definitions.stream()

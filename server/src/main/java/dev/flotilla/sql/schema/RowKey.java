@@ -2,6 +2,7 @@ package dev.flotilla.sql.schema;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DeclaredColumn;
 import dev.flotilla.sqlite.Quote;
@@ -30,10 +31,11 @@ public final class RowKey {
   public static List<String> of(Connection connection, String schema, String table) {
     String name = (schema.isEmpty() ? "" : Quote.name(schema) + ".") + Quote.name(table);
     List<String> columns;
+    TextTally tally = new TextTally();
     try (Statement all = connection.prepare("SELECT * FROM " + name)) {
       columns =
           IntStream.range(0, all.columnCount())
-              .mapToObj(column -> Ascii.toLowerCase(all.columnName(column)))
+              .mapToObj(column -> Ascii.toLowerCase(tally.add(all.columnName(column))))
               .toList();
     }
     return ROWID_NAMES.stream()

@@ -2,9 +2,10 @@ package dev.flotilla.sql.schema;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.SqlFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hash null unless the schema is plain
  * @param virtualTables their names, in lower case
  * @param unindexings of its triggers
- * @param isRemembered whether a page belongs to one of those other tables
+ * @param rememberedPages the pages of those other tables
  * @param mayHavePartialIndex whether the text of any index says {@code WHERE}
  * @param mayJoinByName whether a view or a trigger may have a {@code USING} join or a natural one
  * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
@@ -33,7 +34,7 @@ public record Schema(
     @Nullable HashCode hash,
     ImmutableSet<String> virtualTables,
     ImmutableSet<Unindexing> unindexings,
-    IntPredicate isRemembered,
+    ImmutableSet<Integer> rememberedPages,
     boolean mayHavePartialIndex,
     boolean mayJoinByName,
     boolean mayStorePatterns,
@@ -43,13 +44,15 @@ public record Schema(
     ImmutableSortedSet<String> withStored,
     boolean hasBacklog,
     ImmutableSet<SqlFunction> functions) {
+  private static final int PAGE_ENTRY_BYTES = 32;
+
   /** A schema that is malformed or too large to read, so that any page may matter. */
   public static final Schema UNKNOWN =
       new Schema(
           null,
           ImmutableSet.of(),
           ImmutableSet.of(),
-          _ -> true,
+          ImmutableSet.of(),
           true,
           true,
           true,
@@ -63,6 +66,22 @@ public record Schema(
   @SuppressWarnings("ReferenceEquality") // There is one instance.
   public boolean isUnknown() {
     return this == UNKNOWN;
+  }
+
+  public boolean isRemembered(int page) {
+    return isUnknown() || rememberedPages.contains(page);
+  }
+
+  /** What its names and pages take of the heap. */
+  public long heapBytes() {
+    long bytes = (long) PAGE_ENTRY_BYTES * rememberedPages.size();
+    for (String name : Iterables.concat(virtualTables, withStored)) {
+      bytes += TextTally.bytesOf(name);
+    }
+    for (Unindexing each : unindexings) {
+      bytes += TextTally.bytesOf(each.trigger()) + TextTally.bytesOf(each.table());
+    }
+    return bytes;
   }
 
   public boolean mayStoreColumns() {

@@ -1,11 +1,16 @@
 package dev.flotilla.sql.schema;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import dev.flotilla.sql.text.SetClause;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TableText;
+import dev.flotilla.sql.text.TextTally;
+import dev.flotilla.sql.text.TextWork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,13 +31,21 @@ import java.util.stream.Stream;
  * yes.
  */
 public final class StoredValueCopies {
+  private static final int MAX_SEARCHED_CHARS = 128;
   private static final Pattern PICKS_THE_ROW =
       Pattern.compile("(?i) WHERE \\S+ = (old|new) \\. \\S+ ;");
   private static final Pattern CONDITION =
       Pattern.compile("(?i) (WHEN|WHERE|HAVING|JOIN|LIMIT|RAISE|IIF|IF) ");
 
   /** A trigger, view or virtual table. All but its SQL is in lower case. */
-  private record Reader(String name, String table, String sql, Set<String> words) {}
+  private record Reader(String name, String table, String sql, Set<String> words) {
+    boolean has(String word) {
+      TextWork.current().step(word.length());
+      return words.contains(word);
+    }
+  }
+
+  private final TextTally tally = new TextTally();
 
   private final List<Reader> triggers = new ArrayList<>();
   private final ListMultimap<String, String> indexesByTable = ArrayListMultimap.create();
@@ -51,7 +64,9 @@ public final class StoredValueCopies {
       } else if (!definition.isOrdinaryTable()) {
         addReader(definition);
       } else if (Ascii.toUpperCase(definition.sql()).contains("REFERENCES")) {
-        keyColumns.putAll(new TableColumns(definition.name(), definition.sql()).keyColumns());
+        var keys = new TableColumns(definition.name(), definition.sql()).keyColumns();
+        keys.values().forEach(tally::add);
+        keyColumns.putAll(keys);
       }
     }
   }
@@ -63,6 +78,7 @@ public final class StoredValueCopies {
             Ascii.toLowerCase(definition.table()),
             definition.sql(),
             SqlTokens.words(definition.sql()));
+    reader.words().forEach(tally::add);
     switch (definition.type()) {
       case "view" -> reader.words().forEach(word -> viewsByWord.put(word, reader));
       case "trigger" -> {
@@ -85,13 +101,25 @@ public final class StoredValueCopies {
     List<String> stored =
         columns.stored().stream().mapToObj(columns::name).map(Ascii::toLowerCase).toList();
     Set<String> views = viewsOver(table);
-    return !Collections.disjoint(stored, keyColumns.get(table))
-        || virtualTables.values().stream()
-            .anyMatch(reader -> Ascii.toLowerCase(reader.sql()).contains(table))
+    return !Collections.disjoint(Set.copyOf(stored), keyColumns.get(table))
+        || virtualTables.values().stream().anyMatch(reader -> mentionsAny(reader, List.of(table)))
         || Stream.concat(triggers.stream(), virtualTables.values().stream())
-            .anyMatch(reader ->
-                stored.stream().anyMatch(Ascii.toLowerCase(reader.sql())::contains)
-                    || readsWithoutNames(reader, table, views));
+            .anyMatch(
+                reader -> mentionsAny(reader, stored) || readsWithoutNames(reader, table, views));
+  }
+
+  /**
+   * Even within a word. A search takes the product of both lengths, so it is for a name's start.
+   */
+  private static boolean mentionsAny(Reader reader, List<String> names) {
+    String text = Ascii.toLowerCase(reader.sql());
+    for (String name : names) {
+      TextWork.current().step(text.length());
+      if (text.contains(Ascii.truncate(name, MAX_SEARCHED_CHARS, ""))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The stored columns that an UPDATE of another column could part from what relies on them. */
@@ -117,7 +145,7 @@ public final class StoredValueCopies {
   /** The SET clauses of all triggers that name the table. */
   public List<SetClause> setClausesOfTriggers(TableColumns columns) {
     return triggers.stream()
-        .filter(trigger -> trigger.words().contains(Ascii.toLowerCase(columns.table())))
+        .filter(trigger -> trigger.has(Ascii.toLowerCase(columns.table())))
         .flatMap(trigger -> SetClause.in(trigger.sql()).stream())
         .toList();
   }
@@ -129,17 +157,16 @@ public final class StoredValueCopies {
   private BitSet unfollowed(TableColumns columns, Predicate<String> isSureToAct) {
     String table = Ascii.toLowerCase(columns.table());
     List<Reader> own = triggersByTable.get(table);
-    List<Reader> onUpdate = own.stream().filter(it -> atEvent(it.sql()).isAt("UPDATE")).toList();
-    List<Reader> unsure = onUpdate.stream().filter(it -> !isSureToAct.test(it.sql())).toList();
+    Set<Reader> onUpdate = setOf(own.stream().filter(it -> atEvent(it.sql()).isAt("UPDATE")));
+    Set<Reader> unsure = setOf(onUpdate.stream().filter(it -> !isSureToAct.test(it.sql())));
     Set<Reader> near = virtualTablesOver(table);
     own.stream()
         .flatMap(trigger -> trigger.words().stream())
         .filter(virtualTables::containsKey)
         .forEach(name -> near.add(virtualTables.get(name)));
-    List<Reader> readers = new ArrayList<>(unsure);
+    Set<Reader> readers = setOf(unsure.stream());
     for (Reader virtualTable : near) {
-      List<Reader> feeding =
-          own.stream().filter(it -> it.words().contains(virtualTable.name())).toList();
+      List<Reader> feeding = own.stream().filter(it -> it.has(virtualTable.name())).toList();
       if (Collections.disjoint(feeding, onUpdate) || !Collections.disjoint(feeding, unsure)) {
         readers.addAll(feeding);
         readers.add(virtualTable);
@@ -158,9 +185,14 @@ public final class StoredValueCopies {
   }
 
   private Set<Reader> virtualTablesOver(String table) {
-    Set<Reader> found = new HashSet<>(virtualTablesByWord.get(table));
-    viewsOver(table).forEach(view -> found.addAll(virtualTablesByWord.get(view)));
-    return found;
+    return setOf(
+        Stream.concat(Stream.of(table), viewsOver(table).stream())
+            .flatMap(name -> virtualTablesByWord.get(name).stream()));
+  }
+
+  /** By identity, since a reader's hash would take a pass over its words. */
+  private static Set<Reader> setOf(Stream<Reader> readers) {
+    return readers.collect(toCollection(Sets::newIdentityHashSet));
   }
 
   private static boolean isForAnyColumn(String trigger) {
@@ -187,7 +219,7 @@ public final class StoredValueCopies {
 
   /** Through views, or by taking all columns. */
   private static boolean readsWithoutNames(Reader reader, String table, Set<String> views) {
-    return !Collections.disjoint(reader.words(), views)
+    return reader.words().stream().anyMatch(views::contains)
         || (reader.words().contains(table)
             && (selectsAll(reader.sql()) || isFts4WithNoColumns(reader.sql())));
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import dev.flotilla.sql.text.ColumnNames;
 import dev.flotilla.sql.text.IndexText;
@@ -11,6 +12,8 @@ import dev.flotilla.sql.text.JsonInputs;
 import dev.flotilla.sql.text.JsonPassage;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TableText;
+import dev.flotilla.sql.text.TextTally;
+import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.sqlite.Quote;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,6 +46,7 @@ public final class TableColumns {
   private final SetMultimap<String, String> keyColumns = HashMultimap.create();
 
   private final BitSet stored = new BitSet();
+  private final TextTally tally = new TextTally();
   private boolean hasUpdatingKey;
   private boolean mayEmbedJson;
 
@@ -52,6 +56,20 @@ public final class TableColumns {
     do {
       readItem(createTable, tokens);
     } while (tokens.skip(","));
+    Iterables.concat(
+            names,
+            positions.keySet(),
+            expressions.values(),
+            Iterables.concat(inputs.values()),
+            primaryKey,
+            constrained,
+            unique,
+            keyColumns.values())
+        .forEach(tally::add);
+  }
+
+  public long heapBytes() {
+    return tally.bytes();
   }
 
   /** Reads a column with its constraints, or a constraint of the table. */
@@ -154,6 +172,7 @@ public final class TableColumns {
 
   /** The columns among these words, which are in lower case. */
   public BitSet named(Collection<String> words) {
+    TextWork.current().step(words.size());
     BitSet found = new BitSet();
     words.stream().filter(positions::containsKey).map(positions::get).forEach(found::set);
     return found;

@@ -3,6 +3,7 @@ package dev.flotilla.sql.schema;
 import static dev.flotilla.sqlite.SqlFunction.error;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sql.text.VectorIndexText;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DeclaredColumn;
@@ -39,12 +40,14 @@ public record VectorIndex(Connection connection, VectorIndexText text) {
   /** The vector indexes of the main database. */
   public static List<VectorIndex> allOf(Connection connection) {
     List<VectorIndex> all = new ArrayList<>();
+    TextTally tally = new TextTally();
     try (Statement rows =
         connection.prepare(
             "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND sql LIKE '%%%s%%'"
                 .formatted(VectorFunctions.INDEX_MARKER))) {
       while (rows.step() == Statement.Step.ROW) {
-        stored(connection, "main", new String(rows.getText(0), UTF_8)).ifPresent(all::add);
+        stored(connection, "main", tally.add(new String(rows.getText(0), UTF_8)))
+            .ifPresent(all::add);
       }
     }
     return all;

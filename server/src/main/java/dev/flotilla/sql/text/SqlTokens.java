@@ -30,6 +30,7 @@ public final class SqlTokens {
   private static final int SHOWN_CHARS = 500;
 
   private final Matcher matcher;
+  private final TextWork work = TextWork.current();
   private String token = "";
   private int start;
   private int end;
@@ -85,6 +86,8 @@ public final class SqlTokens {
       start = matcher.start();
       end = matcher.end();
       token = matcher.start(SKIPPED) < 0 ? matcher.group() : "";
+      // A bracket is a token by itself only after a search of all the rest for its end.
+      work.step((token.equals("[") ? matcher.regionEnd() : end) - start);
     }
     return left;
   }
@@ -145,8 +148,12 @@ public final class SqlTokens {
   /** Every token of a text, unquoted and in lower case. */
   public static Set<String> words(String sql) {
     Set<String> words = new HashSet<>();
+    TextTally tally = new TextTally();
     for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
-      words.add(tokens.nextName());
+      String word = tokens.nextName();
+      if (words.add(word)) {
+        tally.add(word);
+      }
     }
     return words;
   }
