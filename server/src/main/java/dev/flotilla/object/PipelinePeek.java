@@ -25,6 +25,7 @@ public final class PipelinePeek {
   private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
   private static final String[] ENDINGS = {"commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
+  private static final String[] BEGIN_READ_ONLY = {"begin transaction readonly"};
   private static final String[] WITH = {"with"};
   private static final String[] PRAGMA = {"pragma"};
   private static final int MAX_PRAGMA_BYTES = 256;
@@ -39,6 +40,7 @@ public final class PipelinePeek {
   private boolean sawStatementAfterWith;
   private boolean leavesTransaction;
   private boolean sawPragma;
+  private boolean isInReadOnlyTransaction;
 
   public boolean closesStream(Buffer requests) {
     return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
@@ -58,7 +60,7 @@ public final class PipelinePeek {
 
   /**
    * A guess, from each statement's first word, that the pipeline only reads and leaves no
-   * transaction open. A wrong one costs a second run, and never an answer.
+   * transaction open that could write. A wrong one costs a second run, and never an answer.
    */
   boolean looksLikeRead(Buffer requests) {
     return onlyReads(closesStream(requests));
@@ -84,6 +86,7 @@ public final class PipelinePeek {
   private boolean onlyReads(boolean closes) {
     leavesTransaction = false;
     sawPragma = false;
+    isInReadOnlyTransaction = false;
     sawWith = false;
     sawStatementAfterWith = false;
     for (pipeline.rewind(); pipeline.next(); ) {
@@ -187,7 +190,7 @@ public final class PipelinePeek {
   private boolean textReads(WireReader at, int textField, boolean closes) {
     sawStatementAfterWith |= sawWith;
     if (!at.enter(at).next(textField)) {
-      return closes;
+      return closes || isInReadOnlyTransaction;
     }
     sawWith |= startsWithOneOf(at, WITH);
     if (startsWithOneOf(at, QUERIES)) {
@@ -198,7 +201,8 @@ public final class PipelinePeek {
       return at.until() - at.from() <= MAX_PRAGMA_BYTES && ReadingPragmas.include(at.string());
     }
     leavesTransaction = startsWithOneOf(at, BEGIN);
-    return closes && startsWithOneOf(at, TRANSACTIONS);
+    isInReadOnlyTransaction = startsWithOneOf(at, BEGIN_READ_ONLY);
+    return isInReadOnlyTransaction || (closes && startsWithOneOf(at, TRANSACTIONS));
   }
 
   /** Passes over white space and comments. */

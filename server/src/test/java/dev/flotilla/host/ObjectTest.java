@@ -79,23 +79,51 @@ class ObjectTest extends OneDatabase {
   @Test
   @ExpectedToFail("the other's commit")
   void norAReadTransactionThatStaysOpen() {
+    assertOpensBesideASlowCommit("BEGIN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN TRANSACTION READONLY",
+        "PRAGMA integrity_check",
+        "PRAGMA quick_check",
+        "PRAGMA foreign_key_check"
+      })
+  void norOneThatCannotWriteNorACheck(String first) {
+    assertOpensBesideASlowCommit(first);
+  }
+
+  /** This is why it waits: on the stored version, its write would fail as stale. */
+  @Test
+  void aTransactionThatReadsBesideASlowCommitCanStillWrite() {
+    var _ = startSlowCommit();
+    Answer read = rig.run(rig.open(database, "BEGIN", COUNT));
+
+    rig.run(rig.query(database, INSERT, "COMMIT").setBaton(read.getBaton()));
+
+    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+  }
+
+  private CompletableFuture<Answer> startSlowCommit() {
     rig.run(database, COUNT);
     world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
     world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
     CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
     world.runFor(Duration.ofMillis(20));
+    return write;
+  }
 
-    rig.run(rig.open(database, "BEGIN", COUNT));
+  private void assertOpensBesideASlowCommit(String first) {
+    CompletableFuture<Answer> write = startSlowCommit();
+
+    rig.run(rig.open(database, first, COUNT));
 
     assertThat(write).as("the other's commit").isNotDone();
   }
 
   private void assertAnsweredBesideASlowCommit(String read) {
-    rig.run(database, COUNT);
-    world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
-    world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
-    CompletableFuture<Answer> write = rig.send(rig.query(database, INSERT));
-    world.runFor(Duration.ofMillis(20));
+    CompletableFuture<Answer> write = startSlowCommit();
 
     assertThat(rig.number(database, read)).isZero();
     assertThat(write).as("the other's commit").isNotDone();

@@ -1,6 +1,6 @@
 package dev.flotilla.sql.text;
 
-/** The pragmas that only describe a database. */
+/** The pragmas that only describe or check a database. */
 public final class ReadingPragmas {
   private ReadingPragmas() {}
 
@@ -17,7 +17,10 @@ public final class ReadingPragmas {
           "index_info",
           "index_xinfo",
           "index_list",
-          "foreign_key_list" ->
+          "foreign_key_list",
+          "foreign_key_check",
+          "integrity_check",
+          "quick_check" ->
           true;
       case "user_version",
           "application_id",
