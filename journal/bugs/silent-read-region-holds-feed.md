@@ -1,15 +1,18 @@
 # A delete that waits for a silent read region holds up its shard's other changes
 
 - **Promise:** C5
-- **State:** open
-- **Test:** `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete`, expected to fail
-- **Cost:** none
+- **State:** fixed
+- **Test:** `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete`
+- **Cost:** a delete or a change of a database with read regions takes one more round trip between the centre and its leader. While a region is silent it gets 503 and must be repeated, where it got 504 and took effect later. A new call at level 5
 
 Known from [the design](../read-regions.md#what-it-costs-the-others), and now shown in the simulator. A region is cut off, and a database with an outpost there is deleted at once. Another database's delete in that shard then gets 504, and takes effect once the leases have ended.
 
 **Cause.** A shard takes its feed in order. The delete may not enter the log until the outpost's leases have run out, which takes up to 4 s.
 
-Three ways out were weighed against the code, and none was built.
+**Fix.** The wait has moved in front of the order. The sequencer first asks the leader to close the outposts, and only then gives the delete its place in the feed.
+No answer depends on that call: the shard still closes any outpost that it finds when the entry comes.
+
+Three other ways had been weighed against the code. All took the entry's place for given.
 
 | Way | Why not |
 |---|---|

@@ -327,6 +327,13 @@ public final class Host {
         (_, query) -> completedFuture(services.awake().insights().describe(query.getDatabaseId())));
     network.serve(ShardCalls.ENFORCE, (_, route) -> enforce(route));
     network.serve(
+        ShardCalls.CLOSE_OUTPOSTS,
+        (_, route) ->
+            leader(route.getShard())
+                .farReads
+                .withdraw(route.getSequence())
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    network.serve(
         ShardCalls.FIND_BY_NAME,
         (_, find) -> leader(find.getShard()).descriptions.named(find.getAccount(), find.getName()));
     network.serve(

@@ -70,6 +70,10 @@ public final class ShardCalls {
   public static final Method<Route, Empty> ENFORCE =
       new Method<>(306, "shard.enforce", Lane.REQUEST, Route.parser(), Empty.parser());
 
+  /** Answers once no read region can serve the database, and none will for a second. */
+  public static final Method<Route, Empty> CLOSE_OUTPOSTS =
+      new Method<>(308, "shard.close_outposts", Lane.REQUEST, Route.parser(), Empty.parser());
+
   /** Bars an attempt at a query from starting, and says what became of it. It can be repeated. */
   public static final Method<Settle, Settlement> SETTLE =
       new Method<>(320, "shard.settle", Lane.REQUEST, Settle.parser(), Settlement.parser());

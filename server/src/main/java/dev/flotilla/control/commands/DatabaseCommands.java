@@ -54,6 +54,7 @@ public final class DatabaseCommands {
   private final KeptRefusals refusals;
   private final Suspensions suspensions;
   private final YoungBranches youngBranches;
+  private final OutpostClosing outposts;
 
   /** By account. An account keeps its ledger shard, so only its deletion makes one stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
@@ -73,6 +74,7 @@ public final class DatabaseCommands {
     this.sequencer = sequencer;
     this.chooser = chooser;
     this.moves = moves;
+    this.outposts = new OutpostClosing(epoch, sequencer.shardFeeder().client());
     this.refusals = new KeptRefusals(map, sequencer);
     this.youngBranches = new YoungBranches(epoch, sequencer.shardFeeder().client(), births);
   }
@@ -290,6 +292,11 @@ public final class DatabaseCommands {
   }
 
   public void delete(AdmittedCall<DeletedDatabase> request, DeleteDatabase delete) {
+    delete(request, delete, /* hasClosedOutposts= */ false);
+  }
+
+  private void delete(
+      AdmittedCall<DeletedDatabase> request, DeleteDatabase delete, boolean hasClosedOutposts) {
     String name = delete.getName();
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
     Entry first = key.isEmpty() ? null : map.request(key);
@@ -331,6 +338,10 @@ public final class DatabaseCommands {
           request.answer()::completeExceptionally);
     } else if (MoveCommands.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
+    } else if (!hasClosedOutposts && outposts.isDueFor(Changes.database(latest))) {
+      request.decideAfter(
+          outposts.close(Changes.database(latest)),
+          () -> delete(request, delete, /* hasClosedOutposts= */ true));
     } else {
       Entry entry = request.append(deleting(latest, key));
       youngBranches.onDeleted(Changes.database(latest));
@@ -379,6 +390,11 @@ public final class DatabaseCommands {
   }
 
   public void change(AdmittedCall<Database> request, ChangeDatabase change) {
+    change(request, change, /* hasClosedOutposts= */ false);
+  }
+
+  private void change(
+      AdmittedCall<Database> request, ChangeDatabase change, boolean hasClosedOutposts) {
     if (suspensions.refuses(request, change.getAccount(), change.getByTenant())) {
       return;
     }
@@ -391,15 +407,23 @@ public final class DatabaseCommands {
       request.decideAfter(births.settling(), () -> change(request, change));
     } else {
       checkReadRegions(Changes.database(latest), change.getReadRegions());
-      carryOut(request, change, latest);
+      carryOut(request, change, latest, hasClosedOutposts);
     }
   }
 
-  private void carryOut(AdmittedCall<Database> request, ChangeDatabase change, Entry latest) {
+  private void carryOut(
+      AdmittedCall<Database> request,
+      ChangeDatabase change,
+      Entry latest,
+      boolean hasClosedOutposts) {
     if (MoveCommands.isOpen(latest)) {
       request.decideAfter(
           moves.end(latest, "its configuration or tokens were changed"),
           () -> change(request, change));
+    } else if (!hasClosedOutposts && outposts.isDueFor(Changes.database(latest))) {
+      request.decideAfter(
+          outposts.close(Changes.database(latest)),
+          () -> change(request, change, /* hasClosedOutposts= */ true));
     } else {
       Database changed = changed(Changes.database(latest), change);
       request.carryOut(

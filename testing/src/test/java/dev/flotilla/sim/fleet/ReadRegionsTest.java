@@ -8,7 +8,6 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.host.state.CatchUp;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.raft.recovery.Restoration;
@@ -111,7 +110,8 @@ class ReadRegionsTest extends ReadRig {
 
     var delete = NewDatabases.delete(fleet.edge(home), account, "app", "key");
 
-    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(world.awaitFailure(delete).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(ask(home, COUNT).ok()).as("the refusal has changed nothing").isTrue();
     world.await(NewDatabases.delete(fleet.edge(home), account, "app", "key"));
     assertThat(ask(far, COUNT).ok()).isFalse();
   }
@@ -263,7 +263,6 @@ class ReadRegionsTest extends ReadRig {
   }
 
   @Test
-  @ExpectedToFail("not confirmed in time")
   void aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete() {
     int shard = database.getRoute().getShard();
     String neighbour =
