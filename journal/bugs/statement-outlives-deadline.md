@@ -1,13 +1,13 @@
 # A statement can outlive its deadline and keep a worker
 
 - **Promise:** U19, S15
-- **State:** partly fixed
-- **Test:** `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`, `aRunThatNothingCouldStopMeetsOnlyShortValues`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail
-- **Cost:** a statement of over 500 calls in a row has a lower limit on values; a program of over 32 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine)
+- **State:** fixed
+- **Test:** `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues`
+- **Cost:** a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 60 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine)
 
 Known bug 4.6. One expression with many slow calls, such as `length` of megabytes, reaches none of SQLite's checks. Its request is answered a second after its time, and the database's other streams end. Its worker ran on.
 
-**Fix.** SQLite compares each long value that it reads with its limit on length, and another thread can lower that. Abandoning now does so. With the limit lowered after 0.2 s, 1,000 calls of `length` on 8 MB took:
+**First fix.** SQLite compares each long value that it reads with its limit on length, and another thread can lower that. Abandoning now does so. With the limit lowered after 0.2 s, 1,000 calls of `length` on 8 MB took:
 
 | The value came from | Seconds |
 |---|---|
@@ -15,8 +15,7 @@ Known bug 4.6. One expression with many slow calls, such as `length` of megabyte
 | A subquery that runs as a coroutine | 5.0: not stopped |
 | An aggregate | 4.1: not stopped |
 
-**Left.** In the last two the value stays in a register, and SQLite neither checks nor allocates. The other streams still end, too: a lower limit can make SQLite fail anywhere, even in a commit, so it is only for a connection that is given up.
-To wrap every function would put a call into Java on each use. What would close it is to run SQL in a process that can be killed.
+In the last two the value stays in a register, and SQLite neither checks nor allocates.
 
 **A bound.** `UncheckedRun` weighs the longest way through a large program that meets no check, and lowers that statement's limit on values until weight times length is at most 2^34.
 A dump's statements get the same. With 5,000 calls of `length`, the limit is 856 KB.
@@ -27,5 +26,21 @@ A dump's statements get the same. With 5,000 calls of `length`, the limit is 856
 | Count the calls that the authorizer reports | SQLite copies a view's expression for each use, with no report. |
 | Overwrite a runaway's large blocks, so that its calls end early | Its program is in such a block too. |
 
-**Still left.** Within the bound, 2,000 comparisons of 8 MB under `NOCASE` took 9.6 s on a busy machine, so a statement can still be abandoned and end its database's streams.
-The weight is that of one program, so nested triggers can add theirs up, and the `integrity_check` of an upload has no such bound.
+That bound took no account of the time left, so 10 s of work could begin in a request's last moment. And any overrun still ended the database's streams.
+An attempt to [stop a running program](../runaway-statements.md#overwriting-a-running-program-which-failed) failed.
+
+**Fix.** Work that cannot be stopped is not begun unless it can end in time.
+
+- The limit on values follows the time left. The statement's deadline comes earlier by one run, for the longest block that SQLite has asked for.
+- `LIKE`, `GLOB` and the costly functions give their worst case before each large call. That replaces the watch that lowered the limit on patterns.
+- SQLite does not check on its way back from a trigger, so recursive triggers multiplied the bound by up to 1,000. Their depth is now limited by the same rule.
+- An overdue request is answered without stopping its database. Its pages are never published, so only its write lock matters, and the database restarts only if that is still held 10 s later.
+- Among the constants of a long `VALUES`, only the reads of long arguments count, so such a list is no longer refused for one large value.
+
+With 1 s allowed, six of the test's statements took 3.8 to 8.9 s of processor time before. Each is now refused within the test's 3 s.
+The rates come from 26 expressions on five texts of 8 MB. The slowest operator took 1.05 ns a byte, and the slowest call, `json_valid`, 4.75.
+
+The test that was expected to fail demanded that an interrupt stop such a run in 200 ms. No design here does that, and `RunawayTest` replaces it with the promise: the work ends with the request's time.
+
+**Limits.** The bound is on processor time, so a starved worker ends later by the clock. A dump's statements have only the fixed bound of 17 s a run.
+An `integrity_check` is not weighed, since explaining a `PRAGMA` can apply it. Its values come from columns, so abandoning stops it.

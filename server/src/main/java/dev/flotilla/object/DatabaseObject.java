@@ -254,11 +254,11 @@ public final class DatabaseObject {
     if (stopped != null) {
       replies.failOrDoubt(request, stopped);
     } else if (!request.isHeld() || request.staged != null) {
-      node.watchdog.watch(request, engine, () -> abandon(request));
+      node.watchdog.watch(request, engine, () -> abandon(request), () -> freeLockOf(request));
     }
   }
 
-  /** Leaves a worker that cannot be interrupted to itself. The next request wakes a new object. */
+  /** Leaves a worker that cannot be interrupted to itself. */
   private void abandon(Request overdue) {
     replies.failOrDoubt(
         overdue,
@@ -267,7 +267,13 @@ public final class DatabaseObject {
                     + " statement could not be interrupted, the request and its stream were"
                     + " dropped")
                 .formatted(database.usageGate.requestMillis(database.record))));
-    stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
+  }
+
+  /** The next request wakes a new object, which has a lock of its own. */
+  private void freeLockOf(Request abandoned) {
+    if (database.lock.isHeldBy(abandoned.connection)) {
+      stop(Code.UNAVAILABLE.because("the database was restarted, to end a runaway statement"));
+    }
   }
 
   private final class Events implements Engine.Listener, CommitStage.Listener, CommitLog.Listener {

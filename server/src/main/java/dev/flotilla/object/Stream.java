@@ -24,6 +24,7 @@ final class Stream {
   final boolean inTransaction;
   final boolean holdsLock;
   final long memoryBytes;
+  final @Nullable EarlierAnswers earlierAnswers;
 
   /** The part of that which is on the heap. */
   final long storedSqlBytes;
@@ -65,20 +66,25 @@ final class Stream {
     this.tenant = tenant;
     this.state = state;
     this.connection = null;
+    this.earlierAnswers = null;
     this.inTransaction = false;
     this.holdsLock = false;
     this.storedSqlBytes = state.getSerializedSize();
     this.memoryBytes = OWN_BYTES + state.getSerializedSize();
   }
 
-  Stream(SessionView connection) {
+  Stream(SessionView connection, @Nullable EarlierAnswers earlierAnswers) {
+    this.earlierAnswers = earlierAnswers;
     this.tenant = connection.tenant();
     this.state = StreamState.getDefaultInstance();
     this.connection = connection;
     this.inTransaction = connection.session.inTransaction();
     this.holdsLock = connection.isWriting();
     this.storedSqlBytes = connection.session.storedSqlBytes();
-    this.memoryBytes = OWN_BYTES + connection.session.memoryBytes();
+    this.memoryBytes =
+        OWN_BYTES
+            + connection.session.memoryBytes()
+            + (earlierAnswers == null ? 0 : earlierAnswers.heapBytes());
   }
 
   /**

@@ -30,8 +30,8 @@ import java.util.concurrent.CompletableFuture;
  *       lock, and hold it for the whole idle limit while more clients gave up behind it. One whose
  *       token is dead is dropped in any case, with the commits that it has yet to log. So is one
  *       whose edge has not vouched for its token for long, since only the edge can tell.
- *   <li>SQLite looks at the clock only between loops, and one expression can call slow functions
- *       for hours. A request that outlasts its time is answered without its worker, unless that is
+ *   <li>SQLite looks at the clock only between loops, and a starved worker can take long to reach
+ *       one. A request that outlasts its time is answered without its worker, unless that is
  *       rolling back.
  * </ul>
  */
@@ -40,6 +40,9 @@ final class Watchdog {
   private static final int HEAVY_TICKS = 2;
   private static final int ASK_TICKS = 2;
   private static final int GRACE_TICKS = 50;
+
+  /** An abandoned worker may keep the write lock as long as an idle transaction does by default. */
+  private static final int LOCK_TICKS = GRACE_TICKS + 500;
 
   /** How long an edge has to say whether a request's client still waits. */
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
@@ -51,15 +54,21 @@ final class Watchdog {
     final Request request;
     final Engine engine;
     final Runnable abandon;
+    final Runnable freeLock;
     int ticks;
     int vouchedTick;
     int runningTicks;
     int overdueTicks;
 
-    Watched(Request request, Engine engine, Runnable abandon) {
+    Watched(Request request, Engine engine, Runnable abandon, Runnable freeLock) {
       this.request = request;
       this.engine = engine;
       this.abandon = abandon;
+      this.freeLock = freeLock;
+    }
+
+    boolean isLeftRunning() {
+      return request.hasEnded() && overdueTicks >= GRACE_TICKS && request.worker != null;
     }
 
     boolean isOver() {
@@ -85,13 +94,16 @@ final class Watchdog {
     this.abandoned = context.metrics().counter("flotilla.objects.abandoned.requests");
   }
 
-  /** {@code abandon} answers the request without its worker. */
-  void watch(Request request, Engine engine, Runnable abandon) {
+  /**
+   * {@code abandon} answers the request without its worker, and {@code freeLock} takes that
+   * worker's write lock.
+   */
+  void watch(Request request, Engine engine, Runnable abandon, Runnable freeLock) {
     if (watched.isEmpty()) {
       ticks = 0;
       context.loop().schedule(TICK, this::tick);
     }
-    watched.add(new Watched(request, engine, abandon));
+    watched.add(new Watched(request, engine, abandon, freeLock));
   }
 
   /**
@@ -138,6 +150,12 @@ final class Watchdog {
     boolean isAskTick = ++ticks % ASK_TICKS == 0;
     Map<String, List<Watched>> inDoubt = new TreeMap<>();
     for (Watched it : List.copyOf(watched)) {
+      if (it.isLeftRunning()) {
+        if (++it.overdueTicks == LOCK_TICKS) {
+          it.freeLock.run();
+        }
+        continue;
+      }
       it.request.permit.watchRestriction();
       if (it.request.isWaitingForLock()) {
         it.engine.grantIfFree();
@@ -150,7 +168,7 @@ final class Watchdog {
       }
     }
     inDoubt.forEach(this::ask);
-    watched.removeIf(Watched::isOver);
+    watched.removeIf(it -> it.isOver() && !it.isLeftRunning());
     if (!watched.isEmpty()) {
       context.loop().schedule(TICK, this::tick);
     }

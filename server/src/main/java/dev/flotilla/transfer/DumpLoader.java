@@ -320,12 +320,9 @@ final class DumpLoader {
   }
 
   private void finish(Statement statement) {
-    int valueLimit = effects.isPragma ? Integer.MAX_VALUE : UncheckedRun.valueLimit(statement);
     var _ =
-        UncheckedRun.within(
-            valueLimit,
-            connection,
-            () -> {
+        new UncheckedRun(statement, effects.isPragma)
+            .within(() -> {
               while (statement.step() == Statement.Step.ROW) {
                 // Nobody reads a dump's results.
               }

@@ -8,7 +8,6 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -17,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** One transfer's blocking work, which runs in order and off the loop. Use it on the loop only. */
 final class Job {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
-  private static final Duration WATCH = Duration.ofSeconds(1);
 
   /** A step that may block. */
   interface Work<T> {
@@ -42,14 +40,6 @@ final class Job {
     this.worker = MoreExecutors.newSequentialExecutor(threads);
     this.loop = loop;
     this.onEnded = onEnded;
-    watch();
-  }
-
-  private void watch() {
-    if (!ended) {
-      scratch.stopIfOverdue();
-      loop.schedule(WATCH, this::watch);
-    }
   }
 
   /** The future completes on the loop. */

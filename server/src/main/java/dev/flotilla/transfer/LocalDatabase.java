@@ -131,13 +131,6 @@ final class LocalDatabase implements Supervisor, Closeable {
     }
   }
 
-  /** Ends a statement that is out of time and looks at no clock. For any thread. */
-  void stopIfOverdue() {
-    if (isOverdue()) {
-      connection.refusePatterns();
-    }
-  }
-
   private boolean isOverdue() {
     return scratch.nowNanos() - deadlineNanos > 0;
   }

@@ -118,7 +118,7 @@ final class TransferSpace implements Closeable {
     return new DiskFile(directory, this::charge);
   }
 
-  /** Opens a file of which the SQL is a stranger's, so that {@link #stopIfOverdue} applies. */
+  /** Opens a file of which the SQL is a stranger's, and starts its clock. */
   LocalDatabase openWatched(DiskFile file, long inputBytes) {
     LocalDatabase database = new LocalDatabase(this, file, inputBytes);
     watched = database;
@@ -131,14 +131,6 @@ final class TransferSpace implements Closeable {
     LocalDatabase database = openWatched(file, inputBytes);
     database.takeClockOf(last);
     return database;
-  }
-
-  /** For any thread. */
-  void stopIfOverdue() {
-    LocalDatabase database = watched;
-    if (database != null) {
-      database.stopIfOverdue();
-    }
   }
 
   <T extends Closeable> T own(T resource) {

@@ -32,6 +32,16 @@ class OverdueTest extends OneDatabase {
   }
 
   @Test
+  void theDatabasesOtherStreamsOutliveIt() {
+    String baton = rig.run(rig.open(database, "CREATE TEMP TABLE mine (v)")).getBaton();
+
+    assertThat(world.awaitFailure(sendOverdue(() -> {})).code()).isEqualTo(Code.BAD_REQUEST);
+
+    rig.run(rig.query(database, "SELECT * FROM mine", INSERT).setBaton(baton));
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
   void aRollbackIsSeen() {
     rig.run(database, INSERT);
     var _ = Undoing.takeNote(Thread.currentThread());

@@ -1,17 +1,12 @@
 package dev.flotilla.sql;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.io.Resources;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class KnownBugsTest extends SessionFixture {
@@ -42,25 +37,6 @@ class KnownBugsTest extends SessionFixture {
     assertThat(client.execute("SELECT 1, (SELECT count(*) FROM t)").getRowsRead())
         .as("rows read")
         .isEqualTo(1000);
-  }
-
-  @Test
-  @ExpectedToFail("time to stop")
-  void manySlowCallsWithNoLoopCanBeStopped() {
-    String calls = String.join(", ", Collections.nCopies(500, "length(x)"));
-    Client client = connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS x");
-    Run run = client.start(Requests.execute("SELECT " + calls + " FROM t"));
-    CompletableFuture<Void> interrupt =
-        CompletableFuture.runAsync(
-            run::interrupt, CompletableFuture.delayedExecutor(100, MILLISECONDS));
-
-    Stopwatch watch = Stopwatch.createStarted();
-    run.advance();
-    Duration taken = watch.elapsed();
-    interrupt.join();
-    run.release();
-
-    assertThat(taken).as("time to stop").isLessThan(Duration.ofMillis(200));
   }
 
   @Test

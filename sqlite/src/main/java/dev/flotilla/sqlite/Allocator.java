@@ -34,20 +34,21 @@ record Allocator(NativeFunction ownAllocate, NativeFunction ownReallocate, Nativ
   }
 
   long allocate(int bytes) {
-    beforeAllocating(bytes);
+    beforeAllocating(bytes, bytes);
     return ownAllocate.callLeaf(bytes, 0);
   }
 
   long reallocate(long block, int bytes) {
-    beforeAllocating(bytes - size.callLeaf(block, 0));
+    beforeAllocating(bytes - size.callLeaf(block, 0), bytes);
     return ownReallocate.call(block, bytes);
   }
 
-  private static void beforeAllocating(long bytes) {
+  private static void beforeAllocating(long bytes, long blockBytes) {
     CallingThread thread = CallingThread.current();
     Connection connection = thread.connection;
     if (connection != null) {
       thread.settleMemory();
+      connection.beforeBlock(blockBytes);
       connection.beforeAllocating(bytes);
     }
   }

@@ -27,6 +27,7 @@ public final class Connection implements AutoCloseable {
     COLUMNS(2),
     PATTERN_BYTES(8),
     PARAMETERS(9),
+    TRIGGER_DEPTH(10),
     HELPER_THREADS(11);
 
     final int code;
@@ -128,9 +129,11 @@ public final class Connection implements AutoCloseable {
   private long inheritedChanges;
   private Lookaside lookaside = Lookaside.NONE;
   private boolean brief;
+  private int usualValueLimit;
+  private @Nullable UncheckedRun run;
   private boolean usesFirstEdition;
   private boolean admitsDumps;
-  private volatile boolean refusesPatterns;
+  private volatile boolean isAbandoned;
 
   private Connection(SqliteApi api, long patternMatcher, Supervisor supervisor) {
     this.api = api;
@@ -165,6 +168,7 @@ public final class Connection implements AutoCloseable {
     check(code);
     setLimit(Limit.PATTERN_BYTES, MAX_PATTERN_BYTES);
     setLimit(Limit.HELPER_THREADS, 0);
+    usualValueLimit = valueLimit();
     configure(DBCONFIG_DEFENSIVE, true);
     configure(DBCONFIG_ENABLE_FTS3_TOKENIZER, false);
     configure(DBCONFIG_ENABLE_LOAD_EXTENSION, false);
@@ -293,6 +297,14 @@ public final class Connection implements AutoCloseable {
 
   public void setLimit(Limit limit, int value) {
     api.limit.call(handle, limit.code, value);
+    if (limit == Limit.VALUE_BYTES) {
+      usualValueLimit = valueLimit();
+    }
+  }
+
+  /** The limit that was set, whatever has lowered it since. */
+  int usualValueLimit() {
+    return usualValueLimit;
   }
 
   int valueLimit() {
@@ -302,32 +314,42 @@ public final class Connection implements AutoCloseable {
   /** It does not undo an {@link #abandon} that came in between. */
   synchronized void replaceValueLimit(int expected, int bytes) {
     if (valueLimit() == expected) {
-      setLimit(Limit.VALUE_BYTES, bytes);
+      api.limit.call(handle, Limit.VALUE_BYTES.code, bytes);
     }
   }
 
   /**
-   * Makes each later LIKE or GLOB fail, for good. They are the only slow functions that neither
-   * allocate nor pass through {@link CostlyFunctions}, so nothing else ends a long run of them. For
-   * any thread.
-   */
-  public synchronized void refusePatterns() {
-    if (handle != NULL) {
-      refusesPatterns = true;
-      setLimit(Limit.PATTERN_BYTES, 0);
-    }
-  }
-
-  /**
-   * As {@link #refusePatterns}, and also makes each later read of a long value from a row or an
-   * argument fail, which ends most runs of other slow calls. SQLite may then fail anywhere, so
-   * nothing that the connection still does may be kept. For any thread.
+   * Stops the running statement at its next loop, or its next read of a long value from a row or an
+   * argument. SQLite may then fail anywhere, so nothing that the connection still does may be kept.
+   * For any thread.
    */
   public synchronized void abandon() {
-    refusePatterns();
     if (handle != NULL) {
-      setLimit(Limit.VALUE_BYTES, 0);
+      isAbandoned = true;
+      api.limit.call(handle, Limit.VALUE_BYTES.code, 0);
+      api.interrupt.call(handle);
     }
+  }
+
+  void setRun(@Nullable UncheckedRun current) {
+    run = current;
+  }
+
+  /** Whether SQLite reports progress at each turn of a loop, however few instructions that has. */
+  void setChecksEachLoop(boolean each) {
+    int usual = brief ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK;
+    api.progressHandler.call(handle, each ? 1 : usual, Hooks.PROGRESS, NULL);
+  }
+
+  /** SQLite is about to have a block of this size, which may hold a value. */
+  void beforeBlock(long bytes) {
+    if (run != null && run.noteValue(bytes)) {
+      supervisor.beforeUncheckedWork(run.nanos());
+    }
+  }
+
+  void onLoop() {
+    supervisor.beforeUncheckedWork(run == null ? 0 : run.nanos());
   }
 
   /**
@@ -337,11 +359,8 @@ public final class Connection implements AutoCloseable {
   public void setBrief(boolean wanted) {
     if (brief != wanted) {
       brief = wanted;
-      int instructions = wanted ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK;
-      api.progressHandler.call(handle, instructions, Hooks.PROGRESS, NULL);
-      synchronized (this) {
-        setLimit(Limit.PATTERN_BYTES, wanted || refusesPatterns ? 0 : MAX_PATTERN_BYTES);
-      }
+      setChecksEachLoop(false);
+      setLimit(Limit.PATTERN_BYTES, wanted ? 0 : MAX_PATTERN_BYTES);
     }
   }
 
@@ -707,7 +726,7 @@ public final class Connection implements AutoCloseable {
     String message = Memory.getString(api.errmsg.call(handle));
     CallingThread.current().settleMemory();
     try {
-      if (refusesPatterns) {
+      if (isAbandoned) {
         supervisor.checkProgress();
       } else if (brief && message.contains(LONG_PATTERN)) {
         supervisor.beforeLongWork();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * connection can still reach. That one is opened when needed, and its memory is its owner's.
  */
 final class CostlyFunctions {
-  /** {@code maxProduct} lets the worst call run for about ten seconds. */
+  /** {@code maxProduct} lets the worst call run for about {@link #MAX_NANOS}. */
   private record Function(String name, int arguments, long maxProduct, int sinceVersion) {}
 
   private static final List<Function> FUNCTIONS =
@@ -45,7 +45,10 @@ final class CostlyFunctions {
   /** In the order of SQLite's codes for them, which start at 1. */
   private static final List<String> ENCODINGS = List.of("UTF-8", "UTF-16le", "UTF-16be");
 
-  private static final long SMALL_PRODUCT = 1 << 14;
+  /** A call on shorter arguments is not worth a check of the time. */
+  static final long SMALL_PRODUCT = 1 << 14;
+
+  private static final double MAX_NANOS = 10e9;
 
   private final Connection owner;
   private final SqliteApi api;
@@ -112,7 +115,7 @@ final class CostlyFunctions {
     }
     if (product > SMALL_PRODUCT) {
       owner.supervisor().beforeLongWork();
-      owner.supervisor().checkProgress();
+      owner.supervisor().beforeUncheckedWork((long) (MAX_NANOS * product / function.maxProduct()));
     }
   }
 

@@ -60,7 +60,7 @@ final class Hooks {
   }
 
   static int progress() {
-    CallingThread.caller().supervisor().checkProgress();
+    CallingThread.caller().onLoop();
     return OK;
   }
 

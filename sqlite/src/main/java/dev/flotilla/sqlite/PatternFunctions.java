@@ -132,7 +132,10 @@ final class PatternFunctions {
       long own = Memory.getLong(like + BODY);
       checkLayout(own != LOCATE);
       return new Matcher(
-              new NativeFunction(MemorySegment.ofAddress(own)), api.valueType, api.valueText)
+              new NativeFunction(MemorySegment.ofAddress(own)),
+              api.valueType,
+              api.valueText,
+              api.valueBytes)
           .link();
     } finally {
       api.close.call(connection);
@@ -152,19 +155,38 @@ final class PatternFunctions {
   }
 
   /** Turns each blob into text, as stock SQLite's function does, and calls the library's own. */
-  record Matcher(NativeFunction own, NativeFunction valueType, NativeFunction valueText) {
+  record Matcher(
+      NativeFunction own,
+      NativeFunction valueType,
+      NativeFunction valueText,
+      NativeFunction valueBytes) {
+    private static final int TEXT = 3;
     private static final int BLOB = 4;
 
     void match(long context, int count, long arguments) {
-      readAsText(Memory.getLong(arguments));
-      readAsText(Memory.getLong(arguments + WORD_BYTES));
+      long product =
+          readAsText(Memory.getLong(arguments))
+              * readAsText(Memory.getLong(arguments + WORD_BYTES));
+      if (product > CostlyFunctions.SMALL_PRODUCT) {
+        // Comparing two characters takes about a nanosecond.
+        Connection connection = CallingThread.caller();
+        try {
+          connection.supervisor().beforeUncheckedWork(product);
+        } catch (RuntimeException e) {
+          new FunctionResult(connection.api(), context).setError(SqlFunction.report(connection, e));
+          return;
+        }
+      }
       own.call(context, count, arguments);
     }
 
-    private void readAsText(long value) {
-      if ((int) valueType.callLeaf(value, 0) == BLOB) {
+    /** Gives its length, or 1 for a number. */
+    private long readAsText(long value) {
+      int type = (int) valueType.callLeaf(value, 0);
+      if (type == BLOB) {
         valueText.call(value);
       }
+      return type == TEXT || type == BLOB ? (int) valueBytes.call(value) : 1;
     }
 
     long link() {

@@ -3,11 +3,15 @@ package dev.flotilla.sqlite;
 import static dev.flotilla.sqlite.Memory.NULL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Multiset;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +43,16 @@ public final class Statement implements AutoCloseable {
   private static final int STATUS_SORT = 2;
   private static final int STATUS_REPREPARE = 5;
   private static final int STATUS_MEMUSED = 99;
+  private static final int LONG_ARGUMENT_BYTES = 4 << 10;
 
   private final Connection connection;
   private final SqliteApi api;
   private long handle;
   private long selected;
   private boolean holdsBytes;
+
+  /** The lengths of the long arguments, by their numbers. */
+  private @Nullable Map<Integer, Integer> longArguments;
 
   Statement(Connection connection, long handle) {
     this.connection = connection;
@@ -129,11 +137,28 @@ public final class Statement implements AutoCloseable {
     MemorySegment scratch = connection.enter().scratch;
     int length = until - from;
     holdsBytes = true;
+    if (length > LONG_ARGUMENT_BYTES) {
+      longArguments = longArguments == null ? new HashMap<>() : longArguments;
+      longArguments.put(parameter, length);
+    }
     try (Arena arena = length <= scratch.byteSize() ? null : Arena.ofConfined()) {
       long address = (arena == null ? scratch : arena.allocate(length)).address();
       Memory.putBytes(address, bytes, from, until);
       connection.check(bind.call(handle, parameter, address, length, Memory.TRANSIENT, 0));
     }
+  }
+
+  int longestArgumentBytes() {
+    return longArguments == null ? 0 : Collections.max(longArguments.values());
+  }
+
+  /** The sum of these arguments' lengths, leaving out the short ones. */
+  long bytesOfArguments(Multiset<Integer> parameters) {
+    return longArguments == null
+        ? 0
+        : longArguments.entrySet().stream()
+            .mapToLong(it -> (long) parameters.count(it.getKey()) * it.getValue())
+            .sum();
   }
 
   public Step step() {
@@ -293,6 +318,7 @@ public final class Statement implements AutoCloseable {
     api.reset.call(handle);
     if (holdsBytes) {
       holdsBytes = false;
+      longArguments = null;
       api.clearBindings.call(handle);
     }
     thread.settleMemory();

@@ -62,6 +62,11 @@ public interface Supervisor {
   /** Called every so often while a statement compiles or runs. */
   void checkProgress();
 
+  /** The same, before work that may take this long, and that nothing can stop. */
+  default void beforeUncheckedWork(long nanos) {
+    checkProgress();
+  }
+
   /** What SQLite does next may take long, with no call of {@link #checkProgress} in it. */
   default void beforeLongWork() {}
 

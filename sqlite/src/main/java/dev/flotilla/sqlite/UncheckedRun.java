@@ -1,133 +1,150 @@
 package dev.flotilla.sqlite;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.primitives.Ints;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The most work that a program can do with no check of its time. SQLite checks as it goes round a
- * loop, so this is the heaviest way forward through the instructions. Each of them may read the
- * longest value whole, so a long run is bounded by allowing only shorter values.
+ * Keeps the work that a statement does between two checks within its time, since nothing can stop
+ * that work. It is at most the {@link ProgramWeight} times the longest value. So values may be only
+ * as long as lets one such run fit in two thirds of the time left, and none is begun too late to
+ * end.
  */
 public final class UncheckedRun {
-  /** A call, such as of {@code length}, takes about this many times as long as a comparison. */
-  private static final int CALL_WEIGHT = 4;
+  /** A run may end this long after its statement's time. */
+  public static final long GRACE_NANOS = 1_000_000_000;
 
-  /** Comparing this many bytes takes a few seconds. */
-  private static final long MAX_WEIGHTED_BYTES = 1L << 34;
+  /** Reading a byte takes at most about a nanosecond, so bytes and nanoseconds are one here. */
+  private static final long MAX_NANOS = 1L << 34;
 
-  /** A smaller program has too few instructions to be worth reading. */
-  private static final int LEAST_PROGRAM_BYTES = 32 << 10;
+  private static final int MAX_TRIGGER_DEPTH = 1000;
 
-  /** The weights that jumps bring to later addresses. */
-  private final Map<Integer, Integer> arriving = new HashMap<>();
+  /** The message differs between SQLite's versions. */
+  private static final Set<String> TOO_DEEP =
+      Set.of("too many levels of trigger recursion", "triggers nested too deep");
 
-  private final Multiset<Integer> yields = HashMultiset.create();
-  private int weight;
-  private int heaviest = 1;
+  private final Statement statement;
+  private final Connection connection;
+  private ProgramWeight weight;
+  private boolean isWeighed;
 
-  private final boolean mayReuseArgument;
+  // Of the current attempt.
+  private long allowedNanos;
+  private boolean mayRecurse;
+  private int usualValueLimit;
+  private int valueLimit;
+  private long longestBytes;
+  private int triggerDepth = MAX_TRIGGER_DEPTH;
+  private long nanos;
 
-  /** Where the program's last part starts, which computes the constants of all its rows. */
-  private int constantsAt;
-
-  private UncheckedRun(Statement statement) {
-    mayReuseArgument =
-        IntStream.rangeClosed(1, statement.parameterCount())
-            .anyMatch(parameter -> statement.parameterName(parameter) != null);
+  /** A PRAGMA cannot be explained, since compiling it again would apply it. */
+  public UncheckedRun(Statement statement, boolean isPragma) {
+    this.statement = statement;
+    this.connection = statement.connection();
+    this.isWeighed = isPragma || statement.isExplain();
+    this.weight =
+        isWeighed ? new ProgramWeight(1, ImmutableMultiset.of()) : ProgramWeight.bySize(statement);
   }
 
-  /** The size of the longest value or row that a statement may meet. It must be no PRAGMA. */
-  public static int valueLimit(Statement statement) {
-    if (statement.memoryBytes() < LEAST_PROGRAM_BYTES || statement.isExplain()) {
-      return Integer.MAX_VALUE;
-    }
-    UncheckedRun run = new UncheckedRun(statement);
-    statement.forEachInstruction(run::note);
-    return Ints.saturatedCast(MAX_WEIGHTED_BYTES / run.heaviest);
-  }
-
-  /** Runs a statement under its {@link #valueLimit}. */
-  public static boolean within(int valueLimit, Connection connection, BooleanSupplier work) {
-    int usual = connection.valueLimit();
-    if (usual <= valueLimit) {
-      return work.getAsBoolean();
-    }
-    connection.replaceValueLimit(usual, valueLimit);
+  /** Runs a statement that has plenty of time. */
+  public boolean within(BooleanSupplier work) {
+    begin(2 * MAX_NANOS, /* recursiveTriggers= */ false, /* isUnderWay= */ false);
     try {
       return work.getAsBoolean();
     } catch (SqliteException e) {
-      if (e.code() != ResultCode.TOOBIG) {
-        throw e;
-      }
-      String reason =
-          "string or blob too big: a statement with so many calls in a row may meet no value or row of over %s bytes, so split it"
-              .formatted(valueLimit);
-      throw new SqliteException(e.code(), reason, e.getCause());
+      throw explain(e);
     } finally {
-      connection.replaceValueLimit(valueLimit, usual);
+      end();
     }
   }
 
-  private void note(Instruction instruction) {
-    int address = instruction.address();
-    if (address == 0) {
-      arriving.clear();
-      yields.clear();
-      constantsAt = instruction.p2() > 1 ? instruction.p2() : Integer.MAX_VALUE;
+  /** Call it once the arguments are bound, and again after each wait. */
+  public void begin(long nanosLeft, boolean recursiveTriggers, boolean isUnderWay) {
+    allowedNanos = Math.clamp(nanosLeft / 3 * 2 + GRACE_NANOS, GRACE_NANOS, MAX_NANOS);
+    mayRecurse = recursiveTriggers;
+    usualValueLimit = connection.usualValueLimit();
+    if (!isWeighed && !isUnderWay && (long) weight.reads() * usualValueLimit > allowedNanos) {
+      weight = ProgramWeight.of(statement);
+      isWeighed = true;
     }
-    // A literal or a bare ? reaches one operator, which uses it up or allocates, and so is checked.
-    int operatorWeight = address >= constantsAt && !mayReuseArgument ? 0 : 1;
-    Integer brought = arriving.remove(address);
-    weight = brought == null ? weight : Math.max(weight, brought);
-    switch (instruction.opcode()) {
-      case "Function", "PureFunc", "AggStep", "AggInverse" -> weight += CALL_WEIGHT;
-      case "Cast",
-          "Concat",
-          "Add",
-          "Subtract",
-          "Multiply",
-          "Divide",
-          "Remainder",
-          "BitAnd",
-          "BitOr",
-          "BitNot",
-          "ShiftLeft",
-          "ShiftRight",
-          "And",
-          "Or",
-          "Not",
-          "IsTrue" ->
-          weight += operatorWeight;
-      case "Eq", "Ne", "Lt", "Le", "Gt", "Ge", "If", "IfNot" -> {
-        weight++;
-        mayJump(address, instruction.p2());
-      }
-      // Each row of a long VALUES takes a turn of its reader's loop.
-      case "Yield" -> weight = yields.add(instruction.p1(), 1) > 1 ? 0 : weight;
-      case "Init",
-          "Integer",
-          "Int64",
-          "Real",
-          "String8",
-          "Blob",
-          "Null",
-          "Variable",
-          "Column",
-          "Copy",
-          "SCopy" -> {}
-      default -> mayJump(address, instruction.p2());
+    if (statement.bytesOfArguments(weight.argumentReads()) > allowedNanos) {
+      throw tooMuch("compute so many values from a long argument", null);
     }
-    heaviest = Math.max(heaviest, weight);
+    valueLimit = Math.min(usualValueLimit, Ints.saturatedCast(allowedNanos / weight.reads()));
+    longestBytes = 0;
+    nanos = 0;
+    if (valueLimit < usualValueLimit) {
+      connection.replaceValueLimit(usualValueLimit, valueLimit);
+    }
+    connection.setRun(this);
+    var _ = noteValue(statement.longestArgumentBytes());
   }
 
-  private void mayJump(int from, int to) {
-    if (to > from) {
-      arriving.merge(to, weight, Math::max);
+  public void end() {
+    connection.setRun(null);
+    if (valueLimit < usualValueLimit) {
+      connection.replaceValueLimit(valueLimit, usualValueLimit);
     }
+    if (triggerDepth < MAX_TRIGGER_DEPTH) {
+      setTriggerDepth(MAX_TRIGGER_DEPTH);
+    }
+    if (isLong()) {
+      connection.setChecksEachLoop(false);
+    }
+  }
+
+  /** Says so if an error comes from one of this run's lower limits. */
+  public SqliteException explain(SqliteException error) {
+    if (error.code() == ResultCode.TOOBIG && valueLimit < usualValueLimit) {
+      return tooMuch(
+          "meet a value or row of over %s bytes with so many calls in a row".formatted(valueLimit),
+          error.getCause());
+    }
+    return triggerDepth < MAX_TRIGGER_DEPTH && TOO_DEEP.contains(error.getMessage())
+        ? tooMuch("take so long a value through so many triggers", error.getCause())
+        : error;
+  }
+
+  private static SqliteException tooMuch(String work, @Nullable Throwable cause) {
+    return new SqliteException(
+        ResultCode.TOOBIG,
+        "string or blob too big: in the running time that is left, a statement may not %s, so split it"
+            .formatted(work),
+        cause);
+  }
+
+  /** Every long value is in a block of SQLite's. True if that calls for a check of the time. */
+  boolean noteValue(long blockBytes) {
+    long bytes = Math.min(blockBytes, valueLimit);
+    if (bytes <= longestBytes) {
+      return false;
+    }
+    longestBytes = bytes;
+    nanos = weight.reads() * bytes;
+    if (mayRecurse) {
+      // SQLite checks on its way into a trigger, and not on its way back.
+      setTriggerDepth(Math.clamp(allowedNanos / nanos, 1, MAX_TRIGGER_DEPTH));
+      nanos *= triggerDepth;
+    }
+    if (isLong()) {
+      connection.setChecksEachLoop(true);
+    }
+    return isLong();
+  }
+
+  /** How long one run may take, with the values that the statement has met. */
+  long nanos() {
+    return nanos;
+  }
+
+  private boolean isLong() {
+    return nanos > GRACE_NANOS;
+  }
+
+  private void setTriggerDepth(int depth) {
+    triggerDepth = depth;
+    connection.setLimit(Connection.Limit.TRIGGER_DEPTH, depth);
   }
 }

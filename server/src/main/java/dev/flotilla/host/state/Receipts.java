@@ -164,12 +164,15 @@ public final class Receipts {
       keyed.add(withinBound(account, receipt.toBuilder().clearEarlier().build(), batch));
     }
     for (WriteKey earlier : receipt.getEarlierList()) {
-      keyed.add(
+      Receipt.Builder own =
           Receipt.newBuilder()
               .setKey(earlier.getKey())
               .setContext(earlier.getContext())
-              .setCommittedUnderKey(!receipt.getKey().isEmpty())
-              .build());
+              .setCommittedUnderKey(!receipt.getKey().isEmpty());
+      if (earlier.hasAnswer()) {
+        own.setAnswer(earlier.getAnswer());
+      }
+      keyed.add(own.build());
     }
     if (!keyed.isEmpty()) {
       keepCounted(account, commit.layer(), keyed, batch);

@@ -109,6 +109,7 @@ public final class OwnStatements implements SchemaEditor {
     int start = out.size();
     long chargedBytes = answer.chargedBytes();
     runner.start(statement);
+    answer.setOurs(true);
     try {
       if (!runner.advance()) {
         runner.dropStatement();
@@ -118,6 +119,7 @@ public final class OwnStatements implements SchemaEditor {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     } finally {
+      answer.setOurs(false);
       out.truncate(start);
       answer.refundTo(chargedBytes);
     }

@@ -15,8 +15,10 @@ import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.RowCounts;
 import dev.flotilla.sqlite.RowUpdate;
+import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
+import dev.flotilla.sqlite.UncheckedRun;
 import dev.flotilla.wire.hrana.StmtResult;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +136,7 @@ final class Execution {
    * Runs the statement to its end, and writes the fields of its result. False means that it waits
    * for the write lock. Unless it returns true, the caller drops what it wrote.
    */
-  boolean advance(PipelineTerms terms) {
+  boolean advance(PipelineTerms terms, boolean recursiveTriggers) {
     if (waiting) {
       checkPatience(terms);
     }
@@ -152,7 +154,7 @@ final class Execution {
       if (counts || checks || connection.rowsByTable().isOn()) {
         hookRows();
       }
-      finished = attempt(terms);
+      finished = attemptInTime(terms, recursiveTriggers && prepared().writes());
     } finally {
       if (hooked) {
         hooked = false;
@@ -197,6 +199,18 @@ final class Execution {
       throw terms.lockedOut();
     }
     terms.checkBeforeStatement();
+  }
+
+  private boolean attemptInTime(PipelineTerms terms, boolean mayRecurse) {
+    UncheckedRun run = prepared().uncheckedRun();
+    run.begin(terms.nanosLeftAtStart(), mayRecurse, waiting);
+    try {
+      return attempt(terms);
+    } catch (SqliteException e) {
+      throw run.explain(e);
+    } finally {
+      run.end();
+    }
   }
 
   private boolean attempt(PipelineTerms terms) {

@@ -208,6 +208,20 @@ public final class PipelineTerms {
     return checkedNanos;
   }
 
+  long nanosLeftAtStart() {
+    return deadlineNanos - checkedNanos;
+  }
+
+  /** Refuses work that may take this long, and that nothing can stop, unless there is time. */
+  void checkTimeFor(long nanos) {
+    if (deadlineNanos - nowNanos() < nanos) {
+      throw SQLITE_INTERRUPT.because(
+          ("interrupted: too little time is left for this statement's work on long values; the"
+                  + " limit on a request's running time is %s ms")
+              .formatted(backing.requestMillis(requestMillis)));
+    }
+  }
+
   void checkBeforeRead() {
     if (++pagesRead % PAGES_PER_CHECK == 0) {
       checkProgress();

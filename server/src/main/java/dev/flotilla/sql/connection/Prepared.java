@@ -35,7 +35,7 @@ public final class Prepared {
   private final boolean readsDataVersion;
   private final boolean countsTable;
   private final int parameterCount;
-  private final int valueLimit;
+  private final UncheckedRun uncheckedRun;
 
   /** The {@code cols} fields of its result, as of the last compilation. */
   private byte[] columns = NONE;
@@ -65,10 +65,9 @@ public final class Prepared {
     boolean plainQuery = readOnly && kind() == Kind.PLAIN && !traits.usesVirtualTable();
     this.countsTable = plainQuery && this.traits.callsCount() && isBareCount(statement.sql());
     this.parameterCount = statement.parameterCount();
-    this.valueLimit =
-        traits.inspects() && SqlTokens.ofStatement(statement.sql()).isAt("PRAGMA")
-            ? Integer.MAX_VALUE
-            : UncheckedRun.valueLimit(statement);
+    this.uncheckedRun =
+        new UncheckedRun(
+            statement, traits.hasPragma() && SqlTokens.ofStatement(statement.sql()).isAt("PRAGMA"));
     refreshColumns();
   }
 
@@ -202,9 +201,8 @@ public final class Prepared {
     }
   }
 
-  /** See {@link UncheckedRun}. */
-  int valueLimit() {
-    return valueLimit;
+  UncheckedRun uncheckedRun() {
+    return uncheckedRun;
   }
 
   /** Whether it has passed the {@link JsonIndexCheck}. */

@@ -22,7 +22,6 @@ import dev.flotilla.sqlite.Lookaside;
 import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.SqliteException;
-import dev.flotilla.sqlite.UncheckedRun;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.TableRules;
@@ -656,11 +655,7 @@ public final class Runner {
       if (prepared.kind() == Kind.COMMIT && !terms.isUpkeep()) {
         file.onCommitting();
       }
-      finished =
-          prepared.valueLimit() < limits.valueBytes()
-              ? UncheckedRun.within(
-                  prepared.valueLimit(), connection, () -> execution.advance(terms))
-              : execution.advance(terms);
+      finished = execution.advance(terms, sandbox.guard().mayRecurseInTriggers());
     } catch (SqliteException e) {
       if (e.getCause() != null) {
         freshness.onCutShort();

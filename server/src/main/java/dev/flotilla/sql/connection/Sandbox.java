@@ -26,6 +26,7 @@ import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Supervisor;
+import dev.flotilla.sqlite.UncheckedRun;
 import dev.flotilla.sqlite.VfsFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -239,6 +240,16 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   public void checkProgress() {
     if (enforced) {
       terms.checkProgress();
+    }
+  }
+
+  @Override
+  public void beforeUncheckedWork(long nanos) {
+    if (enforced) {
+      terms.checkProgress();
+      if (nanos > UncheckedRun.GRACE_NANOS) {
+        terms.checkTimeFor(nanos - UncheckedRun.GRACE_NANOS);
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class Guard {
   private boolean foreignKeysOn = true;
   private boolean appliesSettings = true;
   private boolean tiesStream;
+  private boolean mayRecurseInTriggers;
   private boolean spent;
   private boolean created;
   private boolean altered;
@@ -92,6 +93,10 @@ public final class Guard {
   /** Whether the stream has what no other connection can be given, such as a temporary table. */
   public boolean tiesStream() {
     return tiesStream;
+  }
+
+  public boolean mayRecurseInTriggers() {
+    return mayRecurseInTriggers;
   }
 
   public void tieStream() {
@@ -278,6 +283,7 @@ public final class Guard {
       foreignKeysOn = false; // Or not known. The stream's end puts this one back.
     } else {
       tieStream();
+      mayRecurseInTriggers |= name.equals("recursive_triggers");
     }
     return true;
   }

@@ -125,6 +125,10 @@ public final class Traits {
     return usesJson;
   }
 
+  public boolean hasPragma() {
+    return hasPragma;
+  }
+
   /** The triggers that it may fire, if they write. */
   public Set<String> writingTriggers() {
     return writingTriggers == null ? Set.of() : writingTriggers;
@@ -242,7 +246,7 @@ public final class Traits {
       case FUNCTION -> {
         callsCount |= detail.equals("count");
         callsChanges |= detail.equals("changes");
-        usesJson |= detail.startsWith("json") || detail.equals("->");
+        usesJson |= detail.startsWith("json") || detail.equals("->") || detail.equals("subtype");
         callsLike |= detail.equals("like");
         callsGlob |= detail.equals("glob");
         callsVectorMarker |= detail.equals(VectorFunctions.INDEX_MARKER);
