@@ -1,6 +1,5 @@
 package dev.flotilla.sim.fleet;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,13 +127,20 @@ class JobLossTest extends JobsRig {
     world.network().dropIf(_ -> false);
     world
         .network()
-        .setLatency((from, to) -> ofMillis(from.region().equals(to.region()) ? 1 : 200).toNanos());
+        .partition(
+            membersOf(setBack.getFirst().getRoute().getShard()).stream()
+                .map(Machine::name)
+                .toList());
+    world.runFor(ofSeconds(2));
     call(JobCalls.CREATE, idle.build());
 
     JobRecord again = call(JobCalls.CREATE, keyed("lost"));
+    call(JobCalls.CANCEL, again.getRef());
+    world.network().heal();
+    pause();
 
-    assertThat(again.getNumber()).isGreaterThan(lost.getNumber());
-    assertCounts(await(again), JobStatus.FINISHED, DATABASES, 0, 0);
+    assertThat(await(again).getNumber()).isGreaterThan(lost.getNumber());
+    assertCounts(await(call(JobCalls.RETRY, again.getRef())), JobStatus.FINISHED, DATABASES, 0, 0);
     assertThat(counters()).containsOnly(2L);
   }
 
