@@ -5,9 +5,8 @@ import { push } from "./lib/push.mjs";
 
 const SETUP = `
   CREATE TABLE carts (id INTEGER PRIMARY KEY, owner); INSERT INTO carts VALUES (1, 'ann'), (2, 'cy');
-  CREATE TABLE tags (id TEXT PRIMARY KEY, n); INSERT INTO tags VALUES ('a', 1), ('b', 2);
-  CREATE TABLE notes (id TEXT PRIMARY KEY, body, edits); INSERT INTO notes VALUES ('n', '', 0);
-  CREATE TRIGGER t AFTER DELETE ON tags BEGIN UPDATE notes SET edits = 1; END`;
+  CREATE TABLE items (id TEXT PRIMARY KEY, cart REFERENCES carts ON DELETE CASCADE);
+  INSERT INTO items VALUES ('x', 1)`;
 
 await repro(async () => {
   const org = await up(["--sites", 1]).account("acme");
@@ -21,9 +20,9 @@ await repro(async () => {
     ],
     [
       "put-back",
-      "SELECT sum(n) FROM tags",
-      "BEGIN; DELETE FROM tags; INSERT INTO tags VALUES ('a', 7); COMMIT",
-      "BEGIN; DELETE FROM tags; INSERT INTO tags VALUES ('c', 7); COMMIT",
+      "SELECT count(*) FROM items",
+      "PRAGMA foreign_keys = ON; BEGIN; DELETE FROM carts; INSERT INTO carts VALUES (1, 'bob'); COMMIT",
+      "PRAGMA foreign_keys = ON; BEGIN; DELETE FROM carts; INSERT INTO carts VALUES (3, 'bob'); COMMIT",
     ],
   ]) {
     const { refused, same } = await push(org, name, SETUP, CONTROL ? control : trigger, query);

@@ -1,25 +1,30 @@
-// Expected: a replica's unpushed update of a last column does not land in the next to take that place.
-// With --control, it pushes first.
+// Expected: after the server has dropped a column, an unsent change arrives as it was made, or the
+// sync throws. With --control, the replica pushes first.
 import { connect } from "@tursodatabase/sync";
-import { join } from "node:path";
 import { CONTROL, repro, up, work } from "./lib/cluster.mjs";
 
 await repro(async () => {
-  const app = await up(["--sites", 1]).account("app");
-  await app.create("db");
-  const replica = (name) =>
-    connect({ path: join(work, name), url: app.url("db"), authToken: app.jwt });
-  await app.sql("db", "CREATE TABLE users(id INTEGER PRIMARY KEY, nickname)");
-  await app.sql("db", "INSERT INTO users VALUES (1, 'al')");
-  const db = await replica("a.db");
-  await db.exec("UPDATE users SET nickname = 'boss' WHERE id = 1");
-  if (CONTROL) await db.push();
-  await app.sql("db", "ALTER TABLE users DROP COLUMN nickname");
-  await app.sql("db", "ALTER TABLE users ADD COLUMN role");
-  await db
-    .pull()
-    .then(() => db.push())
-    .catch(() => {});
-  const [[bosses]] = await app.must("db", "SELECT count(role) FROM users");
-  return [bosses === "0", `after SET nickname = 'boss', ${bosses} users have a role`];
+  const org = await up(["--sites", 1]).account("acme");
+  const wrong = [];
+  for (const [name, change, migration, expected] of [
+    ["last-column", "UPDATE users SET nick = 'boss'", ["DROP nick", "ADD role DEFAULT 0"], "0,u,0"],
+    ["moved-key", "DELETE FROM users", ["DROP fax"], ""],
+    ["whole-row", "UPDATE users SET fax = 1, nick = 'boss'", ["DROP nick"], "1,u"],
+  ]) {
+    await org.create(name);
+    await org.must(name, "CREATE TABLE users (fax, id TEXT PRIMARY KEY, nick)");
+    await org.must(name, "INSERT INTO users VALUES (0, 'u', 'al')");
+    const db = await connect({ path: `${work}/${name}`, url: org.url(name), authToken: org.jwt });
+    await db.exec(change);
+    if (CONTROL) await db.push();
+    for (const step of migration) await org.must(name, `ALTER TABLE users ${step}`);
+    try {
+      await db.pull();
+      await db.push();
+    } catch {
+      continue;
+    }
+    if (`${await org.must(name, "SELECT * FROM users")}` !== expected) wrong.push(name);
+  }
+  return [!wrong.length, `these are wrong in silence: ${wrong.join(", ") || "none"}`];
 });

@@ -4,9 +4,7 @@ import { CONTROL, repro, up } from "./lib/cluster.mjs";
 import { push } from "./lib/push.mjs";
 
 const SETUP = `
-  CREATE TABLE notes (id INTEGER PRIMARY KEY, a, b); INSERT INTO notes VALUES (1, 0, 0);
-  CREATE TABLE tags (id TEXT PRIMARY KEY); INSERT INTO tags VALUES ('old');
-  CREATE TRIGGER t AFTER UPDATE OF b ON notes BEGIN DELETE FROM tags; END`;
+  CREATE TABLE notes (id INTEGER PRIMARY KEY, a, b); INSERT INTO notes VALUES (1, 0, 0)`;
 
 await repro(async () => {
   const org = await up(["--sites", 1]).account("acme");
@@ -19,12 +17,6 @@ await repro(async () => {
       "CREATE TABLE copy (a); INSERT INTO copy SELECT a FROM notes",
     ],
     ["version", "PRAGMA user_version", "PRAGMA user_version = 4", "CREATE TABLE version (n)"],
-    [
-      "upserted-column",
-      "SELECT count(*) FROM tags",
-      "INSERT INTO notes (id) VALUES (1) ON CONFLICT DO UPDATE SET a = 1",
-      "UPDATE notes SET a = 1",
-    ],
   ]) {
     const { refused, same } = await push(org, name, SETUP, CONTROL ? control : trigger, query);
     if (!same) differing.push(`${name} ${refused ? "with an error" : "in silence"}`);

@@ -100,6 +100,28 @@ describe("a pull", () => {
       assert.deepEqual(await database.column(user), ['["boss","GUEST",null]']);
     });
   }
+
+  for (const [own, others, isSafe] of [
+    ["DROP a", "ADD y", true],
+    ["", "DROP c", false],
+    ["DROP c", "DROP a", false],
+    ["ADD x", "ADD y", false],
+  ] as const) {
+    it(`${isSafe ? "passes" : "fails"} after the server's ${others} and its own ${own || "update"}`, async () => {
+      const database = await cluster.newDatabase(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, a, b, d, c); INSERT INTO t (id) VALUES (1)",
+      );
+      const replica = await open(database);
+      await database.column(`ALTER TABLE t ${others}`);
+      if (own) await replica.exec(`ALTER TABLE t ${own}`);
+      await replica.push();
+      const column = own === "ADD x" ? "x" : "b";
+      await replica.exec(`UPDATE t SET ${column} = 8`);
+      await (isSafe ? replica.pull() : assert.rejects(replica.pull(), /push before you pull/));
+      await replica.push();
+      assert.deepEqual(await database.column(`SELECT ${column} FROM t`), [8]);
+    });
+  }
 });
 
 describe("a push during a pull", () => {
@@ -241,6 +263,29 @@ describe("a replica", () => {
         assert.deepEqual(await database.column(ALL), expected.split(","));
       });
     }
+  }
+
+  const onNotes = (event: string) =>
+    `CREATE TABLE notes (id INTEGER PRIMARY KEY, body, owner); INSERT INTO notes VALUES (1, 'a', 'ann');
+     CREATE TABLE tags (id TEXT PRIMARY KEY); INSERT INTO tags VALUES ('x');
+     CREATE TRIGGER t AFTER ${event} ON notes BEGIN DELETE FROM tags; END`;
+  const PUT_BACK = `BEGIN; DELETE FROM notes; ${add("b")}; COMMIT`;
+  const UPSERT = "INSERT INTO notes (id) VALUES (1) ON CONFLICT DO UPDATE SET body = 'b'";
+  for (const [event, change, tags] of [
+    ["DELETE", PUT_BACK, []],
+    ["UPDATE OF owner", UPSERT, ["x"]],
+    ["UPDATE OF owner, body", UPSERT, []],
+  ] as const) {
+    it(`has the server run a trigger on ${event} as it did itself`, async () => {
+      const database = await cluster.newDatabase(onNotes(event));
+      const replica = await open(database, {
+        transform: ({ tableName }) => (tableName === "tags" ? { operation: "skip" } : null),
+      });
+      await replica.exec(change);
+      await replica.push();
+      assert.deepEqual(await database.column(BODIES), ["b"]);
+      assert.deepEqual(await database.column(TAGS), tags);
+    });
   }
 
   it("can be uploaded, and leaves its guards behind", async () => {

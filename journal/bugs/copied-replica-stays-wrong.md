@@ -9,7 +9,7 @@
 
 **Cause.** Two copies share a generation. Once both are forgotten, the server may send one to the very place at which the other rests, and their requests are then the same. See [the design](../embedded-replicas.md).
 
-**Why that fix was not built.** The first copy's request is the same as that of a replica which was never copied. So both would be refused.
+**That fix was tried, and not kept.** With a 409 for each unknown place, the script's control failed: a replica that was never copied could not sync after its name was reused. The first copy's request is the same as that of a replica which was never copied. So both would be refused.
 The manual of 0.4.0 promises the second that it need do nothing after a reused name or a restored shard, and tells apps not to copy the files.
 
 **What was built.** The first script needed no luck, since every large sync takes a replica to the start of its next generation. The server now marks the steps of a replica that has come from an unknown place.

@@ -23,6 +23,18 @@
 **Set aside.** To serve a `REPLACE` with triggers off: an app's own `DELETE` and `INSERT` had the very same steps in a run, since the client lost the trigger's row. Only the mark's number differed, and a commit between the two moves it as well.
 To find a `NULL` key by `IS`: several rows may have one.
 
-**What is left.** An `UPDATE OR REPLACE` that sets a key and another column looks like an app's save of a whole row. A row that gets another rowid and other values at once looks like a delete and an unrelated insert.
-A trigger's change comes before the update that fired it. With `WHEN new.at = old.at`, the save of a whole row then puts the old stamp back, and the server's trigger does not fire. The run showed two plain updates, as from an app that touches a row and then saves it, so refusing them would refuse that too.
+**Later.** [Guards in the replica](../guards-in-replicas.md) refuse a rename, and a new key in any form. `NarrowedUpsert` keeps an upsert from firing the `UPDATE OF` triggers of columns that keep their values.
+If the app did set such a column, the replica's trigger has run, and the push has its changes.
+
+**What is left.** A table that the replica has made itself has no guards until it has been pushed and pulled. No byte of ours reaches the replica before that.
+
+A trigger's change comes before the update that fired it. With `WHEN new.edits = old.edits`, the save of a whole row then puts the old stamp back on the server. These two runs began with the same row and that trigger:
+
+| The app's statements | `edits` in the replica |
+|---|---|
+| `SET body = 'b', edits = 0` | 1 |
+| `SET edits = 1`, and then `SET body = 'b', edits = 0` | 0 |
+
+Both pushed `SET edits = 1` and then `SET body = 'b', edits = 0`, with the mark 3. So no answer to that push is right for both, and a refusal would strand both for good.
+A note from inside the app's trigger could tell them apart, but notes are lost in statements of several rows.
 See also [the clients' own faults](clients-own-faults.md).

@@ -16,9 +16,13 @@
 | The next database of a name got the last one's rows. | A change's number has its database's tag. |
 | What was pushed while a pull's answer was on its way was applied again. | The count of pulls says which applied changes the replica still holds, and their hashes are kept. |
 
+A tester of that fix had harmless pulls refused: after the replica's own `DROP COLUMN`, and for an update of an earlier column. `MovedColumns` now heeds the columns that the replica has itself dropped or added.
+Guarding only the moved columns was tried, and failed. After `DROP c`, the replay of `SET a = 7, c = 2 WHERE id = 1` became `SET a = 7 WHERE id = 2`, which a trigger cannot tell from the harmless update.
+
 **Tried earlier.** The mark's number alone told a replayed insert from a `REPLACE` only until the app wrote again, or pulled twice.
 
 **What is left.**
 
 - A repeat is not known if it has over 1,000 changes, or if a trigger or a new column has altered it. It is then applied again, as before. Past 1,000, that replica's next pulls do not check ids either, since they would fail on its own rows.
 - A last column that is dropped, and another that is added, look like a rename. Refusing both would strand every replica with unsent rows after a rename.
+- After a drop, a replay looks for the wrong key if the key has moved, or if an update has set the old last column. Where it finds no row, no trigger fires, and the change is lost.

@@ -377,6 +377,27 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
+  void aReplicaThatNeverPullsLeavesFewRows() {
+    Client reader = connect(SCHEMA);
+    for (int number = 1; number <= 150; number++) {
+      assertApplied(stmt("INSERT INTO log VALUES (?)", number), guardedMark(number));
+    }
+    assertThat(reader.query("SELECT count(*) FROM " + Push.MARKS)).isEqualTo("101");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void whereNothingMayGrowAPushMayDeleteOrFreePages(boolean isDiskFull) {
+    Client reader = connect(SCHEMA + "INSERT INTO parent (id, name) VALUES (9, zeroblob(90000))");
+    database.overLimit = !isDiskFull;
+    database.takesOnlyDeletes = isDiskFull;
+    assertApplied(deleteParent(1), mark(0, 1));
+    assertRefused("BLOCKED", addParent(2, "b"), mark(0, 2));
+    assertApplied(addParent(2, "b"), deleteParent(2), deleteParent(9), mark(0, 4));
+    assertThat(reader.query("SELECT count(*) FROM parent")).isEqualTo("0");
+  }
+
+  @Test
   void itWaitsForTheLockAndEndsItsStream() {
     Client holder = connect(SCHEMA);
     holder.run("BEGIN IMMEDIATE");

@@ -37,7 +37,7 @@ import java.util.function.Consumer;
  * <p>It blocks, on a thread for SQL.
  */
 public final class PushMarks {
-  /** For SQLite, and for the pages that it changes. That is room for half a million replicas. */
+  /** For SQLite, and for the pages that it changes. That is room for some 200,000 replicas. */
   private static final long MAX_BYTES = 64 << 20;
 
   private static final int STATEMENT_CHARS = 64 << 10;
@@ -93,8 +93,14 @@ public final class PushMarks {
     try (Connection from = library.open(new Bounds(current));
         Statement marks =
             from.prepare(
-                "SELECT format('(%Q, %d, %s)', client_id, pull_gen, quote(change_id)) FROM "
-                    + Push.MARKS)) {
+                // Of the lists of a replica's applied changes, the last has its count.
+                """
+                SELECT format('(%Q, %d, %s)', client_id, pull_gen, quote(change_id))
+                FROM (SELECT *, lead(client_id) OVER (ORDER BY client_id) AS next FROM
+                """
+                    + Push.MARKS
+                    + ") WHERE typeof(change_id) != 'text' OR rtrim(next, '0123456789') IS NOT"
+                    + " rtrim(client_id, '0123456789')")) {
       return change(to -> copy(marks, to));
     } catch (SqliteException e) {
       // The table is corrupt or has been changed, so no push works on it either.

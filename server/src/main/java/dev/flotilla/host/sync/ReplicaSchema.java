@@ -2,7 +2,6 @@ package dev.flotilla.host.sync;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.protobuf.ByteString;
 import dev.flotilla.sql.pipeline.Push;
 import dev.flotilla.sql.pipeline.PushCodes;
 import dev.flotilla.sql.schema.ReplicaGuards;
@@ -62,6 +61,7 @@ final class ReplicaSchema {
                 guardRowids(table, id);
               },
               () -> guardKey(table));
+      noteEndOfDeletes(table);
       guardColumns(table);
       layoutBytes += BYTES_FOR_TABLE + table.layout().size();
       if (layoutBytes <= MAX_LAYOUT_BYTES) {
@@ -92,7 +92,7 @@ final class ReplicaSchema {
     content.execute("CREATE TABLE " + PushCodes.NOTES + " (id INTEGER PRIMARY KEY, tag)");
     content.execute(
         "INSERT INTO turso_cdc_version VALUES ('turso_cdc', 'v2'), ('marks', 0), ('let go', 0),"
-            + " ('held', '')");
+            + " ('held', ''), ('pushed', '')");
     content.execute(numberChanges(wasOfAnotherDatabase() ? PushCodes.NO_DATABASE : database, "1"));
   }
 
@@ -117,14 +117,17 @@ final class ReplicaSchema {
                 IS_REPLAY + " AND " + heedsMark)
             + "UPDATE %s SET pull_gen = %2$s WHERE client_id = NEW.client_id AND pull_gen < %2$s;"
                 .formatted(Push.MARKS, state("let go") + " << " + PushCodes.PULL_BITS);
+    // The words of the applied changes that the replica still holds, or a star if some are missing.
     String held =
-        "(SELECT ifnull(group_concat(iif(pull_gen > %1$s + %2$s, '*', change_id)), '') %3$s AND pull_gen > %1$s)"
+        """
+        (SELECT iif(sum(length(change_id) - length(replace(change_id, ' ', ''))) < max(pull_gen) - %1$s,
+        '*', ifnull(group_concat(change_id), '')) %2$s AND pull_gen > %1$s)
+        """
             .formatted(
                 "max(%s, NEW.pull_gen >> %s)".formatted(state("let go"), PushCodes.PULL_BITS),
-                PushCodes.REMEMBERED_CHANGES,
                 applied);
     String needsEnd =
-        "NOT %s AND %s != '' AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND id < 0)"
+        "NOT %s AND %s != '' AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND id < -1)"
             .formatted(IS_REPLAY, state("held"), isNote(0));
     String count = set("marks", state("marks") + " + 1", "1");
     guards.addTrigger("AFTER INSERT", Push.MARKS, "1", count);
@@ -134,6 +137,11 @@ final class ReplicaSchema {
         "1",
         count
             + note("-NEW.pull_gen", PushCodes.END_OF_REPLAY, needsEnd)
+            + set(
+                "pushed",
+                "(SELECT ifnull(group_concat(change_id), '') %s AND pull_gen > NEW.pull_gen >> %s)"
+                    .formatted(applied, PushCodes.PULL_BITS),
+                IS_REPLAY)
             + letGo
             + set("held", held, IS_REPLAY)
             + (wasOfAnotherDatabase() ? adoptIfClean() : ""));
@@ -185,13 +193,29 @@ final class ReplicaSchema {
         "DELETE FROM turso_cdc WHERE " + isNote(1) + " AND id = NEW." + id + ";");
   }
 
+  /** The client runs its newest trigger first, so this note comes before that of an upsert. */
+  private void noteEndOfDeletes(ReplicaTable table) {
+    if (table.hasDeleteTrigger()) {
+      String followsDelete =
+          """
+          (SELECT change_type FROM turso_cdc WHERE table_name = %s COLLATE NOCASE
+          ORDER BY change_id DESC LIMIT 1) = -1
+          AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s) AND NOT %s
+          """
+              .formatted(Quote.text(table.name()), isNote(0), IS_REPLAY);
+      guards.addTrigger(
+          "BEFORE INSERT", table.name(), followsDelete, note("-1", PushCodes.END_OF_DELETES, "1"));
+    }
+  }
+
   /** A replay makes each insert an upsert that sets every column. */
   private void guardRowids(ReplicaTable table, String id) {
     String isAnothers =
         "%s AND NOT instr(%2$s, '*') AND NOT instr(%2$s, '%3$s' || OLD.%4$s || ' ')"
             .formatted(IS_REPLAY, state("held"), PushCodes.beforeRowid(table.name()), id);
     String isUpsert =
-        "%s OR EXISTS (SELECT 1 FROM turso_cdc WHERE %s)".formatted(IS_REPLAY, isNote(0));
+        "%s OR (SELECT table_name IS '%s' AND id IS OLD.%s FROM turso_cdc ORDER BY change_id DESC LIMIT 1)"
+            .formatted(IS_REPLAY, PushCodes.NOTES, id);
     guards.addTrigger(
         "BEFORE UPDATE OF " + id,
         table.name(),
@@ -205,24 +229,20 @@ final class ReplicaSchema {
                 "OLD.%1$s IS NOT NEW.%1$s OR NOT (%2$s)".formatted(id, isUpsert)));
   }
 
-  /** The client keeps a change's values by the positions of their columns. */
   private void guardColumns(ReplicaTable table) {
-    ByteString earlier =
-        before.getLayoutsOrDefault(PushCodes.nameTag(table.name()), table.layout());
-    if (earlier.equals(table.layout())) {
+    MovedColumns moved =
+        MovedColumns.between(
+            before.getLayoutsOrDefault(PushCodes.nameTag(table.name()), table.layout()),
+            table.layout());
+    List<String> signs =
+        moved.signs(tag ->
+            "instr(%s, '%s ')".formatted(state("pushed"), PushCodes.ofColumn(table.name(), tag)));
+    if (signs.isEmpty()) {
       return;
     }
-    // The server's new column may have the place of one that the replica has added.
-    String condition =
-        table.hasMovedColumnsSince(earlier)
-            ? "1"
-            : "EXISTS (SELECT 1 FROM turso_cdc WHERE table_name = 'sqlite_schema' AND change_type ="
-                + " 0)";
-    String refusal =
-        refuse(
-            "the columns of %s have moved on the server; push before you pull"
-                .formatted(table.name()),
-            condition);
+    String message =
+        "the columns of %s have moved on the server; push before you pull".formatted(table.name());
+    String refusal = signs.stream().map(it -> refuse(message, it)).collect(joining());
     for (String event : List.of("INSERT", "UPDATE", "DELETE")) {
       guards.addTrigger("BEFORE " + event, table.name(), IS_REPLAY, refusal);
     }

@@ -1,28 +1,34 @@
 package dev.flotilla.host.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.flotilla.sql.pipeline.PushCodes;
+import dev.flotilla.sql.text.TriggerText;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Statement;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * One of the app's tables in a content that is pulled.
  *
  * @param key its primary key, which is empty if it has none
  */
-record ReplicaTable(String name, List<String> columns, List<KeyColumn> key) {
+record ReplicaTable(
+    String name, List<String> columns, List<KeyColumn> key, boolean hasDeleteTrigger) {
   /** A name for the rowid has no collation. */
   record KeyColumn(String name, String collation) {}
 
   static List<ReplicaTable> allOf(Connection content, Predicate<String> isTheApps) {
+    Set<String> watched = withDeleteTriggers(content);
     return rows(
             "SELECT name FROM temp.pragma_table_list WHERE schema = 'main' AND type = 'table'",
             content)
@@ -30,7 +36,7 @@ record ReplicaTable(String name, List<String> columns, List<KeyColumn> key) {
         .map(List::getFirst)
         .filter(isTheApps)
         .sorted()
-        .map(name -> read(name, content))
+        .map(name -> read(name, watched.contains(Ascii.toLowerCase(name)), content))
         .toList();
   }
 
@@ -49,21 +55,26 @@ record ReplicaTable(String name, List<String> columns, List<KeyColumn> key) {
   /** Two bytes for each column's name. */
   ByteString layout() {
     ByteBuffer tags = ByteBuffer.allocate(Character.BYTES * columns.size());
-    columns.forEach(it -> tags.putChar((char) PushCodes.nameTag(it)));
+    columns.forEach(it -> tags.putChar(PushCodes.columnTag(it)));
     return ByteString.copyFrom(tags.array());
   }
 
-  /** A column that only has another name counts as the same. */
-  boolean hasMovedColumnsSince(ByteString earlierLayout) {
-    String before = earlierLayout.asReadOnlyByteBuffer().asCharBuffer().toString();
-    String now = layout().asReadOnlyByteBuffer().asCharBuffer().toString();
-    return now.length() < before.length()
-        || IntStream.range(0, before.length())
-            .anyMatch(
-                at -> now.charAt(at) != before.charAt(at) && now.indexOf(before.charAt(at)) >= 0);
+  private static Set<String> withDeleteTriggers(Connection content) {
+    Set<String> tables = new HashSet<>();
+    try (Statement triggers =
+        content.prepare(
+            "SELECT lower(tbl_name), substr(sql, 1, 1000) FROM sqlite_schema WHERE type ="
+                + " 'trigger'")) {
+      while (triggers.step() == Statement.Step.ROW) {
+        if (TriggerText.of(new String(triggers.getText(1), UTF_8)).event().equals("DELETE")) {
+          tables.add(new String(triggers.getText(0), UTF_8));
+        }
+      }
+    }
+    return tables;
   }
 
-  private static ReplicaTable read(String name, Connection content) {
+  private static ReplicaTable read(String name, boolean hasDeleteTrigger, Connection content) {
     String info = " FROM temp.pragma_table_info(%s, 'main')".formatted(Quote.text(name));
     List<List<String>> key =
         rows(
@@ -78,7 +89,8 @@ record ReplicaTable(String name, List<String> columns, List<KeyColumn> key) {
         name,
         rows("SELECT name" + info, content).stream().map(List::getFirst).toList(),
         (key.isEmpty() ? rows("SELECT name, ''" + info + " WHERE pk", content) : key)
-            .stream().map(it -> new KeyColumn(it.getFirst(), it.getLast())).toList());
+            .stream().map(it -> new KeyColumn(it.getFirst(), it.getLast())).toList(),
+        hasDeleteTrigger);
   }
 
   private static List<List<String>> rows(String query, Connection content) {

@@ -470,6 +470,10 @@ public final class Runner {
     writeUnchecked(() -> connection.updateUnchecked(sql));
   }
 
+  public TransactionTally tally() {
+    return tally;
+  }
+
   public void noteChanged(String table) {
     tally.add(
         new TransactionTally.Effect(

@@ -12,6 +12,7 @@ import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.hrana.Stmt;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * The changes that a replica has pushed, and still holds. It lets go of them when a pull brings
@@ -22,6 +23,11 @@ import java.util.Locale;
  * replica's changes so far, and a list with a word for each of its own.
  */
 final class AppliedChanges {
+  /** These bound the room for a replica that never pulls. */
+  private static final int KEPT_CHANGES = 1_000;
+
+  private static final int KEPT_PUSHES = 100;
+
   private static final String INSERT = "+";
   private static final String UPDATE = "=";
   private static final String DELETE = "-";
@@ -41,10 +47,7 @@ final class AppliedChanges {
           step,
           signOf(change.kind())
               + BaseEncoding.base64Url().omitPadding().encode(digest)
-              + change
-                  .newRowid()
-                  .map(it -> PushCodes.beforeRowid(change.table()) + it.id())
-                  .orElse(""),
+              + endOfWord(change),
           List.of(change.table(), change.keyValues()).hashCode());
     }
 
@@ -57,7 +60,6 @@ final class AppliedChanges {
   private final PushMark mark;
   private final String ownRows;
   private final long count;
-  private final List<String> held;
 
   AppliedChanges(PushMark mark, OwnStatements sql) {
     this.sql = sql;
@@ -72,7 +74,6 @@ final class AppliedChanges {
             .stream()
             .map(Long::valueOf)
             .reduce(mark.changesLetGo(), Math::max);
-    this.held = mark.isFirstSincePull(sql) ? readHeld() : List.of();
   }
 
   /**
@@ -80,8 +81,11 @@ final class AppliedChanges {
    * no row, and puts a delete before an insert whose row is there.
    */
   int repeatsIn(List<Entry> push) {
+    if (!mark.isFirstSincePull(sql)) {
+      return 0;
+    }
     int repeats = 0;
-    for (String word : held) {
+    for (String word : held().orElse(List.of())) {
       if (repeats < push.size() && push.get(repeats).word().equals(word)) {
         repeats++;
       } else if (repeats + 1 < push.size()
@@ -97,44 +101,54 @@ final class AppliedChanges {
 
   /** Whether all of the replica's tables came with its last pull, and so have our guards. */
   boolean leftSchemaAlone() {
-    String query =
-        "SELECT ''%s AND client_id > %s AND instr(change_id, '%s')"
-            .formatted(ownRows, nameOf(mark.changesLetGo()), SCHEMA);
-    return areAllKnown() && sql.column(query).isEmpty();
+    return held().filter(all -> all.stream().noneMatch(it -> it.startsWith(SCHEMA))).isPresent();
   }
 
   void add(List<Entry> applied) {
     long total = count + applied.size();
-    long forgotten = Math.max(mark.changesLetGo(), total - PushCodes.REMEMBERED_CHANGES);
-    sql.run("DELETE" + ownRows + " AND client_id <= " + nameOf(forgotten));
+    long forgotten = Math.max(mark.changesLetGo(), total - KEPT_CHANGES);
+    sql.upkeep()
+        .uncheckedUpdate()
+        .accept(
+            """
+            DELETE%1$s AND client_id <= max(%2$s,
+              ifnull((SELECT client_id%1$s ORDER BY client_id DESC LIMIT 1 OFFSET %3$s), ''))
+            """
+                .formatted(ownRows, nameOf(forgotten), KEPT_PUSHES - 1));
     if (!applied.isEmpty()) {
       String list =
-          applied.stream()
-              .limit(PushCodes.REMEMBERED_CHANGES)
-              .map(it -> it.word() + " ")
-              .collect(joining());
-      sql.run(
-          "INSERT INTO main.%s VALUES (%s, %s, %s)"
-              .formatted(Push.MARKS, nameOf(total), total, Quote.text(list)));
+          applied.stream().limit(KEPT_CHANGES).map(it -> it.word() + " ").collect(joining());
+      sql.upkeep()
+          .uncheckedUpdate()
+          .accept(
+              "INSERT INTO main.%s VALUES (%s, %s, %s)"
+                  .formatted(Push.MARKS, nameOf(total), total, Quote.text(list)));
     }
   }
 
-  private boolean areAllKnown() {
-    return mark.databaseTag() != 0 && count - mark.changesLetGo() <= PushCodes.REMEMBERED_CHANGES;
-  }
-
-  private List<String> readHeld() {
-    if (!areAllKnown()) {
-      return List.of();
-    }
+  /** Empty if some have been forgotten, or if the replica does not count them. */
+  private Optional<List<String>> held() {
     String query =
-        "SELECT change_id || ''%s AND client_id > %s ORDER BY client_id"
+        "SELECT format('%%s', change_id)%s AND client_id > %s ORDER BY client_id"
             .formatted(ownRows, nameOf(mark.changesLetGo()));
-    return Splitter.on(' ').omitEmptyStrings().splitToList(String.join("", sql.column(query)));
+    List<String> words =
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToStream(String.join("", sql.column(query)))
+            .limit(2 * KEPT_CHANGES)
+            .toList();
+    return Optional.of(words)
+        .filter(_ -> mark.databaseTag() != 0 && words.size() == count - mark.changesLetGo());
   }
 
   private String nameOf(long changes) {
     return Quote.text(String.format(Locale.ROOT, "%s %012d", mark.client(), changes));
+  }
+
+  private static String endOfWord(PushedChange change) {
+    return change.kind() == Kind.ADD_COLUMN || change.kind() == Kind.DROP_COLUMN
+        ? PushCodes.ofColumn(change.table(), PushCodes.columnTag(change.columns().getFirst()))
+        : change.newRowid().map(it -> PushCodes.beforeRowid(change.table()) + it.id()).orElse("");
   }
 
   private static String signOf(Kind kind) {

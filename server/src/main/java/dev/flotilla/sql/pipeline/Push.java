@@ -4,12 +4,15 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Suppliers;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.TransactionTally.Effect;
+import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.move.StreamState;
 import java.util.Arrays;
@@ -60,6 +63,7 @@ public final class Push {
   private Set<String> writtenTables = Set.of();
   private boolean hasRun;
   private long changesBefore;
+  private Effect effectBefore = Effect.NONE;
   private int stepsRun;
   private Optional<AppliedChanges> applied = Optional.empty();
 
@@ -86,9 +90,13 @@ public final class Push {
 
   /** Gives what to run for the step, or null if it counts as done. */
   @Nullable WireReader beforeStep(int index, WireReader step) {
-    change = PushedChange.in(step);
+    Stmt sent = PushedChange.statementIn(step);
+    boolean followsDeletes = change.isNoteOf(PushCodes.END_OF_DELETES);
+    change = PushedChange.of(sent);
     if (change.isNote()) {
       rowids.onNote(change);
+    } else if (followsDeletes && change.kind() == Kind.INSERT) {
+      replaced.onEndOfDeletes(table());
     }
     if (steps.isLeftOut(index) || (steps.onlyMakesRoom(index) && table().triggers().isEmpty())) {
       return null;
@@ -102,6 +110,8 @@ public final class Push {
       doubled.check();
       replaced.beforeCommit();
       applied.ifPresent(it -> it.add(steps.newChanges()));
+      // A replica cannot take back an insert that has been refused, but only delete its row.
+      runner.tally().pardonIfPagesAreFreed();
     }
     if (change.kind() == Kind.DROP_COLUMN) {
       shifted.beforeDrop(change.columns().getFirst(), table());
@@ -122,8 +132,13 @@ public final class Push {
       replaced.beforeDelete(change, table());
     }
     hasRun = false;
+    effectBefore = runner.tally().total();
     changesBefore = runner.numbers().getTotalChanges();
-    return step.rewind();
+    return change.changesRow()
+        ? NarrowedUpsert.of(change, sent, table(), sql)
+            .map(it -> new WireReader().open(Buffer.of(Step.newBuilder().setStmt(it).build())))
+            .orElseGet(step::rewind)
+        : step.rewind();
   }
 
   /** The step's statement has been compiled. */
@@ -153,7 +168,10 @@ public final class Push {
     if (change.kind() == Kind.BEGIN && terms.tableRules() == null) {
       sql.run("PRAGMA defer_foreign_keys = ON");
     }
-    if (++stepsRun == PushMark.OPENING_STEPS) {
+    if (++stepsRun == PushMark.OPENING_STEPS || change.table().equals(MARKS)) {
+      runner.tally().pardonSince(effectBefore);
+    }
+    if (stepsRun == PushMark.OPENING_STEPS) {
       mark.ifPresent(this::applyOnlyOnce);
     }
   }

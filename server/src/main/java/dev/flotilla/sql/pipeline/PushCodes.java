@@ -16,9 +16,6 @@ public final class PushCodes {
   /** Above these bits, a count of pulls has how many applied changes the replica has let go of. */
   public static final int PULL_BITS = 24;
 
-  /** How many of a replica's applied changes are known again if it repeats them. */
-  public static final int REMEMBERED_CHANGES = 1_000;
-
   /**
    * Only replicas have this table. A row with a table's tag says that an insert has found its rowid
    * taken.
@@ -27,6 +24,9 @@ public final class PushCodes {
 
   /** The tag of a note that parts replayed changes from later ones, which may be just like them. */
   public static final int END_OF_REPLAY = 0;
+
+  /** The tag of a note before an insert, whose own REPLACE has made none of the earlier deletes. */
+  public static final int END_OF_DELETES = 1;
 
   /** No database has this tag. A replica that no pull has prepared has the tag 0. */
   public static final int NO_DATABASE = 1;
@@ -47,5 +47,14 @@ public final class PushCodes {
   /** In a list of {@link AppliedChanges}, a new row's rowid comes between this and a space. */
   public static String beforeRowid(String table) {
     return ":" + Integer.toHexString(nameTag(table)) + ":";
+  }
+
+  public static char columnTag(String name) {
+    return (char) nameTag(name);
+  }
+
+  /** How the word ends, in such a list, for a change that adds or drops a column. */
+  public static String ofColumn(String table, char columnTag) {
+    return beforeRowid(table) + "#" + (int) columnTag;
   }
 }

@@ -146,6 +146,10 @@ record PushedChange(
     return Optional.of(new Rowid(tag, id.getInteger()));
   }
 
+  boolean isNoteOf(int tag) {
+    return isNote() && newRowid().filter(it -> it.tableTag() == tag).isPresent();
+  }
+
   Optional<Rowid> newRowid() {
     return rowid().filter(_ -> kind == Kind.INSERT);
   }
@@ -165,12 +169,12 @@ record PushedChange(
   private static PushedChange alteration(SqlTokens tokens) {
     String name = nameAfter("TABLE", tokens);
     String table = tokens.skip(".") ? tokens.nextName() : name;
-    if (!tokens.skip("DROP")) {
-      return tokens.isAt("ADD") ? of(Kind.ADD_COLUMN, table) : NONE;
+    Kind kind = tokens.skip("DROP") ? Kind.DROP_COLUMN : Kind.ADD_COLUMN;
+    if (kind == Kind.ADD_COLUMN && !tokens.skip("ADD")) {
+      return NONE;
     }
     var _ = tokens.skip("COLUMN");
-    return new PushedChange(
-        Kind.DROP_COLUMN, table, List.of(tokens.nextName()), List.of(), List.of());
+    return new PushedChange(kind, table, List.of(tokens.nextName()), List.of(), List.of());
   }
 
   private static String nameAfter(String word, SqlTokens tokens) {

@@ -53,7 +53,7 @@ final class PushedSteps {
 
   private static boolean isReplayedAlike(PushedChange change) {
     return change.isNote()
-        ? change.newRowid().filter(it -> it.tableTag() == PushCodes.END_OF_REPLAY).isPresent()
+        ? change.isNoteOf(PushCodes.END_OF_REPLAY)
         : change.kind() != Kind.COMMIT && !change.table().equals(Push.MARKS);
   }
 

@@ -65,6 +65,13 @@ final class ReplacedRows {
         .ifPresent(it -> refuse(table.name(), it.reaction()));
   }
 
+  /** The app's own deletes have run the table's triggers in the replica, as they have here. */
+  void onEndOfDeletes(PushedTable table) {
+    if (deleted.containsKey(table.name()) && deleteAction(table.name()).isEmpty()) {
+      deleted.removeAll(table.name());
+    }
+  }
+
   void onSchemaChange() {
     watched.clear();
     watchedTexts = new TextTally();

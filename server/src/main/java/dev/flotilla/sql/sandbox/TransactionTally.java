@@ -1,6 +1,7 @@
 package dev.flotilla.sql.sandbox;
 
 import static com.google.common.collect.Comparators.max;
+import static com.google.common.collect.Comparators.min;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.sql.resource.Restriction;
@@ -94,6 +95,23 @@ public final class TransactionTally {
     if (!effect.equals(Effect.NONE)) {
       total = total.plus(effect);
     }
+  }
+
+  /** What has been done since that total counts as a delete, and its rows as they are. */
+  public void pardonSince(Effect before) {
+    total =
+        new Effect(
+            total.rowsWritten, max(before.own, Change.DELETES), before.ofDeletes, total.tables);
+  }
+
+  /** All that has been done is judged as a delete's triggers are. */
+  public void pardonIfPagesAreFreed() {
+    total =
+        new Effect(
+            total.rowsWritten,
+            min(total.own, Change.DELETES),
+            max(total.own, total.ofDeletes),
+            total.tables);
   }
 
   /** Of the requests that have written, in order. */
