@@ -90,6 +90,23 @@ describe("a database in the backup", () => {
     assert.deepEqual(await restoredRows("hasty", "hasty"), [1, 2, 3]);
   });
 
+  it("leaves no scratch store behind if its export is interrupted", async () => {
+    await account.create("interrupted", TABLE);
+    const out = join(cluster.dir, "interrupted");
+    await mkdir(out);
+    const scratch = async () => (await readdir(out)).filter((name) => name.includes("scratch"));
+    const args = ["backup", "export", "interrupted", join(out, "app.db"), "--org", account.slug];
+    const exporter = spawn(LAUNCHER, [...args, "--dir", cluster.dir], { stdio: "ignore" });
+    const ended = once(exporter, "exit");
+    while (exporter.exitCode === null && (await scratch()).length === 0) {
+      await sleep(2);
+    }
+    exporter.kill("SIGINT");
+    await ended;
+
+    assert.deepEqual(await scratch(), []);
+  });
+
   it("comes back in its pinned group, and asks for a group once that one is gone", async () => {
     ok(await account.call("/groups", { body: { name: "pinned", location: "site-2" } }));
     ok(await account.call("/databases", { body: { name: "patients", group: "pinned" } }));

@@ -19,3 +19,4 @@ The restore now applies the removal of that record, and so sees the loss (`norFo
 That tester also left a lead: a database that was deleted before an override came back with the lagging copy's state in two runs of three. The new era's first snapshot can be from before `CatchUp` removes the database, and that removal passed for the delete.
 A replay that ends at such a removal now starts over in the era before (`copyThatAnOverrideWentOnFromNeverStandsInForADeletedDatabase`, which failed without it).
 If that era's backup ends before the delete, the restore is refused for a gap and names the last time that it has. That is right, since the last writes may be missing.
+The race did not come again on real processes: 16 of 16 databases were right before this fix, and 8 of 8 after it. So only the unit test, which lays that backup out, ties the lead to this cause.

@@ -105,4 +105,23 @@ describe("the slowest statements", () => {
     await account.create("app");
     assert.deepEqual(ok(await account.call("/usage/statements?database=app")), { statements: [] });
   });
+
+  it("count no attempt that the host has thrown away", async () => {
+    const count = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 200000)";
+    const database = await cluster.newDatabase(
+      `CREATE TABLE t AS ${count} SELECT i, randomblob(100) FROM n`,
+    );
+    const sum = "SELECT sum(i) FROM t";
+    for (let read = 0; read < 60; read++) {
+      await database.column(sum);
+    }
+
+    const { statements } = ok(
+      await database.account.call<{ statements: { sql: string; runs: number }[] }>(
+        "/usage/statements",
+      ),
+    );
+    const runs = statements.find(({ sql }) => sql === sum)?.runs ?? 0;
+    assert.ok(runs > 0 && runs <= 60, `${runs} runs`);
+  });
 });

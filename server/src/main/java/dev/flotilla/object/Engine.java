@@ -325,7 +325,7 @@ final class Engine {
     Failure refusal = refusal(request, connection.commits);
     if (request.dropped != null) {
       // A statement that its client gave up on is one that its owner most wants to see.
-      database.activity.onRuns(connection.session.runs(), node.insights);
+      countRuns(connection);
       close(connection);
       reportDropped(request);
     } else if (broken != null) {
@@ -383,9 +383,14 @@ final class Engine {
     return request.refusalOf(unpublished);
   }
 
+  private void countRuns(SessionView connection) {
+    database.activity.onRuns(connection.session.runs(), node.insights);
+    connection.session.reportSlow();
+  }
+
   private void finish(Request request) {
     SessionView connection = request.connection;
-    database.activity.onRuns(connection.session.runs(), node.insights);
+    countRuns(connection);
     long rowsRead = connection.session.rowsRead();
     Stream stream = connection.session.closedStream() ? null : streamLeftBy(request);
     Finished finished = new Finished(rowsRead, !connection.commits.isEmpty(), stream);

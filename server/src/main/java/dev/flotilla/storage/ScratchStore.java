@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -17,21 +19,32 @@ public final class ScratchStore implements View, AutoCloseable {
   private final RocksTables tables;
 
   /** For a process that is told to stop first. */
-  private final Thread cleaner = new Thread(this::deleteAtExit);
+  private final Thread cleaner;
 
-  private ScratchStore(Path folder) throws IOException, RocksDBException {
+  private ScratchStore(Path folder, Thread cleaner) throws IOException, RocksDBException {
+    this.cleaner = cleaner;
     this.folder = folder;
     Rocks rocks = new Rocks(folder, Rocks.Access.CREATE, AbsoluteConsistency);
     Faults faults = new Faults(new StoreFolder(folder, /* onlyCopy= */ true));
     this.tables = new RocksTables(rocks, new Compactor(rocks), new DiskReserve(folder), faults);
-    Runtime.getRuntime().addShutdownHook(cleaner);
   }
 
   public static ScratchStore in(Path parent) throws IOException {
+    // Opening the tables would make their folder again, so the cleaner waits for that.
+    CompletableFuture<Optional<ScratchStore>> opened = new CompletableFuture<>();
+    Thread cleaner = new Thread(() -> opened.join().ifPresent(ScratchStore::deleteAtExit));
+    Runtime.getRuntime().addShutdownHook(cleaner);
     try {
-      return new ScratchStore(Files.createTempDirectory(parent, ".flotilla-scratch"));
+      ScratchStore store =
+          new ScratchStore(Files.createTempDirectory(parent, ".flotilla-scratch"), cleaner);
+      opened.complete(Optional.of(store));
+      return store;
     } catch (RocksDBException e) {
       throw new IOException("cannot make a scratch store in " + parent + ": " + e.getMessage(), e);
+    } finally {
+      if (opened.complete(Optional.empty())) {
+        Runtime.getRuntime().removeShutdownHook(cleaner);
+      }
     }
   }
 

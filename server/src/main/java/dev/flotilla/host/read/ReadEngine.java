@@ -229,6 +229,7 @@ final class ReadEngine implements QueryCall.Reader {
   private void answer(QueryCall call, DatabaseView view, ViewSession answered) {
     view.onUsed();
     view.activity().onRuns(answered.runs(), node.awake.insights());
+    answered.reportSlow(view);
     view.activity().onAnswer(answered.rowsRead(), /* nanos= */ 0, answered.answer.size());
     node.host.usageGate().count(view.record());
     (view instanceof CopyView ? servedAsCopy : servedAsLeader).increment();

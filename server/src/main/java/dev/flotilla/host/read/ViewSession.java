@@ -119,6 +119,12 @@ final class ViewSession implements Backing {
     return session.runs();
   }
 
+  void reportSlow(DatabaseView on) {
+    view = on;
+    session.reportSlow();
+    view = null;
+  }
+
   long rowsRead() {
     return rowsRead;
   }

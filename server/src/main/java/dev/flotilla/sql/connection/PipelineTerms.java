@@ -14,6 +14,7 @@ import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,13 @@ public final class PipelineTerms {
 
   private final long requestMillis;
   private final LongSupplier nanoClock;
+
+  /** It bounds their memory. A pipeline that has come so far is seldom run again. */
+  private static final int MAX_SLOW_RUNS = 20;
+
+  private record SlowRun(String sql, long nanos, long rowsRead) {}
+
+  private final List<SlowRun> slowRuns = new ArrayList<>();
   private final Backing backing;
   private final AnswerWriter answer;
   private final Allowance.Debt committedPages;
@@ -58,6 +66,7 @@ public final class PipelineTerms {
     grant = granted;
     deadlineNanos = deadline;
     runs.clear();
+    slowRuns.clear();
     pagesRead = 0;
     rowsRead = 0;
     if (interruption != null) {
@@ -278,7 +287,18 @@ public final class PipelineTerms {
       runs.add(shape.text(), shape.hash(), failed, nanos, rows, rowsWritten);
     }
     if (nanos >= SLOW_NANOS && !upkeep) {
-      backing.onSlow(SqlTokens.withoutLiterals(statement.statement().sql()), nanos, rows);
+      slowRuns.add(
+          new SlowRun(SqlTokens.withoutLiterals(statement.statement().sql()), nanos, rows));
+      if (slowRuns.size() == MAX_SLOW_RUNS) {
+        reportSlow();
+      }
+    }
+  }
+
+  public void reportSlow() {
+    while (!slowRuns.isEmpty()) {
+      SlowRun run = slowRuns.removeFirst();
+      backing.onSlow(run.sql, run.nanos, run.rowsRead);
     }
   }
 

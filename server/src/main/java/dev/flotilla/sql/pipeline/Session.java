@@ -97,6 +97,9 @@ public interface Session extends AutoCloseable {
   /** The pipeline's runs of statements. They outlast a {@link #reset}, until the next start. */
   StatementCounts runs();
 
+  /** Tells the backing of the slow ones among them, once the pipeline will not be run again. */
+  void reportSlow();
+
   /** Roughly the memory that the stream holds, native and heap. It is cheap to ask. */
   long memoryBytes();
 

@@ -148,6 +148,11 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public void reportSlow() {
+    terms.reportSlow();
+  }
+
+  @Override
   public long rowsRead() {
     return terms.rowsRead();
   }

@@ -73,6 +73,11 @@ final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
+      public void reportSlow() {
+        session.reportSlow();
+      }
+
+      @Override
       public long rowsRead() {
         return session.rowsRead();
       }
