@@ -1,9 +1,9 @@
 # A Kysely migration that rebuilt a table deleted its children
 
 - **Promise:** P1
-- **State:** fixed for `DROP TABLE`; a `DELETE` or a `REPLACE` still cascades, as in SQLite
+- **State:** partly fixed
 - **Test:** `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail
-- **Cost:** such a migration fails at its `DROP`, and leaves its copy behind. A program that drops a parent before its children, each in a request of its own, must change that order.
+- **Cost:** such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table.
 
 **Found by** an independent tester of clients. The migration succeeded, and none of three `ON DELETE CASCADE` children was left. Release 0.4.0 does the same.
 
@@ -13,7 +13,8 @@
 |---|---|
 | Let later streams inherit the setting | On paper: nothing tells the migration's streams from the app's. |
 | Refuse a `PRAGMA` whose stream then closes | On paper: it breaks every program that sends one harmlessly, as before emptying all tables. |
-| Refuse each `DROP` that cascades | Chosen in the end, though it breaks dropping parents first, one request at a time. |
+| Refuse each `DROP` that cascades | Built, and taken out: it breaks teardowns. |
+| Refuse it if the database holds a copy of the table | Chosen, as `TableCopies`. |
 | Refuse it if the table was copied since such a `PRAGMA` | Built as `StrandedPragma`, and deleted after three tries. |
 | Drop the table with no actions | On paper: the migration would succeed, but a script that makes the parent anew would silently keep rows that SQLite deletes. |
 
@@ -23,9 +24,14 @@ That went too far, as the next tester showed. Children were deleted again if the
 
 Holes remained. The note was in the leader's memory, so a sleep, a change of leader or another client's `PRAGMA` took it away. A copy through an older view, or through the app, was missed.
 
-**Fix.** `DroppedParents` asks nothing about the past. SQLite's hook tells which tables a `DROP` has really changed, and it does not commit unless the same transaction, script or batch drops those too.
-It replaces `StrandedPragma`, `IgnoredPragma`, `Rebuilds` and `NamedTables`. The check runs at the commit, under the write lock, so no child can arrive in between.
-Fourteen cases of `DroppedParentsTest` failed before, two of them only by the message. `StrandedPragmaTest` went with its class, and its cases that demanded a cascade are now refusals.
+**A rule with no guess failed.** No `DROP` could change a table unless the same transaction, script or batch dropped that too. A tester broke it both ways within the hour.
+The down migrations of Kysely and Knex, and `flotilla shell`, drop a parent first and were refused, and two tables that refer to each other had no order that worked. And a script's later `DROP` might never run, so a cascade committed on the strength of its text lost rows.
+A teardown's `DROP TABLE users` and a rebuild's are the same request. Only what the database holds can tell them apart.
+
+**Fix.** `TableCopies` looks for the copy in the data, so a sleep, a failover, another client's `PRAGMA` and the way of copying no longer matter. SQLite's hook tells which tables the `DROP` has really changed, and the check runs at the commit.
+Any other `DROP` is as in SQLite. This replaces `StrandedPragma`, `IgnoredPragma`, `Rebuilds` and `NamedTables`. `DroppedParentsTest` has the cases that broke each earlier guard.
+
+It is still a guess. A copy that keeps under three quarters of the names and values is missed, and its children are deleted, as in SQLite. An unrelated table with the same columns and ids is taken for a copy, and the error gives the way out.
 
 **Left.** A migration's own `DELETE` or `REPLACE` still cascades. Its request is byte for byte that of another client of the app, whose `DELETE` must cascade, so no server can answer both rightly.
 SQLite does the same with two connections. The only refusal possible is that of the `PRAGMA` itself, in the table's second row.

@@ -57,4 +57,5 @@ We compared it with `integrity_check` on the plain 3.54.1 library, for 20,000 ra
 | May call one, and left the index sound with these rows | 2,156 | 8,899 |
 
 **Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`, as it does in plain SQLite.
+So does one from a `jsonb` function or `fts5_insttoken` under an index on `subtype(j)`, as a tester found.
 The check goes by what a statement may do. So it refuses a `json_extract` that gives a number (`aNumberFromJsonExtractCanBeWritten`, expected to fail), JSON in a branch that is not taken, and JSON for any parameter of a trigger that is called from two places.

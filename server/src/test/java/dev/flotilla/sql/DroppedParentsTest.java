@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A DROP TABLE changes no row of a table that stays. */
+/** The rebuild of a table takes no children with it. Any other DROP is as in SQLite. */
 final class DroppedParentsTest extends SessionFixture {
+  private static final String COPY = "CREATE TABLE next AS SELECT * FROM parent;";
+
   @BeforeEach
   void createTables() {
     connect(
@@ -45,10 +47,25 @@ final class DroppedParentsTest extends SessionFixture {
     assertThat(connect().query("SELECT count(*) FROM child, parent")).isEqualTo("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "next (id, above); INSERT INTO next SELECT * FROM parent",
+        "next (id TEXT, up); INSERT INTO next SELECT id, 'none' FROM parent WHERE id > 1",
+        "next (a, b, c, id); INSERT INTO next (id) SELECT id FROM parent",
+        "next (id, up REFERENCES parent ON DELETE CASCADE); INSERT INTO next SELECT * FROM parent"
+      })
+  void theCopyMayDiffer(String copy) {
+    connect("CREATE TABLE " + copy);
+
+    assertThat(connect().error("DROP TABLE parent")).contains("next", "ON DELETE");
+    assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
+  }
+
   @Test
   void noChildIsSetToNull() {
     connect("DROP TABLE child; CREATE TABLE tag (x REFERENCES parent ON DELETE SET NULL)");
-    connect("INSERT INTO tag VALUES (1)");
+    connect(COPY + "INSERT INTO tag VALUES (1)");
 
     assertThat(connect().error("DROP TABLE parent")).contains("rows of tag");
     assertThat(connect().query("SELECT * FROM tag")).isEqualTo("1");
@@ -57,17 +74,48 @@ final class DroppedParentsTest extends SessionFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "DROP TABLE parent; CREATE TABLE next AS SELECT * FROM child; DROP TABLE child",
-        "DROP TABLE parent; -- DROP TABLE child",
-        "DROP TABLE parent; DROP TABLE IF EXISTS temp.child",
+        "DROP TABLE parent; CREATE TABLE c AS SELECT * FROM child; DROP TABLE child",
+        "DROP TABLE parent; DELETE FROM absent; DROP TABLE child",
+        "DROP VIEW older; DROP TABLE parent; ALTER TABLE child RENAME TO c; DROP TABLE child",
+        "BEGIN; DROP TABLE parent; UPDATE next SET up = parent FROM child; DROP TABLE child; END",
         "BEGIN; DROP TABLE parent; DROP TABLE IF EXISTS temp.child; COMMIT",
         "BEGIN; DROP VIEW older; DROP TABLE parent; ALTER TABLE child RENAME TO c; COMMIT",
         "SAVEPOINT a; DROP TABLE parent; RELEASE a"
       })
   void aScriptThatWouldKeepOrCopyTheChildrenIsRefused(String script) {
-    assertThat(resultOf(Requests.sequence(script)).getError().getMessage())
+    assertThat(resultOf(Requests.sequence(COPY + script)).getError().getMessage())
         .contains("rows of child");
     assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE next; DROP TABLE parent",
+        "DELETE FROM parent; DROP TABLE parent",
+        "PRAGMA foreign_keys = OFF; DROP TABLE parent",
+        "BEGIN; DROP TABLE parent; SELECT 1 FROM sqlite_schema WHERE name = 'child';"
+            + " DROP TABLE child; END"
+      })
+  void aRefusalHasWaysOut(String script) {
+    assertThat(connect(COPY + script).error("SELECT * FROM parent")).contains("no such table");
+  }
+
+  @Test
+  void tablesMayBeDroppedOneByOneInAnyOrder() {
+    connect(
+        """
+        CREATE TABLE users (id PRIMARY KEY, team REFERENCES teams ON DELETE SET NULL);
+        CREATE TABLE teams (id PRIMARY KEY, owner REFERENCES users ON DELETE CASCADE);
+        CREATE TABLE tags (id, name);
+        INSERT INTO users VALUES (1, NULL); INSERT INTO teams VALUES (7, 1);
+        UPDATE users SET team = 7; INSERT INTO tags VALUES (1, 'a');
+        """);
+    connect("PRAGMA foreign_keys = OFF");
+
+    assertThat(connect("DROP TABLE parent").query("SELECT * FROM child")).isEmpty();
+    connect("DROP TABLE users");
+    connect("DROP TABLE teams");
   }
 
   @ParameterizedTest

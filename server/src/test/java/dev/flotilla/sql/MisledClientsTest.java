@@ -28,7 +28,7 @@ final class MisledClientsTest extends SessionFixture {
     client.run("ROLLBACK");
     assertThat(client.query("SELECT * FROM child")).isEqualTo("1");
 
-    client.run("BEGIN", "DELETE FROM parent", "DROP TABLE parent", "COMMIT");
+    client.run("BEGIN", "DROP TABLE parent", "COMMIT");
     assertThat(client.query("SELECT * FROM child")).isEmpty();
   }
 

@@ -92,7 +92,7 @@ public final class StatementRequest {
     return Arrays.equals(sql, from, until, text, 0, text.length);
   }
 
-  public byte[] copyText() {
+  byte[] copyText() {
     return Arrays.copyOfRange(sql, from, until);
   }
 

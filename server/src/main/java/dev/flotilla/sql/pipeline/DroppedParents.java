@@ -3,44 +3,55 @@ package dev.flotilla.sql.pipeline;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Prepared;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.sandbox.WrittenTables;
+import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.sql.text.SqlTokens;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets no {@code DROP TABLE} change the rows of a table that stays. SQLite first deletes a dropped
- * table's rows, with their {@code ON DELETE} actions. A migration turns foreign keys off to prevent
- * that, but its {@code PRAGMA} does nothing in a transaction, or on another stream.
+ * Keeps the rebuild of a table from changing its children. SQLite first deletes a dropped table's
+ * rows, with their {@code ON DELETE} actions. A migration turns foreign keys off to prevent that,
+ * but its {@code PRAGMA} does nothing in a transaction, or on another stream.
  *
- * <p>The changed tables must be dropped too, before any {@code SELECT} can copy what is left of
- * them: in the same transaction, or else in the same script or batch.
+ * <p>A {@code DROP} counts as a rebuild's if its table has a copy, or its transaction has had that
+ * {@code PRAGMA}. It then does not commit, unless the tables that it has changed are dropped too.
  */
 final class DroppedParents {
-  private final Supplier<Iterator<String>> restOfRequest;
+  private final PipelineTerms terms;
+  private boolean hasIgnoredPragma;
+
+  /** Why the running DROP counts as a rebuild's, if it does. */
+  private @Nullable String sign;
+
   private boolean isUndoing;
   private @Nullable WrittenTables writtenByDrop;
 
-  /** The tables that a DROP has changed, each with the table that was dropped, in lower case. */
+  /** The tables that a DROP has changed, in lower case, each with its refusal. */
   private final Map<String, String> changed = new LinkedHashMap<>();
 
-  DroppedParents(Supplier<Iterator<String>> restOfRequest) {
-    this.restOfRequest = restOfRequest;
+  DroppedParents(PipelineTerms terms) {
+    this.terms = terms;
   }
 
-  void onStarted(Runner runner) {
+  void onStarted(Runner runner, Runnable startAgain) {
     Prepared started = runner.started();
     isUndoing = started.kind().rollsBack() && !started.isExplain();
     writtenByDrop = null;
     if (!runner.inTransaction()) {
       changed.clear();
+      hasIgnoredPragma = false;
+    } else if (started.kind() == Kind.PRAGMA) {
+      hasIgnoredPragma |= !ForeignKeysPragma.turnsOn(started.statement().sql()).orElse(true);
     } else if (!changed.isEmpty() && !isUndoing && mayKeepChanges(started)) {
       SqlFailure failure = refusal();
       changed.clear();
@@ -49,9 +60,27 @@ final class DroppedParents {
       throw failure;
     }
     if (started.kind() == Kind.DROP && !started.isExplain()) {
-      writtenByDrop = started.traits().writtenTables();
+      sign =
+          hasIgnoredPragma
+              ? "PRAGMA foreign_keys has no effect in a transaction"
+              : findCopy(runner, startAgain).map(it -> it + " looks like its copy").orElse(null);
+      writtenByDrop = runner.started().traits().writtenTables();
       runner.checkCommitOfStarted(() -> beforeOwnCommit(runner));
     }
+  }
+
+  private Optional<String> findCopy(Runner runner, Runnable startAgain) {
+    Set<String> written = runner.started().traits().writtenTables().names();
+    // The refusal would tell a token for tables what other tables hold.
+    if (written.size() < 2 || terms.tableRules() != null) {
+      return Optional.empty();
+    }
+    terms.beforeLongWork();
+    runner.dropUnstarted();
+    Optional<String> copy =
+        TableCopies.of(written.iterator().next(), written, new OwnStatements(runner, terms));
+    startAgain.run();
+    return copy;
   }
 
   void onFinished(Runner runner) {
@@ -68,8 +97,8 @@ final class DroppedParents {
     }
     String dropped = Ascii.toLowerCase(writtenByDrop.names().stream().findFirst().orElse(""));
     for (String table : writtenByDrop.names()) {
-      if (runner.hasDropChanged(table)) {
-        changed.putIfAbsent(Ascii.toLowerCase(table), dropped);
+      if (sign != null && runner.hasDropChanged(table)) {
+        changed.putIfAbsent(Ascii.toLowerCase(table), explain(dropped, table, sign));
       }
     }
     changed.remove(dropped);
@@ -77,42 +106,32 @@ final class DroppedParents {
 
   private void beforeOwnCommit(Runner runner) {
     noteDrop(runner);
-    if (!changed.isEmpty() && !dropsChangedTables(restOfRequest.get())) {
+    if (!changed.isEmpty()) {
       throw refusal();
     }
   }
 
-  private boolean dropsChangedTables(Iterator<String> texts) {
-    while (!changed.isEmpty() && texts.hasNext()) {
-      SqlTokens tokens = new SqlTokens(texts.next());
-      while (!changed.isEmpty() && !tokens.isAt("")) {
-        if (tokens.isAt("SELECT")) {
-          return false;
-        }
-        if (Ascii.equalsIgnoreCase(tokens.next(), "DROP") && tokens.skip("TABLE")) {
-          var _ = tokens.skip("IF", "EXISTS");
-          String name = tokens.nextName();
-          changed.remove(name.equals("main") && tokens.skip(".") ? tokens.nextName() : name);
-        }
+  /** Whether it may commit the changed tables, or read or rename one. */
+  private boolean mayKeepChanges(Prepared statement) {
+    SqlTokens tokens = SqlTokens.ofStatement(statement.statement().sql());
+    while (statement.kind() != Kind.DROP && !tokens.isAt("")) {
+      if (tokens.skip("REFERENCES") || tokens.isAtString()) {
+        tokens.next();
+      } else if (changed.containsKey(tokens.nextName())) {
+        return true;
       }
     }
-    return changed.isEmpty();
-  }
-
-  private static boolean mayKeepChanges(Prepared statement) {
-    SqlTokens tokens = new SqlTokens(statement.statement().sql());
-    while (!tokens.isAtAny("", "SELECT")) {
-      tokens.next();
-    }
-    return tokens.isAt("SELECT") || statement.kind().controlsTransaction();
+    return statement.kind().controlsTransaction();
   }
 
   private SqlFailure refusal() {
-    Map.Entry<String, String> first = changed.entrySet().iterator().next();
-    return SQLITE_CONSTRAINT.because(
-        ("dropping %1$s would change rows of %2$s through an ON DELETE action. To keep them, send"
-                + " PRAGMA foreign_keys = OFF in the same script, before the BEGIN. To lose them,"
-                + " first drop %2$s, or delete the rows of %1$s")
-            .formatted(first.getValue(), first.getKey()));
+    return SQLITE_CONSTRAINT.because(changed.values().iterator().next());
+  }
+
+  private static String explain(String dropped, String table, String sign) {
+    return ("dropping %1$s would change rows of %2$s through an ON DELETE action, and %3$s. To keep"
+            + " them, send PRAGMA foreign_keys = OFF in the same script, before the BEGIN. To lose"
+            + " them, first delete the rows of %1$s")
+        .formatted(dropped, Ascii.toLowerCase(table), sign);
   }
 }

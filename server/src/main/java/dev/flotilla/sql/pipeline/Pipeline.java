@@ -2,9 +2,7 @@ package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterators;
 import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -30,7 +28,6 @@ import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
-import java.util.Iterator;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +53,7 @@ final class Pipeline {
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
   private final BatchSteps batch = new BatchSteps();
-  private final DroppedParents droppedParents = new DroppedParents(this::restOfRequest);
+  private final DroppedParents droppedParents;
   private @Nullable Buffer allRequests;
   private int requestBytes;
   private boolean closedStream;
@@ -83,6 +80,7 @@ final class Pipeline {
     this.storedSql = storedSql;
     this.terms = terms;
     this.answer = terms.answer();
+    this.droppedParents = new DroppedParents(terms);
     this.statement = new StatementRequest(storedSql);
     terms.setMayHaveLostStream(this::isServerless);
   }
@@ -217,7 +215,7 @@ final class Pipeline {
 
   private void onStarted() {
     try {
-      droppedParents.onStarted(session.runner());
+      droppedParents.onStarted(session.runner(), startAgain);
       if (push != null) {
         push.onStarted();
       }
@@ -248,22 +246,6 @@ final class Pipeline {
     if (ownsTransaction && session.inTransaction() && isServerless()) {
       session.runner().halt(failure);
     }
-  }
-
-  /** The SQL that the current script or batch has after its running statement. */
-  private Iterator<String> restOfRequest() {
-    terms.beforeLongWork();
-    if (batchAt == NOWHERE) {
-      return Iterators.singletonIterator(script == null ? "" : script.peek(Integer.MAX_VALUE));
-    }
-    StatementRequest later = new StatementRequest(storedSql);
-    return Iterators.transform(
-        batch.later(),
-        step -> {
-          terms.checkProgress();
-          later.read(step, BatchSteps.STMT_FIELD);
-          return new String(later.copyText(), UTF_8);
-        });
   }
 
   private void startAgain() {

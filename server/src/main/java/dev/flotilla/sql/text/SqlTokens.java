@@ -100,7 +100,7 @@ public final class SqlTokens {
     return Arrays.stream(words).anyMatch(this::isAt);
   }
 
-  boolean isAtString() {
+  public boolean isAtString() {
     return token.startsWith("'");
   }
 

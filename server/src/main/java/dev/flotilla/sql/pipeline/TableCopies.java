@@ -1,0 +1,91 @@
+package dev.flotilla.sql.pipeline;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
+import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sqlite.Quote;
+import dev.flotilla.wire.hrana.Row;
+import dev.flotilla.wire.hrana.Value;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the copy that a rebuild has made of a table. It goes by the first rows, so it matters
+ * neither how nor on which stream they were copied.
+ */
+final class TableCopies {
+  private static final int ROWS = 16;
+  private static final int COLUMNS = 32;
+
+  /** The share of its columns' names and of one row's values that a copy has kept. */
+  private static final double LIKENESS = 0.75;
+
+  private record Sample(List<String> names, List<List<Value>> rows) {
+    boolean isLike(Sample other) {
+      double needed =
+          LIKENESS * 2 * Math.min(names.size(), other.names.size()) - shared(names, other.names);
+      return rows.stream()
+          .anyMatch(row -> other.rows.stream().anyMatch(it -> shared(row, it) >= needed));
+    }
+
+    private static <T> long shared(List<T> some, List<T> others) {
+      return Multisets.intersection(HashMultiset.create(some), HashMultiset.create(others)).size();
+    }
+  }
+
+  private TableCopies() {}
+
+  /** One of its {@code children} can be a copy only of a table that refers to itself. */
+  static Optional<String> of(String table, Set<String> children, OwnStatements sql) {
+    String name = Quote.text(table);
+    boolean refersToItself =
+        !sql.column(
+                "SELECT '' FROM temp.pragma_foreign_key_list(%s, 'main') WHERE [table] = %<s COLLATE NOCASE"
+                    .formatted(name))
+            .isEmpty();
+    String younger =
+        """
+        SELECT name FROM main.sqlite_schema
+        WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*'
+          AND rowid > (SELECT rowid FROM main.sqlite_schema WHERE type = 'table' AND name = %s)
+        ORDER BY rowid DESC
+        """
+            .formatted(name);
+    Sample own = sample(table, sql);
+    return own.rows.isEmpty()
+        ? Optional.empty()
+        : sql.column(younger).stream()
+            .filter(it -> refersToItself || !children.contains(it))
+            .filter(it -> own.isLike(sample(it, sql)))
+            .findFirst();
+  }
+
+  private static Sample sample(String table, OwnStatements sql) {
+    List<String> names =
+        sql.column(
+            "SELECT lower(name) FROM temp.pragma_table_info(%s, 'main') LIMIT %s"
+                .formatted(Quote.text(table), COLUMNS));
+    String query =
+        "SELECT %s FROM main.%s NOT INDEXED LIMIT %s"
+            .formatted(
+                names.stream()
+                    .map(it -> "substr(CAST(%s AS BLOB), 1, 64)".formatted(Quote.name(it)))
+                    .collect(joining(", ")),
+                Quote.name(table),
+                ROWS);
+    try {
+      return new Sample(
+          names, sql.rows(query, List.of()).stream().map(Row::getValuesList).toList());
+    } catch (SqlFailure failure) {
+      if (!failure.isAboutData()) {
+        throw failure;
+      }
+      // A table that cannot be read is neither a copy nor the source of one.
+      return new Sample(names, List.of());
+    }
+  }
+}
