@@ -85,6 +85,29 @@ it("SQL that crashes its leader kills no other, however often it is sent, until 
   assert.doesNotMatch(await status(), /quarantine/);
 });
 
+it("a second database that crashes a host puts its organization in quarantine", async () => {
+  const account = await cluster.newAccount();
+  const [first, second, third] = [
+    await account.create("one", SCHEMA),
+    await account.create("two", SCHEMA),
+    await account.create("three", SCHEMA),
+  ];
+  const stranger = await cluster.newDatabase(SCHEMA);
+  for (const database of [first, second]) {
+    ok(await third.probe());
+    const leader = await cluster.leaderOf(database);
+    await database.probe(cluster.edgeAt(leader) + 1, CRASH);
+    await restartOnlyVictim(leader);
+  }
+
+  assertError(await third.probe(), 403, /organization is in quarantine/);
+  ok(await stranger.probe());
+  for (const database of [first, second]) {
+    await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
+  }
+  ok(await third.probe());
+});
+
 it("a node commits nothing after a crash", async () => {
   const database = await cluster.newDatabase(SCHEMA);
   const leader = await cluster.leaderOf(database);

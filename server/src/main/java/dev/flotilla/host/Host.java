@@ -352,6 +352,7 @@ public final class Host {
           services.quotas().checkNotSuspended(take.getGrant());
           if (take.getRunsSql()) {
             services.quarantine().check(take.getRoute().getId());
+            services.quarantine().checkAccount(take.getGrant().getAccount());
           }
           return atRest(take.getRoute(), leader -> leader.snapshots.take(take));
         });

@@ -71,7 +71,7 @@ final class CrashNotices {
   }
 
   private void announce(SqlThread.Subject database) {
-    byte[] suspect = describe(database.id(), database.name());
+    byte[] suspect = describe(database.id(), database.name(), database.account());
     for (String replica : database.replicas()) {
       NodeRecord node = nodes.get(replica);
       if (node != null && !replica.equals(context.name())) {
@@ -88,10 +88,11 @@ final class CrashNotices {
     }
   }
 
-  private byte[] describe(String id, String name) {
+  private byte[] describe(String id, String name, long account) {
     return Suspect.newBuilder()
         .setId(id)
         .setName(name)
+        .setAccount(account)
         .setCrashedNode(context.name())
         .setCrashedAtMillis(context.loop().wallMillis())
         .build()
@@ -110,7 +111,7 @@ final class CrashNotices {
 
   private void listen() {
     try {
-      seal(describe("", "")); // Loads the classes now, so that a crash does not wait for them.
+      seal(describe("", "", 0)); // Loads the classes now, so that a crash does not wait for them.
       while (true) {
         DatagramPacket packet = new DatagramPacket(new byte[MAX_BYTES], MAX_BYTES);
         socket.receive(packet);

@@ -57,4 +57,9 @@ public interface DatabaseView extends SqlThread.Subject {
   default String name() {
     return record().getName();
   }
+
+  @Override
+  default long account() {
+    return record().getAccount();
+  }
 }

@@ -58,6 +58,11 @@ final class OpenDatabase implements SqlThread.Subject {
   }
 
   @Override
+  public long account() {
+    return account;
+  }
+
+  @Override
   public String name() {
     return record.getName();
   }

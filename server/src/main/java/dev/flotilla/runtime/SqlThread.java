@@ -17,6 +17,8 @@ public final class SqlThread {
 
     String name();
 
+    long account();
+
     /** The hosts that may be sent its SQL next. */
     Collection<String> replicas();
   }

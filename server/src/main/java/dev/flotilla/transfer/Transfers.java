@@ -170,12 +170,17 @@ public final class Transfers {
                 library.get(), context.limits(), context.loop()::nanoTime, tempDir, sqlMemory)
             .keepingTo(context.level().get());
     Subject subject =
-        new Subject(route.getId(), name, leaders.shards().directory().placement(route.getShard()));
+        new Subject(
+            route.getId(),
+            name,
+            grant.getAccount(),
+            leaders.shards().directory().placement(route.getShard()));
     return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(tenant));
   }
 
   /** The shard has just been called, so its placement is known before any SQL runs. */
-  private record Subject(String id, String name, CompletableFuture<Placement> placement)
+  private record Subject(
+      String id, String name, long account, CompletableFuture<Placement> placement)
       implements SqlThread.Subject {
     @Override
     public Collection<String> replicas() {

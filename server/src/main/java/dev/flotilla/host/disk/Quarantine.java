@@ -67,6 +67,17 @@ public final class Quarantine {
     }
   }
 
+  /** Throws if two of the account's databases are held, since it could go on with new ones. */
+  public void checkAccount(long account) {
+    if (suspects.size() > 1
+        && account != 0
+        && suspects.values().stream().filter(it -> it.getAccount() == account).count() > 1) {
+      throw Code.BLOCKED.because(
+          "the organization is in quarantine, because the SQL of two of its databases crashed a"
+              + " host; its data is safe, and the fleet's operator can release them");
+    }
+  }
+
   public void describe(NodeStatus.Builder status) {
     status.addAllQuarantined(suspects.values());
   }

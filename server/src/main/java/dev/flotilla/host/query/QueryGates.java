@@ -77,6 +77,7 @@ public final class QueryGates implements QueryCall.Handler {
   private void checkAccess(Grant grant, Database database) {
     Grants.checkRead(grant, database);
     quarantine.check(database.getRoute().getId());
+    quarantine.checkAccount(database.getAccount());
   }
 
   /** A query that has waited starts again from the top, since the shard may have changed hands. */
