@@ -2,7 +2,7 @@
 
 - **Promise:** a host stays within its memory under overload
 - **State:** fixed
-- **Test:** none in CI, which has no cores for such a load; `bin/load full 20000 memory` measures it
+- **Test:** `e2e/src/overload.alone.ts` checks the one arena, and the peak under a short overload. `bin/load full 20000 memory` measures the whole
 - **Cost:** none
 
 **Found by** a [measurement](../cheap-misses.md): past the peak of the full load, a host's resident memory was 3,970 MiB of 4,096. No host was seen to run out.

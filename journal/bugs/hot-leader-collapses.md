@@ -2,7 +2,7 @@
 
 - **Promise:** S16
 - **State:** fixed
-- **Test:** `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep`
+- **Test:** `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep`. `e2e/src/overload.alone.ts` holds the promise on three real hosts, which are too few to show the bug
 - **Cost:** a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings
 
 The developer who ran [a thousand nodes](../thousand-nodes.md) saw hot databases stay overloaded, while their copies passed nearly half of their reads on.

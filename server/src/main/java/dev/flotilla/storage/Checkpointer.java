@@ -4,6 +4,9 @@ import com.google.common.collect.Iterables;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +27,17 @@ final class Checkpointer {
   /** Slices that followed each other would leave a busy loop some 20 ms behind with its queries. */
   private static final Duration BETWEEN_SLICES = Duration.ofMillis(4);
 
+  private record Frozen(Layer layer, Checkpoint checkpoint, boolean isFlushed) {}
+
   private final LoggedStore.Parts parts;
   private final Overlay overlay;
   private final LogWriter log;
   private final Segments segments;
   private final long logId;
+
+  /** The first is being written to the tables. */
+  private final Queue<Frozen> backlog = new ArrayDeque<>();
+
   private EntryLog.Owner owner;
   private Loop.@Nullable Timer timer;
   private boolean preparing;
@@ -113,27 +122,44 @@ final class Checkpointer {
       timer = null;
     }
     preparing = false;
-    Futures.on(parts.loop(), log.syncUnhurried(), _ -> write(layer, checkpoint, flush));
+    Futures.on(
+        parts.loop(), log.syncUnhurried(), _ -> onSynced(new Frozen(layer, checkpoint, flush)));
   }
 
-  private void write(Layer layer, Checkpoint checkpoint, boolean flush) {
-    addBacklog(layer.bytes());
-    parts
-        .checkpointThread()
-        .execute(() -> {
-          parts
-              .tables()
-              .write(Iterables.concat(layer.netChanges(), checkpoint.addTo(new Batch()).changes()));
-          parts.loop().execute(() -> onWritten(layer));
-          if (flush) {
-            parts.flushThread().execute(() -> flushAndCut(checkpoint));
-          }
-        });
+  private void onSynced(Frozen frozen) {
+    backlog.add(frozen);
+    addBacklog(frozen.layer.bytes());
+    if (backlog.size() == 1) {
+      write(frozen);
+    }
   }
 
-  private void onWritten(Layer layer) {
+  /**
+   * The checkpoint thread gets only a tenth of a busy core. While every commit waits for this work,
+   * the sync thread does it instead, which then has nothing else to do.
+   */
+  private void write(Frozen frozen) {
+    Layer layer = frozen.layer;
+    Checkpoint checkpoint = frozen.checkpoint;
+    Executor thread = isLogHeld() ? parts.syncThread() : parts.checkpointThread();
+    thread.execute(() -> {
+      parts
+          .tables()
+          .write(Iterables.concat(layer.netChanges(), checkpoint.addTo(new Batch()).changes()));
+      if (frozen.isFlushed) {
+        parts.flushThread().execute(() -> flushAndCut(checkpoint));
+      }
+      parts.loop().execute(this::onWritten);
+    });
+  }
+
+  private void onWritten() {
+    Layer layer = backlog.remove().layer;
     overlay.drop(layer);
     addBacklog(-layer.bytes());
+    if (!backlog.isEmpty()) {
+      write(backlog.element());
+    }
   }
 
   private void flushAndCut(Checkpoint checkpoint) {
@@ -143,6 +169,10 @@ final class Checkpointer {
 
   private void addBacklog(long bytes) {
     backlogBytes += bytes;
-    log.setHeld(backlogBytes > parts.sizes().backlogBytes());
+    log.setHeld(isLogHeld());
+  }
+
+  private boolean isLogHeld() {
+    return backlogBytes > parts.sizes().backlogBytes();
   }
 }

@@ -97,6 +97,8 @@ class SpilledCommitTest extends OneDatabase {
 
   @Test
   void itIsDroppedOnceItHasFilledAFollowersDisk() {
+    // With no distance, it could end before the next heartbeat tells of that disk.
+    world.network().setLatency((_, _) -> Duration.ofMillis(5).toNanos());
     CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(12_000)));
     world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
     world.machine("c").disk().setRoom(150 * MIB, 1_000 * MIB);

@@ -64,7 +64,7 @@ public final class MemoryStore extends LoggedStore {
   }
 
   /** Runs tasks at once, and timers never. */
-  private static final class NoLoop implements Loop {
+  static final class NoLoop implements Loop {
     @Override
     public void execute(Runnable task) {
       task.run();
@@ -111,7 +111,7 @@ public final class MemoryStore extends LoggedStore {
             new Worker(loop, disk::drawFlushNanos, () -> {})));
   }
 
-  private MemoryStore(Disk disk, Parts parts) {
+  MemoryStore(Disk disk, Parts parts) {
     super(parts, disk.random(), SyncPoint.NONE);
     this.disk = disk;
     this.parts = parts;
