@@ -16,5 +16,6 @@ That first fix made a new bug, which another tester found: once the clock was pu
 
 **A third fix.** The monotonic clock may err by a fifth, so a step of under 0.5 s could go unnoticed until the next comparison, 2 s later. One machine cannot tell such a step from a monotonic clock that runs fast, but a member can.
 The time is now provisional once the two clocks have parted by 10 ms, so the commit waits for a comparison. The host then goes by its monotonic count only if the member's answer fits that and not its wall clock.
+That fix at first left the whole wait in doubt, so a comparison of 1.5 s made a later branch get 400. The simulator's seed 801382 showed it (`CommitClockTest.norDoesASmallStepWhoseComparisonIsSlow`).
 
 **The limit.** A reading is only as exact as half of its round trip, so no comparison shows a smaller error. If a clock errs steadily while the third member is silent, the two cannot tell which is right, and a difference of under a second is not recorded as a doubt.

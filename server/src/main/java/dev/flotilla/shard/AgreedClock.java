@@ -169,8 +169,8 @@ public final class AgreedClock {
 
   /**
    * A time from {@link #now} that is no longer provisional, which may take a check. The time that
-   * was jumped over stays in doubt, unless the check refutes the jump, or finds a host that has
-   * counted that time, which shows that this one has slept.
+   * was jumped over stays in doubt, unless it is under a second, or the check refutes the jump, or
+   * finds a host that has counted that time, which shows that this one has slept.
    *
    * @param patience for how long the check is repeated while too few hosts answer
    */
@@ -187,7 +187,8 @@ public final class AgreedClock {
     return checkOfJump.thenApply(_ -> {
       CommitTime now = now();
       long earliest =
-          isBehind(now.latestMillis(), time.latestMillis())
+          agree(time.earliestMillis(), time.latestMillis())
+                  || isBehind(now.latestMillis(), time.latestMillis())
                   || steadySinceMillis <= time.earliestMillis()
               ? now.earliestMillis()
               : Math.min(time.earliestMillis(), now.earliestMillis());

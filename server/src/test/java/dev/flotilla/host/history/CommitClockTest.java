@@ -61,6 +61,14 @@ class CommitClockTest {
   }
 
   @Test
+  void norDoesASmallStepWhoseComparisonIsSlow() {
+    world.machine("a").jumpWallClock(ofMillis(50));
+    List.of("b", "c").forEach(host -> world.machine(host).crash());
+
+    assertThat(settled()).isEqualTo(CommitTime.at(wallMillis()));
+  }
+
+  @Test
   void theDoubtStaysIfNoMemberAnswers() {
     sleep();
     List.of("b", "c").forEach(host -> world.machine(host).crash());
