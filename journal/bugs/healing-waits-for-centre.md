@@ -2,7 +2,7 @@
 
 - **Promise:** B1, B7
 - **State:** partly fixed
-- **Test:** `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail
+- **Test:** `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail
 - **Cost:** A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member.
 
 The simulator showed it, in seeds such as 84620.
@@ -15,5 +15,15 @@ Two voters that reach the sequencer and not each other are now healed too.
 
 **A failed try.** At first the named heir also had to be the best fenced copy. If the absent voter returned meanwhile with as good a log, it won the tie, and the shard waited as before. The proof of no loss is now made for the named heir.
 
-**Left.** An override that may give writes up still needs the sequencer until its era has a leader, and so does a healing whose heir fails too.
-If such an override served before it was closed, a later attempt could give its new writes up under the operator's old consent.
+**The second fix.** If the heir restarted too, the shard still waited with all three members up. The test failed for each of three ways to restart.
+
+| The heir has lost | What happens now |
+|---|---|
+| Its process | The other voter's answer shows that its disk is not one that it had left, so its own log will do. |
+| Its machine's memory, or its disk | Once every member answers, the best copy stands in. |
+
+A stand-in gives an era a second heir, while a lost disk may hold the first one's entry. So every heir's log must end in the term that the healing names, or in a later one that is committed. Two first entries at one index then follow the same history.
+A later attempt also took the heir's unchanged disk as proof that its era had not served. The heir may now have served from another disk meanwhile, so that takes its unchanged process (`soItDoesIfTheHeirReturnsToTheDiskThatWasNamed`).
+An heir that stays down is a [second fault](history-second-fault-no-vote.md), which a sequencer could not heal either.
+
+**Left.** An override that may give writes up still needs the sequencer until its era has a leader.

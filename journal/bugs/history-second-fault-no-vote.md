@@ -21,3 +21,6 @@ outage would stop its shards until that site returned, or an operator risked the
 
 **Fix, where the catalog has a quorum.** The proof above holds only with no witness outside the shard. The routing replicas are one. The sequencer now [heals](../overrides.md#healing-a-second-fault) the shard, and a recovery among two voters asks for the era.
 The wait is left in a fleet of three nodes, whose catalog has stopped too, and when the remaining voter has also restarted since the other failed.
+
+Neither can be mended. A control node cannot be the witness of three nodes: the two that lose power must recover during a central outage too, and the three steps then go through unseen.
+A voter that has restarted may be on a disk that it had left, which only the absent voter knows.

@@ -2,7 +2,7 @@
 
 - **Promise:** O20, F20
 - **State:** partly fixed
-- **Test:** `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` and `aSortThatNeedsOverHalfOfTheFreeRoomWorks` are expected to fail.
+- **Test:** `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` is expected to fail.
 - **Cost:** Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second.
 
 A reading of the manual found that two pages disagreed (X2), and tests showed it. With a replica's disk in its reserve, a `DELETE` whose commit was over 16 MiB got 503. With the leader's under half of it,
@@ -22,6 +22,9 @@ Hosts report their free bytes, so that the leader can judge a commit by the full
 | A sort of 60 MB | 200 MiB | `SQLITE_FULL` | Done. In the first run the script left only 72 MiB, by mistake, and it was refused. |
 | A sort of 400 MB | 200 MiB | `SQLITE_FULL` | `SQLITE_FULL` |
 | Four deletes at once | 100 MiB | 503 for all | All done. In one run a compaction then ran out of room. The node stayed up. |
+
+**The second fix.** Only the leader sorts, so one full disk need fail no read. A leader whose disk has been in its reserve for a second now hands over to a voter with room, and gets the lead back once it is no longer short.
+`DiskRoomTest.aMemberWithRoomTakesOverSuchSortsUntilTheHomeHasRoomAgain` runs the sort that was expected to fail. Its queries are then answered at another site.
 
 **What cannot be had.** Work that needs more than is free. A delete is atomic, and its history can be restored, so every replica must store the new pages while it still has the old ones. A sort must keep its rows somewhere.
 Neither is bounded by any reserve: a transaction may change 10 GiB. Between half of the free room and all of it, the work is refused by choice, since the log and compaction need the rest or the node stops.

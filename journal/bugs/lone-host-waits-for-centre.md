@@ -26,8 +26,9 @@ A control node that was itself added later is named in the same way, and then as
 We keep B9, since a fault may cost time and never a right answer. The judge has no excuse for it, so such seeds fail. The only way out is to bring the centre back. We once advised the override too, which was wrong: it answered 200, and the shard still waited for a sequencer. It now gets 503 (`LoneHostTest.withNoCentreAnOverrideIsRefusedAndChangesNothing`).
 A control node that has restarted is in the host's position: with no store it cannot tell its own disk from an old one.
 
-Opening level 5 gave each new fleet one more entry, which changed every seed's run. Seed 80, one of the fixed seeds, now meets this case: the only host reboots, and the centre is lost 82 ms later.
-It still runs under the same judge, marked as expected to fail. An independent tester judged that weaker than before, so seed 109 joined those that must pass.
+Opening level 5 gave each new fleet one more entry, which changed every seed's run. Seed 80, one of the fixed seeds, then met this case: the only host reboots, and the centre is lost 82 ms later.
+It ran under the same judge, marked as expected to fail. An independent tester judged that weaker than before, so seed 109 joined those that must pass.
+Later fixes changed its run again, and it must pass once more. That mends nothing: other seeds still meet the case, such as 710042 at a343184e.
 
 | Other ways, on paper | Why not |
 |---|---|

@@ -45,6 +45,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.EntryLog;
 import dev.flotilla.storage.EntryLog.Tail;
 import dev.flotilla.storage.Records;
@@ -96,6 +97,9 @@ import org.slf4j.LoggerFactory;
 
 /** All the Raft replicas of one node. Use it on the loop only. */
 public final class Replicas {
+  /** A leader of an earlier release would hand a shard straight back to its full home. */
+  private static final int MAKES_WAY_LEVEL = 5;
+
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
   private static final Duration HANDOVER_WAIT = Duration.ofMillis(1_500);
   private static final int MAX_CATCH_UP_TICKS = 100;
@@ -525,11 +529,14 @@ public final class Replicas {
     long now = driver.now();
     long entries = 0;
     long strainMillis = NANOSECONDS.toMillis(strainNanos.getAsLong());
+    boolean isInReserve =
+        context.level().get() >= MAKES_WAY_LEVEL && !context.store().room().allows(DiskUse.GROWTH);
     Successors successors = new Successors();
     // The ledger's shards are light, and come last in this order.
     members.reversed().values().forEach(member -> successors.deal(member.raft));
     for (Member member : members.values()) {
       member.raft.noteDisk(isDiskHung());
+      member.raft.noteRoom(isInReserve);
       member.raft.noteStrain(strainMillis);
       member.raft.starvation.noteCpu(cpuPercent.getAsInt());
       member.raft.tick(now);

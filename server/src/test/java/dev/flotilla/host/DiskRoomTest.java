@@ -5,6 +5,7 @@ import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.pages.Page;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** Hosts whose disks fill, with history or with anything else. */
 class DiskRoomTest extends OneDatabase {
+  private static final String SORT =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d)"
+          + " SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)";
   private static final long MIB = 1 << 20;
   private static final String REWRITE = "UPDATE t SET v = randomblob(500000)";
 
@@ -48,15 +52,24 @@ class DiskRoomTest extends OneDatabase {
 
   @Test
   void aLargeSortCannotTakeTheLastOfTheLeadersDisk() {
-    String sort =
-        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d)"
-            + " SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)";
-    assertThat(rig.number(database, sort.formatted(4_000))).isEqualTo(4_000);
+    assertThat(rig.number(database, SORT.formatted(4_000))).isEqualTo(4_000);
 
     setRoom("a", 50 * MIB, 1_000 * MIB);
 
-    assertThat(refusal(sort.formatted(6_000))).contains("SQLITE_FULL", "disk is almost full");
-    assertThat(rig.number(database, sort.formatted(4_000))).isEqualTo(4_000);
+    assertThat(refusal(SORT.formatted(6_000))).contains("SQLITE_FULL", "disk is almost full");
+    assertThat(rig.number(database, SORT.formatted(4_000))).isEqualTo(4_000);
+  }
+
+  @Test
+  void aMemberWithRoomTakesOverSuchSortsUntilTheHomeHasRoomAgain() {
+    world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
+    setRoom("a", 50 * MIB, 1_000 * MIB);
+
+    assertThat(rig.number(database, SORT.formatted(6_000))).isEqualTo(6_000);
+    assertThat(world.runUntil(() -> rig.leads("a"), Duration.ofSeconds(30))).isFalse();
+
+    setRoom("a", 900 * MIB, 1_000 * MIB);
+    world.runUntil(() -> rig.leads("a"));
   }
 
   @Test

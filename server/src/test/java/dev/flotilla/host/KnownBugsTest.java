@@ -40,18 +40,6 @@ class KnownBugsTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("disk is almost full")
-  void aSortThatNeedsOverHalfOfTheFreeRoomWorks() {
-    world.machine("a").disk().setRoom(50 << 20, 1_000 << 20);
-    world.runFor(Duration.ofSeconds(2));
-
-    rig.run(
-        database,
-        NUMBERS.formatted(6_000)
-            + "SELECT count(*) FROM (SELECT randomblob(10000) AS r FROM n GROUP BY r)");
-  }
-
-  @Test
   @ExpectedToFail("nearly full")
   void aDeleteThatIsLargerThanTheFreeRoomWorks() {
     rig.run(database, NUMBERS.formatted(115_000) + "INSERT INTO t SELECT randomblob(780) FROM n");

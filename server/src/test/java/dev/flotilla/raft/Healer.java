@@ -22,7 +22,12 @@ record Healer(Rig rig, int shard, boolean namesHeirs) {
                   ? !copies.haveLeader()
                   : copies.needHealing(Stamp.getDefaultInstance())
                       || copies.needThirdVote(Stamp.getDefaultInstance());
-          if (isNeeded && surveyed.equals(rig.placement(shard).build())) {
+          if (isNeeded
+              && Shards.namedHeir(surveyed).isPresent()
+              && rig.world.random().nextBoolean()) {
+            // The centre is away, so the heir finishes the open healing.
+            rig.steps(node).carryOut(surveyed, 0, copies);
+          } else if (isNeeded && surveyed.equals(rig.placement(shard).build())) {
             Entry published = publish(copies);
             // The heir takes the same steps, and may do so at the same time.
             rig.steps(node).carryOut(published, copies);

@@ -32,7 +32,7 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
    * Whether an override would lose nothing, and yet these nodes can elect no leader without one.
    */
   public boolean needHealing(Stamp sighted) {
-    return !haveLeader() && proofOfNoLoss(sighted).filter(it -> !it.wouldWinElection()).isPresent();
+    return !haveLeader() && proofOfNoLoss(sighted).filter(NoLoss::isOnlyWay).isPresent();
   }
 
   /** The same, if two voters that could elect a leader do not, and may not reach each other. */
@@ -91,20 +91,32 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
                 .setEra(opened.getEra())
                 .setNode(node)
                 .setIncarnation(incarnation)
+                .setLastTerm(of(node).getLast().getTerm())
+                .setLife(of(node).getLivesOrDefault(node, 0))
                 .setVersion(version));
   }
 
   /**
    * The named heir, if the proof still holds for it. A node that has returned since may have as
-   * good a log, or a longer one whose end was never committed.
+   * good a log, or a longer one whose end was never committed. If the heir has rebooted or lost its
+   * disk, and every member answers, the best copy stands in.
    */
   String confirmHeir(NamedHeir named) {
     requireEnough();
-    return Optional.of(named)
-        .filter(this::hasSameDisk)
-        .map(NamedHeir::getNode)
-        .filter(node -> mayBeginEra(of(node)))
+    Optional<String> heir =
+        hasSameDisk(named)
+            ? Optional.of(named.getNode())
+            : best().filter(_ -> missing(Shards.holders(placement)).isEmpty());
+    return heir.filter(node -> mayBeginEra(of(node)) && endsInLastTerm(of(node), named))
         .orElseThrow(() -> Code.CONFLICT.because("the copies have changed since the survey"));
+  }
+
+  /**
+   * A lost disk may hold an earlier heir's first entry. Both logs must end in one leader's term, so
+   * that two such entries at one index follow the same history. No heir lacks a committed term.
+   */
+  private static boolean endsInLastTerm(Copy heir, NamedHeir named) {
+    return heir.getLast().getTerm() == Math.max(named.getLastTerm(), heir.getCommit().getTerm());
   }
 
   private boolean mayBeginEra(Copy heir) {
@@ -117,17 +129,24 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
 
   /**
    * Whether a healing that was never closed may have confirmed writes in an era after this one. Its
-   * heir would show that while it has the same disk. So would one of all the members, since a write
-   * is on two.
+   * heir would show that unless it has restarted. So would one of all the members, since a write is
+   * on two.
    */
   boolean mayHaveServedAfter(long era) {
     List<NamedHeir> heirs =
         placement.getPending().getHeirsList().stream().filter(it -> it.getEra() > era).toList();
     boolean wouldShow =
-        missing(Shards.holders(placement)).isEmpty() || heirs.stream().allMatch(this::hasSameDisk);
+        missing(Shards.holders(placement)).isEmpty() || heirs.stream().allMatch(this::hasRunSince);
     return !heirs.isEmpty()
         && (!wouldShow
             || byNode.values().stream().anyMatch(it -> Positions.eraOf(it.getLast()) > era));
+  }
+
+  /** Otherwise it may have been on another disk meanwhile, and had a stand-in. */
+  private boolean hasRunSince(NamedHeir heir) {
+    return hasSameDisk(heir)
+        && of(heir.getNode()).getInLatestLife()
+        && of(heir.getNode()).getLivesOrDefault(heir.getNode(), 0) == heir.getLife();
   }
 
   private boolean hasSameDisk(NamedHeir heir) {

@@ -57,8 +57,7 @@ public final class Inheritance {
   }
 
   private boolean isSelf(NamedHeir heir) {
-    return heir.getNode().equals(context.name())
-        && heir.getIncarnation() == context.store().incarnation();
+    return heir.getNode().equals(context.name());
   }
 
   private CompletableFuture<?> finish(Copies copies) {

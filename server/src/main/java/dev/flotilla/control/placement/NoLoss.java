@@ -12,11 +12,28 @@ record NoLoss(Copies copies, Copy heir) {
   boolean isProven() {
     return Positions.eraOf(heir.getLast()) >= Shards.ledEra(copies.placement())
         && !copies.mayHaveServedAfter(Positions.eraOf(heir.getLast()))
-        && (wouldWinElection() || meetsEveryQuorum());
+        && (wouldWinElection() || meetsEveryQuorum() || wouldWinAfterRecovery());
+  }
+
+  /** Whether the shard has no other way to a leader. */
+  boolean isOnlyWay() {
+    return meetsEveryQuorum() && !wouldWinElection();
+  }
+
+  /** Members that have rebooted would accept just these answers. A lone voter must ask further. */
+  private boolean wouldWinAfterRecovery() {
+    return heir.getCommitted().getVotersCount() > 1
+        && allVouch()
+        && mayVote().map(copies::of).allMatch(this::hasAllOf);
+  }
+
+  private boolean allVouch() {
+    return mayVote()
+        .allMatch(node -> copies.byNode().containsKey(node) && copies.of(node).getMayVouch());
   }
 
   /** This lets a healing end that was overtaken by the return of the absent voter. */
-  boolean wouldWinElection() {
+  private boolean wouldWinElection() {
     List<String> voters = heir.getLatest().getVotersList();
     return 2 * voters.stream().filter(this::wouldVote).count() > voters.size();
   }
@@ -29,20 +46,29 @@ record NoLoss(Copies copies, Copy heir) {
    * era.
    */
   private boolean meetsEveryQuorum() {
-    List<Membership> possible = List.of(heir.getCommitted(), heir.getLatest());
-    Stream<String> inDoubt =
-        possible.stream()
-            .flatMap(it -> Stream.concat(it.getVotersList().stream(), Stream.of(it.getNominee())))
-            .filter(node -> !node.isEmpty() && !vouchesAlone(node));
-    Stream<String> absent =
-        possible.stream().flatMap(it -> copies.missing(it.getTargetList()).stream());
-    return possible.stream().allMatch(Membership::getHealable)
+    Stream<String> inDoubt = mayVote().filter(node -> !vouchesAlone(node));
+    Stream<String> absent = possible().flatMap(it -> copies.missing(it.getTargetList()).stream());
+    return possible().allMatch(Membership::getHealable)
         && Stream.concat(inDoubt, absent).distinct().count() <= 1;
   }
 
-  /** Only the absent voter might know that the node is back on a disk that it had left. */
+  private Stream<Membership> possible() {
+    return Stream.of(heir.getCommitted(), heir.getLatest());
+  }
+
+  private Stream<String> mayVote() {
+    return possible()
+        .flatMap(it -> Stream.concat(it.getVotersList().stream(), Stream.of(it.getNominee())))
+        .filter(node -> !node.isEmpty());
+  }
+
+  private boolean hasAllOf(Copy copy) {
+    return !Positions.isBefore(heir.getLast(), Positions.later(copy.getLast(), copy.getFloor()));
+  }
+
+  /** Only an absent voter might know that the node is back on a disk that it had left. */
   private boolean vouchesAlone(String node) {
-    return wouldVote(node) && copies.of(node).getInLatestLife();
+    return wouldVote(node) && (copies.of(node).getInLatestLife() || allVouch());
   }
 
   /** Whether the node knows all that it has acknowledged, and the heir has that too. */
@@ -50,8 +76,7 @@ record NoLoss(Copies copies, Copy heir) {
     Copy copy = copies.byNode().get(node);
     return copy != null
         && copy.getTakesPart()
-        && !Positions.isBefore(heir.getLast(), copy.getLast())
-        && !Positions.isBefore(heir.getLast(), copy.getFloor())
+        && hasAllOf(copy)
         && copies.byNode().values().stream()
             .allMatch(it -> it.getLivesOrDefault(node, 0) <= copy.getLivesOrDefault(node, 0));
   }

@@ -2,6 +2,7 @@ package dev.flotilla.raft.core;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.raft.log.Memberships;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Membership;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes leadership on: to the preferred leader once that is stable, or to any fit voter if this
  * one is stopping, damaged, outdated or being removed. A leader also makes way in {@link
- * Starvation}.
+ * Starvation}, and when its disk is nearly full.
  *
  * <p>The leader first lets its log drain, so that no proposal is left with an unknown outcome. It
  * then steps down before it tells the successor, for which no member holds its vote back.
@@ -159,9 +160,16 @@ public final class Handover {
     if (Memberships.isDueToLeave(membership, self)) {
       return best(it -> staying.contains(it.follower()), 1);
     }
+    if (raft.isCramped() && best(Progress::hasRoom, 1).isPresent()) {
+      return best(Progress::hasRoom, 1);
+    }
     String preferred = membership.getPreferredLeader();
-    return best(it -> it.follower().equals(preferred), returnTicks())
+    return best(it -> it.follower().equals(preferred) && hasAsMuchRoom(it), returnTicks())
         .or(() -> best(this::isRelief, 1));
+  }
+
+  private boolean hasAsMuchRoom(Progress follower) {
+    return follower.hasRoom() || !raft.log.room().allows(DiskUse.OPTIONAL);
   }
 
   /**

@@ -103,6 +103,7 @@ public final class Raft {
   private int lastRestTicks;
   private long lastRestAt;
   private int hungTicks;
+  private int crampedTicks;
 
   /** How long queries have lately waited on this node. Zero unless that is worth sparing it. */
   long strainMillis;
@@ -151,6 +152,11 @@ public final class Raft {
   /** Call it before each tick. */
   public void noteDisk(boolean isHung) {
     hungTicks = isHung ? hungTicks + 1 : 0;
+  }
+
+  /** Call it before each tick. */
+  public void noteRoom(boolean isInReserve) {
+    crampedTicks = isInReserve ? crampedTicks + 1 : 0;
   }
 
   public void noteStrain(long waitMillis) {
@@ -409,6 +415,11 @@ public final class Raft {
 
   private boolean isReluctant() {
     return reluctantTicks > 0 || starvation.isResting() || hungTicks > Timing.HUNG_TICKS;
+  }
+
+  /** Whether its disk has too little room for a leader's sorts and open transactions. */
+  boolean isCramped() {
+    return crampedTicks > Timing.CRAMPED_TICKS;
   }
 
   boolean isDiskHung() {

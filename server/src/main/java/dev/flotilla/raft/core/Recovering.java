@@ -84,7 +84,7 @@ public final class Recovering implements RaftRole {
       return;
     }
     noteSender(from, message);
-    if (message.hasProbe() && mayVouch()) {
+    if (message.hasProbe() && raft.hardState.mayVouch()) {
       raft.answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasProbe() && committed.getVotersCount() <= 1) {
       raft.tryAnswerLoneVoter(from, message.getProbe());
@@ -112,14 +112,6 @@ public final class Recovering implements RaftRole {
                     ? "the sequencer"
                     : String.join(" and ", committed.hasPosition() ? awaited() : informants),
                 describeDisk()));
-  }
-
-  /**
-   * "I have nothing" is no answer, and neither is a log that is known to be old: this node may have
-   * held the only other copy of an entry.
-   */
-  private boolean mayVouch() {
-    return !raft.hardState.isBlank() && !raft.hardState.isKnownOld();
   }
 
   private String describeDisk() {

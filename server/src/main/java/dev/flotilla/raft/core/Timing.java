@@ -73,6 +73,9 @@ public final class Timing {
    */
   static final int HUNG_TICKS = 20;
 
+  /** A leader whose disk is in its reserve for this long makes way for one that has room. */
+  static final int CRAMPED_TICKS = 10;
+
   /** A hand-over holds back new proposals for at most this long, and two round trips. */
   static final int HANDOVER_TICKS = 5;
 

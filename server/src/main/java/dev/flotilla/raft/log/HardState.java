@@ -54,6 +54,14 @@ public final class HardState {
     return knownOld;
   }
 
+  /**
+   * "I have nothing" is no answer, and neither is a log that is known to be old: this node may have
+   * held the only other copy of an entry.
+   */
+  public boolean mayVouch() {
+    return !isBlank() && !isKnownOld();
+  }
+
   public long incarnation() {
     return incarnation;
   }

@@ -42,6 +42,7 @@ public final class Succession {
         .setEra(Math.toIntExact(HardState.era(raft.term())))
         .setKnowsLeader(raft.knowsLeader())
         .setHalted(halt != null)
+        .setMayVouch(raft.hardState.mayVouch())
         .setTakesPart(raft.takesPart())
         .setFloor(raft.hardState.floor())
         .setInLatestLife(raft.isInLatestLife)

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.protocol.FleetCalls;
+import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.wire.catalog.Database;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +19,7 @@ class BackgroundCostTest {
 
   private final OneShard shard = new OneShard();
   private long messages;
+  private long witnessMessages;
   private long syncsBefore;
 
   @BeforeEach
@@ -31,9 +36,11 @@ class BackgroundCostTest {
 
   @Test
   void anIdleSecond() {
+    shard.world.network().observe(it -> witnessMessages += isOfRoutingWitness(it) ? 1 : 0);
     shard.runSeconds(RUNS);
 
-    assertThat(messages / RUNS).isLessThanOrEqualTo(975);
+    assertThat((messages - witnessMessages) / RUNS).isLessThanOrEqualTo(925);
+    assertThat(witnessMessages / RUNS).as("four that poll seven hosts").isLessThanOrEqualTo(56);
     assertThat((syncs() - syncsBefore) / RUNS).isLessThanOrEqualTo(10);
   }
 
@@ -49,6 +56,12 @@ class BackgroundCostTest {
 
     assertThat(messages / RUNS).as("with that time's heartbeats").isLessThanOrEqualTo(150);
     assertThat((syncs() - syncsBefore) / RUNS).isLessThanOrEqualTo(28);
+  }
+
+  private boolean isOfRoutingWitness(Message message) {
+    return message.method().equals(FleetCalls.POLL_HOSTS)
+        && Stream.of(message.from(), message.to())
+            .noneMatch(node -> shard.world.machine(node).node().has(Role.CONTROL));
   }
 
   private long syncs() {

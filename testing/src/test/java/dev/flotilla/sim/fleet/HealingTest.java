@@ -14,7 +14,9 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.raft.Appointment;
+import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
@@ -248,6 +250,34 @@ class HealingTest {
     assertThat(shard.count()).isEqualTo(9);
   }
 
+  /** Only a has the last entry, which nobody has confirmed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"process", "machine", "disk"})
+  void itAlsoEndsIfTheHeirThenLosesIts(String part) {
+    world.network().dropIf(it -> it.from().equals(a.name()) && it.to().equals(b.name()));
+    var _ = shard.writeAt(shard.client);
+    shard.runSeconds(3);
+    assertThat(shard.replica(a).orElseThrow().getLogEntries())
+        .isGreaterThan(shard.replica(b).orElseThrow().getLogEntries());
+    a.crash();
+    healUntilCentreIsLostAt(ReplicaCalls.FENCE.name());
+
+    switch (part) {
+      case "process" -> b.crash();
+      case "machine" -> b.powerLoss();
+      default -> OneShard.restartEmpty(b);
+    }
+    Stream.of(a, b).forEach(Machine::restart);
+    shard.runSeconds(10);
+
+    long kept = shard.count();
+    assertThat(kept).isBetween(8L, 9L);
+    shard.write(1);
+    centre.forEach(Machine::restart);
+    shard.fleet.awaitHealth();
+    assertThat(shard.count()).isEqualTo(kept + 1);
+  }
+
   @Test
   void theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed() {
     Image old = b.disk().copy();
@@ -265,6 +295,39 @@ class HealingTest {
     c.restart();
     shard.fleet.awaitHealth();
     assertThat(shard.count()).isEqualTo(9);
+  }
+
+  @Test
+  void soItDoesIfTheHeirReturnsToTheDiskThatWasNamed() {
+    a.disk().setSyncTime(Duration.ofSeconds(2)); // So b gets the longer log.
+    var _ = shard.writeAt(shard.client);
+    shard.runSeconds(1);
+    a.powerLoss();
+    a.disk().setSyncTime(Duration.ofMillis(1));
+    healUntilCentreIsLostAt(ReplicaCalls.FENCE.name());
+    world
+        .network()
+        .dropIf(it ->
+            it.body() instanceof HostPoll
+                || ((it.body() instanceof Envelope || it.body() instanceof Appointment)
+                    && it.to().equals(a.name())));
+    b.crash();
+    Runnable moveBack = b.disk().moveElsewhere();
+    Stream.of(a, b).forEach(Machine::restart);
+    shard.runSeconds(10);
+    shard.write(1);
+    long confirmed = shard.count();
+    Stream.of(b, c).forEach(Machine::crash);
+    moveBack.run();
+    world.network().dropIf(_ -> false);
+
+    Stream.concat(centre.stream(), Stream.of(b)).forEach(Machine::restart);
+    shard.runSeconds(20);
+
+    assertThat(world.awaitFailure(shard.countAt(a))).hasMessageContaining("no leader");
+    c.restart();
+    shard.fleet.awaitHealth();
+    assertThat(shard.count()).isEqualTo(confirmed);
   }
 
   private void healUntilCentreIsLostAt(String step) {

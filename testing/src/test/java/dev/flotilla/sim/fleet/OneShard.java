@@ -53,8 +53,12 @@ final class OneShard implements AutoCloseable {
 
   void write(int times) {
     for (int i = 0; i < times; i++) {
-      world.await(Demand.write(fleet.edge(client), database));
+      world.await(writeAt(client));
     }
+  }
+
+  CompletableFuture<?> writeAt(Machine edge) {
+    return Demand.write(fleet.edge(edge), database);
   }
 
   CompletableFuture<Long> countAt(Machine edge) {

@@ -177,6 +177,14 @@ class OverrideTest {
     assertACreateOutlastsAnOverrideAfter(() -> {});
   }
 
+  @Test
+  void andSoDoesOneThatComesBeforeRebootedMembersHaveRecovered() {
+    assertACreateOutlastsAnOverrideAfter(() -> {
+      AHEAD.forEach(node -> world.machine(node).powerLoss());
+      AHEAD.forEach(node -> world.machine(node).restart());
+    });
+  }
+
   /** No node can tell this from two lost disks that had confirmed writes to that database. */
   @Test
   @ExpectedToFail("its shard has lost it")

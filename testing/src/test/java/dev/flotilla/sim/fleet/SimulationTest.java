@@ -2,35 +2,23 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.fleet.Simulation.Summary;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** To look into a failure, run {@code bin/simulate --replay SEED}. */
 class SimulationTest {
-  /** It meets the open bug of journal/bugs/lone-host-waits-for-centre.md. */
-  private static final long LONE_HOST_SEED = 80;
-
   static LongStream seeds() {
     // The last one once had a rotation wait too long for its shard.
-    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(109, 1774))
-        .filter(seed -> seed != LONE_HOST_SEED);
+    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(109, 1774));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void everyCheckHolds(long seed) {
     assertThat(Simulation.run(seed).successes()).isPositive();
-  }
-
-  @Test
-  @ExpectedToFail("WORKS_WITHOUT_CENTRE")
-  void everyCheckHoldsWhenALoneHostRebootsJustBeforeACentralOutage() {
-    everyCheckHolds(LONE_HOST_SEED);
   }
 
   static LongStream setBackSeeds() {
