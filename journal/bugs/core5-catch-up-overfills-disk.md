@@ -38,4 +38,14 @@ The entries that it skips were committed without it, so both other voters have t
 | The leader cuts no log while the whole copies are no quorum. | The returning voter would otherwise delete its state for a snapshot. |
 | No voter is removed unless two sound copies stay. | The first version guarded only the vote of an absentee. One of 400 random seeds then shrank the shard to the leader and the bare log, lost the leader's disk, and had no state left. |
 
+An independent tester then broke that fix in three ways, on real processes. Each now has a test in `CatchUpRoomTest`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| The absent voter returned full and gave its state up too, so one lost disk lost the shard. | The argument above counts logs, and not states. | A leader asks only if it has heard that another member has a state. It also offers the last such follower no snapshot in place of the log. |
+| An override passed over the bare log, and undid confirmed deletes. | It compared the log's start with the sound copy's commit index, which a restart lowers. | It compares with the end of that copy's log. |
+| The bare log filled its host for good. | Only a sound follower cut its log. | One that refuses a snapshot cuts it as far as the leader has. |
+
+A leader that has restarted since the other voter failed has heard nothing of that voter, so the shard then still waits for room.
+
 `aMemberThatTheQuorumNeedsTakesItAll` had demanded that a disk with no free byte take 60% of its size. Its successor demands the write, and a whole copy once there is room.

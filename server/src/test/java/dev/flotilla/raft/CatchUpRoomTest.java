@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member c has missed entries, and its disk, whose reserve is 20,000 bytes, is nearly full. */
 final class CatchUpRoomTest {
@@ -226,6 +228,51 @@ final class CatchUpRoomTest {
 
     rig.awaitAgreement("a", "b");
     assertThat(rig.counter("b", "snapshots.installed")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 70_000})
+  void norDoesItIfItReturnsFullAndIsNeeded(long snapshotBytes) {
+    writeWithOnlyALogBesideTheLeader();
+    rig.machine("c").crash();
+    setStateBytes("a", snapshotBytes);
+    rig.machine("b").disk().setRoom(1_000, CAPACITY);
+    rig.machine("b").restart();
+    rig.runSeconds(1);
+    setStateBytes("b", 10_000);
+    loseChunks();
+
+    var _ = rig.tally("a").write(rig.command());
+    rig.runSeconds(60);
+
+    assertThat(rig.state("b", SHARD)).isNotEmpty();
+  }
+
+  @Test
+  void anOverrideJoinsThatStateAndTheLog() {
+    miss(60, /* freeBytes= */ 0);
+    rig.write(1);
+    rig.machine("b").crash(); // It has not heard that this write is committed.
+    rig.write(20);
+    rig.machine("a").crash();
+    rig.reboot("b");
+    rig.runSeconds(10);
+
+    assertThat(rig.override(SHARD, List.of("b", "c"))).isTrue();
+
+    rig.awaitAgreement("b");
+  }
+
+  @Test
+  void theLogGoesOnceBothOthersAreWhole() {
+    writeWithOnlyALogBesideTheLeader();
+
+    rig.machine("b").restart();
+    rig.runSeconds(30);
+
+    assertThat(rig.replica("c").getLogEntries()).isLessThan(10);
+    setRoom(90_000);
+    rig.awaitAgreement("a", "b", "c");
   }
 
   private void writeWithOnlyALogBesideTheLeader() {

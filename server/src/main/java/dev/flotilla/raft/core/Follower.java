@@ -216,6 +216,16 @@ public final class Follower implements RaftRole {
     return true;
   }
 
+  /** With no state, cuts the log as far as the leader has. A snapshot under way must then end. */
+  public boolean tryCutBareLog(SnapshotChunk.Header header) {
+    long end = Math.min(header.getLogBase().getIndex(), log.commit());
+    if (header.getTerm() != raft.term() || hasWholeState() || end <= log.base().getIndex()) {
+      return false;
+    }
+    log.restore(log.positionAt(end), log.membershipAt(end));
+    return true;
+  }
+
   public void onSnapshotStored(SnapshotChunk.Header header) {
     stored = new Stored(header, raft.discards());
     useSnapshotIfReached();

@@ -223,7 +223,8 @@ public final class Progress {
 
   /** A snapshot may fit where the log does not, since it has the later deletes in it. */
   public boolean isDueSnapshot() {
-    return (needsSnapshot() || isLongHeldBack()) && refusedTicks > ROOM_TICKS;
+    boolean mayReplaceLog = isLongHeldBack() && !raft.peerStates.isLast(follower, log.membership());
+    return (needsSnapshot() || mayReplaceLog) && refusedTicks > ROOM_TICKS;
   }
 
   public boolean isLongHeldBack() {
@@ -258,11 +259,11 @@ public final class Progress {
 
   void setNeeded(boolean now) {
     isNeeded = now;
-    neededTicks = now ? neededTicks + 1 : 0;
   }
 
-  public boolean isLongNeeded() {
-    return neededTicks > LONG_NEEDED_TICKS && log.commit() < log.lastIndex();
+  /** Whether commits have long waited for it, and the leader's state would not be the last. */
+  public boolean shouldGiveUpState() {
+    return neededTicks > LONG_NEEDED_TICKS && raft.peerStates.canSpare(follower, log.membership());
   }
 
   boolean hasRoom() {
@@ -315,6 +316,8 @@ public final class Progress {
   void tick() {
     System.arraycopy(earlierCommits, 0, earlierCommits, 1, LAG_TICKS);
     earlierCommits[0] = log.commit();
+    boolean isStuck = log.commit() == earlierCommits[1] && log.commit() < log.lastIndex();
+    neededTicks = isNeeded && isStuck ? neededTicks + 1 : 0;
     quietTicks++;
     unheardTicks++;
     stalledTicks = match == log.lastIndex() ? 0 : stalledTicks + 1;

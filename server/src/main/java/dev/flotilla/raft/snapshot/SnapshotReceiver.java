@@ -82,6 +82,11 @@ public final class SnapshotReceiver {
       room.onSkipped(shard, hasState);
       member.settle();
     } else if (!hasState
+        && member.raft.role() instanceof Follower follower
+        && follower.tryCutBareLog(header)) {
+      transfers.remove(shard);
+      member.settle();
+    } else if (!hasState
         && header.getTerm() == member.raft.term()
         && member.raft.role() instanceof Follower
         && room.givesUp(shard)) {

@@ -130,7 +130,7 @@ public final class SnapshotSender {
               .setLogBase(log.base())
               .setReplacesLog(progress.isLongHeldBack())
               .setIsNeeded(
-                  progress.isLongNeeded()
+                  progress.shouldGiveUpState()
                       && !isLastResort
                       && context.level().get() >= LOG_ONLY_LEVEL)
               .setBytes(SnapshotRoom.stateBytes(context.store(), member.shard()))
