@@ -288,6 +288,32 @@ describe("a replica", () => {
     });
   }
 
+  for (const change of [
+    "REPLACE INTO notes VALUES (1, 'b')",
+    `INSERT OR IGNORE INTO notes VALUES (1, ''); DELETE FROM notes; ${add("b")}`,
+  ]) {
+    it(`is not taken to upsert a parent by ${change}`, async () => {
+      const replica = await open(
+        await cluster.newDatabase(`${SETUP}; DELETE FROM tags WHERE id = 'y'`),
+      );
+      await replica.exec(`PRAGMA foreign_keys = ON; ${change}`);
+      await assert.rejects(replica.push(), /ON DELETE/);
+    });
+  }
+
+  it("upserts a parent by a unique column, under a trigger that only checks", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE UNIQUE INDEX once ON notes (body);
+       CREATE TRIGGER t BEFORE INSERT ON notes WHEN NEW.body = '' BEGIN SELECT RAISE(ABORT, 'empty'); END`,
+    );
+    const replica = await open(database);
+    await replica.exec(`${add("a")} ON CONFLICT (body) DO UPDATE SET body = 'b'`);
+    await database.column(log(""));
+    await replica.pull();
+    await replica.push();
+    assert.deepEqual(await database.column("SELECT body FROM notes, tags"), ["b", "b"]);
+  });
+
   it("can be uploaded, and leaves its guards behind", async () => {
     const replica = await open(await cluster.newDatabase(SETUP));
     await replica.exec(log("once"));

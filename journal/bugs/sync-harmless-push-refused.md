@@ -14,7 +14,7 @@
 | A parent's delete, and the insert of an equal row under another rowid | A change of its rowid | Fixed in the same way |
 | An upsert of an existing row with an `INTEGER PRIMARY KEY` | A new row with another client's id | Fixed. The replica notes that it had the row. |
 | A delete and an insert of one key, under a delete trigger that writes | A `REPLACE`, which fires no such trigger | Fixed. The replica notes that the delete came before the insert began. |
-| One statement's upsert of several such rows | New rows | Open. It passes after a pull, which now fails if they are new. |
+| One statement's upsert of several such rows | New rows | Open. It passes after a pull, which now fails if they are new. With children, it needs a `transform` before any pull. |
 | A parent that is deleted and put back, with foreign keys on | The same with them off, which keeps its children | Open |
 
 **Tried for the open ones,** with the real client. A trigger noted each upserted row, but the statement's later changes overwrote all notes but 1 of 667.

@@ -16,7 +16,7 @@
 | The next database of a name got the last one's rows. | A change's number has its database's tag. |
 | What was pushed while a pull's answer was on its way was applied again. | The count of pulls says which applied changes the replica still holds, and their hashes are kept. |
 
-A tester of that fix had harmless pulls refused: after the replica's own `DROP COLUMN`, and for an update of an earlier column. `MovedColumns` now heeds the columns that the replica has itself dropped or added.
+A tester of that fix had harmless pulls refused: after the replica's own `DROP COLUMN`, and for an update of an earlier column. `MovedColumns` now heeds the columns that the replica has itself dropped or added. That also mends another tester's find: the value of a column that the replica had added landed in one that the server had added.
 Guarding only the moved columns was tried, and failed. After `DROP c`, the replay of `SET a = 7, c = 2 WHERE id = 1` became `SET a = 7 WHERE id = 2`, which a trigger cannot tell from the harmless update.
 
 **Tried earlier.** The mark's number alone told a replayed insert from a `REPLACE` only until the app wrote again, or pulled twice.

@@ -47,7 +47,8 @@ record MovedColumns(String before, String now) {
       // The replay has added a column, whose place another may have.
       signs.add(
           "EXISTS (SELECT 1 FROM turso_cdc WHERE table_name = 'sqlite_schema' AND change_type ="
-              + " 0)");
+              + " 0) AND NOT "
+              + isOwn.apply(now.charAt(now.length() - 1)));
     }
     return signs;
   }

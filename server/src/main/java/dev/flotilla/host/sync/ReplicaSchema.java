@@ -10,6 +10,7 @@ import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.sync.Puller;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one pull adds to a content, so that the replica itself refuses what its client would get
@@ -23,6 +24,14 @@ final class ReplicaSchema {
   private static final List<String> TABLES =
       List.of("turso_cdc", "turso_cdc_version", PushCodes.NOTES);
   private static final String IS_REPLAY = state("marks") + " = 1";
+
+  /** Nothing but commits has followed it. */
+  private static final String IS_TRAILING_NOTE =
+      """
+      change_id = (SELECT change_id FROM turso_cdc WHERE change_type != 2
+      ORDER BY change_id DESC LIMIT 1) AND table_name = '%s'
+      """
+          .formatted(PushCodes.NOTES);
 
   /** The revision must fit in a small request. */
   private static final int MAX_LAYOUT_BYTES = 32 << 10;
@@ -128,7 +137,7 @@ final class ReplicaSchema {
                 applied);
     String needsEnd =
         "NOT %s AND %s != '' AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND id < -1)"
-            .formatted(IS_REPLAY, state("held"), isNote(0));
+            .formatted(IS_REPLAY, state("held"), IS_TRAILING_NOTE);
     String count = set("marks", state("marks") + " + 1", "1");
     guards.addTrigger("AFTER INSERT", Push.MARKS, "1", count);
     guards.addTrigger(
@@ -136,7 +145,8 @@ final class ReplicaSchema {
         Push.MARKS,
         "1",
         count
-            + note("-NEW.pull_gen", PushCodes.END_OF_REPLAY, needsEnd)
+            + "INSERT INTO turso_cdc SELECT %s WHERE %s;"
+                .formatted(note("-NEW.pull_gen", PushCodes.END_OF_REPLAY), needsEnd)
             + set(
                 "pushed",
                 "(SELECT ifnull(group_concat(change_id), '') %s AND pull_gen > NEW.pull_gen >> %s)"
@@ -177,20 +187,46 @@ final class ReplicaSchema {
    * followed it, so that ignored inserts leave no heap of them.
    */
   private void noteUpserts(ReplicaTable table, String id) {
+    String met =
+        "coalesce(%s, NULL)"
+            .formatted(
+                Stream.concat(
+                        Stream.of(List.of(table.key().getFirst().name())),
+                        table.uniqueColumns().stream())
+                    .map(columns ->
+                        "(SELECT t.%s FROM %s t WHERE %s)"
+                            .formatted(
+                                id,
+                                Quote.name(table.name()),
+                                columns.stream()
+                                    .map(it -> "t.%1$s = NEW.%1$s".formatted(Quote.name(it)))
+                                    .collect(joining(" AND "))))
+                    .collect(joining(", ")));
+    int tag = PushCodes.nameTag(table.name());
+    String lastNote = "note " + tag;
     guards.addTrigger(
         "BEFORE INSERT",
         table.name(),
-        "EXISTS (SELECT 1 FROM %s t WHERE t.%2$s = NEW.%2$s) AND NOT %3$s"
-            .formatted(Quote.name(table.name()), id, IS_REPLAY),
-        "DELETE FROM turso_cdc WHERE %s AND id >= 0;".formatted(isNote(0))
-            + note("CAST(NEW." + id + " AS INT)", PushCodes.nameTag(table.name()), "1"));
-    // It was a REPLACE, whose delete has come after the note.
+        met + " NOTNULL AND NOT " + IS_REPLAY,
+        "DELETE FROM turso_cdc WHERE %s AND id >= 0;".formatted(IS_TRAILING_NOTE)
+            + addNote(met, tag)
+            // The app's statement would take the REPLACE out of a set().
+            + "DELETE FROM turso_cdc_version WHERE table_name = '%s';".formatted(lastNote)
+            + "INSERT INTO turso_cdc_version VALUES ('%s', (SELECT change_id FROM turso_cdc ORDER BY change_id DESC LIMIT 1));"
+                .formatted(lastNote));
+    // It was no upsert, but a REPLACE or an ignored insert, unless an update has followed the note.
+    String noted =
+        "FROM turso_cdc WHERE change_id = %s AND table_name = '%s' AND id = NEW.%s"
+            .formatted(state(lastNote), PushCodes.NOTES, id);
     guards.addTrigger(
         "AFTER INSERT",
         table.name(),
-        "EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND change_type = -1 AND id = NEW.%s) AND NOT %s"
-            .formatted(isLast(0), id, IS_REPLAY),
-        "DELETE FROM turso_cdc WHERE " + isNote(1) + " AND id = NEW." + id + ";");
+        "EXISTS (SELECT 1 " + noted + ")",
+        """
+        DELETE %s AND 0 IS NOT (SELECT change_type FROM turso_cdc
+        WHERE change_id > %s AND change_type != 2 ORDER BY change_id LIMIT 1);
+        """
+            .formatted(noted, state(lastNote)));
   }
 
   /** The client runs its newest trigger first, so this note comes before that of an upsert. */
@@ -202,9 +238,9 @@ final class ReplicaSchema {
           ORDER BY change_id DESC LIMIT 1) = -1
           AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s) AND NOT %s
           """
-              .formatted(Quote.text(table.name()), isNote(0), IS_REPLAY);
+              .formatted(Quote.text(table.name()), IS_TRAILING_NOTE, IS_REPLAY);
       guards.addTrigger(
-          "BEFORE INSERT", table.name(), followsDelete, note("-1", PushCodes.END_OF_DELETES, "1"));
+          "BEFORE INSERT", table.name(), followsDelete, addNote("-1", PushCodes.END_OF_DELETES));
     }
   }
 
@@ -249,19 +285,13 @@ final class ReplicaSchema {
   }
 
   /** The blob is SQLite's record of a NULL and the tag. */
-  private static String note(String id, int tag, String condition) {
-    return "INSERT INTO turso_cdc SELECT NULL, unixepoch(), 0, 1, '%s', %s, NULL, x'030004%s', NULL WHERE %s;"
-        .formatted(PushCodes.NOTES, id, HexFormat.of().toHexDigits(tag), condition);
+  private static String note(String id, int tag) {
+    return "NULL, unixepoch(), 0, 1, '%s', %s, NULL, x'030004%s', NULL"
+        .formatted(PushCodes.NOTES, id, HexFormat.of().toHexDigits(tag));
   }
 
-  /** Finds the change that so many others have followed. A commit is none. */
-  private static String isLast(int laterChanges) {
-    return "change_id = (SELECT change_id FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1 OFFSET %s)"
-        .formatted(laterChanges);
-  }
-
-  private static String isNote(int laterChanges) {
-    return "%s AND table_name = '%s'".formatted(isLast(laterChanges), PushCodes.NOTES);
+  private static String addNote(String id, int tag) {
+    return "INSERT INTO turso_cdc VALUES (" + note(id, tag) + ");";
   }
 
   private static String state(String name) {

@@ -1,7 +1,10 @@
 package dev.flotilla.host.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
@@ -15,15 +18,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
  * One of the app's tables in a content that is pulled.
  *
  * @param key its primary key, which is empty if it has none
+ * @param uniqueColumns those of each unique index that a plain comparison of them can use
  */
 record ReplicaTable(
-    String name, List<String> columns, List<KeyColumn> key, boolean hasDeleteTrigger) {
+    String name,
+    List<String> columns,
+    List<KeyColumn> key,
+    List<List<String>> uniqueColumns,
+    boolean hasDeleteTrigger) {
   /** A name for the rowid has no collation. */
   record KeyColumn(String name, String collation) {}
 
@@ -90,7 +99,24 @@ record ReplicaTable(
         rows("SELECT name" + info, content).stream().map(List::getFirst).toList(),
         (key.isEmpty() ? rows("SELECT name, ''" + info + " WHERE pk", content) : key)
             .stream().map(it -> new KeyColumn(it.getFirst(), it.getLast())).toList(),
+        uniqueColumns(name, content),
         hasDeleteTrigger);
+  }
+
+  private static List<List<String>> uniqueColumns(String table, Connection content) {
+    String query =
+        """
+        SELECT i.name, c.name
+        FROM temp.pragma_index_list(%s, 'main') i, temp.pragma_index_info(i.name, 'main') c
+        WHERE i.[unique] AND NOT i.partial AND NOT EXISTS (
+          SELECT 1 FROM temp.pragma_index_xinfo(i.name, 'main')
+          WHERE key AND (cid < 0 OR coll != 'BINARY' AND i.origin = 'c'))
+        """
+            .formatted(Quote.text(table));
+    return List.copyOf(
+        rows(query, content).stream()
+            .collect(groupingBy(List::getFirst, TreeMap::new, mapping(List::getLast, toList())))
+            .values());
   }
 
   private static List<List<String>> rows(String query, Connection content) {

@@ -98,7 +98,7 @@ public final class Push {
     } else if (followsDeletes && change.kind() == Kind.INSERT) {
       replaced.onEndOfDeletes(table());
     }
-    if (steps.isLeftOut(index) || (steps.onlyMakesRoom(index) && table().triggers().isEmpty())) {
+    if (steps.isLeftOut(index) || (steps.onlyMakesRoom(index) && replaced.mayKeepRow(table()))) {
       return null;
     }
     if (change.kind() == Kind.COMMIT) {

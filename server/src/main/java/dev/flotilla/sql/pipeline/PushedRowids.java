@@ -29,10 +29,13 @@ final class PushedRowids {
     Rowid row = change.newRowid().orElse(null);
     if (row != null && table.hasRowidAsKey() && written.add(row) && exists(change, row.id())) {
       hasRefusedOverwrite = true;
+      String remedy =
+          DeleteActions.childOf(table.name(), sql).isEmpty() && table.triggers().isEmpty()
+              ? "pull and push again"
+              : "have the client's transform send an UPDATE before you pull";
       throw SQLITE_CONSTRAINT.because(
-          ("the replica's row %s of %s would overwrite one that it may never have seen; pull,"
-                  + " and if that fails too, have the client's transform give the row another key")
-              .formatted(row.id(), change.table()));
+          "the replica's row %s of %s would overwrite one that it may never have seen; if it is an upsert, %s, and else have transform give it another key"
+              .formatted(row.id(), change.table(), remedy));
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sql.text.TriggerText;
 import java.util.Collections;
@@ -30,6 +31,7 @@ final class ReplacedRows {
   private final OwnStatements sql;
   private final BooleanSupplier keepsKeys;
   private final Map<String, Optional<Watched>> watched = new HashMap<>();
+  private final Map<String, Boolean> keepers = new HashMap<>();
 
   /** By table, the identities of the rows whose deletes changed other rows. */
   private final SetMultimap<String, HashCode> deleted = HashMultimap.create();
@@ -72,7 +74,24 @@ final class ReplacedRows {
     }
   }
 
+  /**
+   * Whether to leave out the delete of an upsert that a pull has split, for its children's sake. If
+   * that pull has run a trigger that writes, the push has its wrong changes too.
+   */
+  boolean mayKeepRow(PushedTable table) {
+    return keepers.computeIfAbsent(
+        table.name(),
+        name ->
+            deleteAction(name).isPresent()
+                && table.triggers().stream()
+                    .map(it -> TriggerText.of(it.sql()))
+                    .filter(it -> !it.event().equals("UPDATE"))
+                    .flatMap(it -> it.statements().stream())
+                    .allMatch(it -> new SqlTokens(it).isAt("SELECT")));
+  }
+
   void onSchemaChange() {
+    keepers.clear();
     watched.clear();
     watchedTexts = new TextTally();
   }
