@@ -24,3 +24,6 @@ The script and the test that was expected to fail both failed before the fix.
 | Refuse a `COMMIT` with no key after a keyed write | It breaks programs that follow the manual of 0.2.0, at their first try. |
 | Have the stream remember its keys | After a `ROLLBACK TO`, a failed statement, or `ROLLBACK; BEGIN` in one pipeline, a repeat would be told that an undone write was applied. |
 | Give the repeat its first answer | Its transaction cannot go on, so its `COMMIT` would fail each time, and the client would never learn that the write was applied. |
+
+**Tried: the first answer, once [such answers were stored](rerun-shows-other-rowid.md).** The repeat then got its first rowid. But its `COMMIT` has no key, and got 400 for a write that was applied, where the 409 had said so. Five of this file's tests failed.
+That `COMMIT` cannot just succeed either, since the second run may have other writes that the first lacked.

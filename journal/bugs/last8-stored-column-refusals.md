@@ -17,3 +17,13 @@
 **Not tried.** Dropping our trigger at `DROP INDEX`.
 
 **In 0.4.0.** With [the check at the write](../stored-columns.md), nothing is refused once the index is gone, an `UPDATE` that sets an input to its own value runs, and the remedy is one statement. An `UPDATE` that would do harm is still refused.
+
+**Beside plain SQLite.** We ran five of the tests' statements on their own files, with the plain 3.54.1 library.
+
+| Statement | Plain SQLite | Here |
+|---|---|---|
+| A search of an older full-text index for a real's new spelling | Misses the rows | The same |
+| A count of the stale values in a `UNIQUE` stored column | Has stale values | Has them only where the new value is taken |
+| A read of the mistyped `STRICT` table | Fails | The same |
+| An `UPDATE` beside an older stored key | Corrupts the index | Refused |
+| An `UPDATE` beside a stored column with written JSON | Corrupts the index | Refused |

@@ -16,3 +16,5 @@ The last two tests failed without their parts of this.
 **What is left, and why no fix is possible.** The lock stays until the idle limit of 10 s, as D20 says of any open transaction, if the client goes after it was sent an answer, or a 413 or 429.
 Take two clients that got the same answer. One has gone. The other closes its connection, as HTTP allows, and sends its baton on a new one 9 s later, which D20 says must work.
 Until then the server has seen the same bytes from both, so whatever frees the first one's lock sooner ends the second one's transaction. A WebSocket's streams do end with it.
+
+Ending the stream at a 413 or 429 would cover those two cases. But the manual tells a client to send the same request again after a 429, so its baton must stay good.

@@ -3,7 +3,7 @@
 - **Promise:** U19, S15
 - **State:** fixed
 - **Test:** `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues`
-- **Cost:** a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 60 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine)
+- **Cost:** a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine)
 
 Known bug 4.6. One expression with many slow calls, such as `length` of megabytes, reaches none of SQLite's checks. Its request is answered a second after its time, and the database's other streams end. Its worker ran on.
 
@@ -42,5 +42,8 @@ The rates come from 26 expressions on five texts of 8 MB. The slowest operator t
 
 The test that was expected to fail demanded that an interrupt stop such a run in 200 ms. No design here does that, and `RunawayTest` replaces it with the promise: the work ends with the request's time.
 
-**Limits.** The bound is on processor time, so a starved worker ends later by the clock. A dump's statements have only the fixed bound of 17 s a run.
+**Two slips,** which a tester found. Beside a long value we had SQLite check at each turn of a loop, and a plain report with one large sort ran 15 times slower. And a weight that went only by the program's size limited a cascade to ten levels.
+The first is gone, and a program is now weighed before that matters. `RunawayTest` has both.
+
+**Limits.** SQLite checks a loop only every 1,000 instructions, so one more run of under that many can begin unchecked, and overrun by a few seconds. The bound is on processor time, so a starved worker ends later by the clock. A dump's statements have only the fixed bound of 17 s a run.
 An `integrity_check` is not weighed, since explaining a `PRAGMA` can apply it. Its values come from columns, so abandoning stops it.

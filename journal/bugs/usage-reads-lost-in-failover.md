@@ -35,3 +35,15 @@ These are 100 reads in a row, in simulated time:
 
 Every read becomes a write to three disks and to the backup. What that does to reads on a full disk (O20) was not tested, and the try left out a lone host's reads and those of a request that commits.
 A way with no write, not tried: send the count with the confirming round, for followers to keep in memory and hand to the next leader.
+
+**Tried for look-ups: SQLite's other counters,** on the plain 3.54.1 library, with 1,000 children of 100,000 parents.
+
+| Statement | Rows read | Pages fetched | Instructions |
+|---|---|---|---|
+| A scan of the children | 1,000 | 6 | 3,010 |
+| The same, with some arithmetic | 1,000 | 6 | 9,010 |
+| A join, in the parents' order | 2,000 | 10 | 5,011 |
+| A join, in random order | 2,000 | 1,007 | 5,011 |
+| A count of the parents in a subquery | 100,000 | 284 | 17 |
+
+Neither follows the rows. Pages miss the ordered join, and instructions would bill for arithmetic. An exact count needs a build of SQLite with `SQLITE_ENABLE_STMT_SCANSTATUS`.

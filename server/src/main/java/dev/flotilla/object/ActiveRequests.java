@@ -80,7 +80,6 @@ final class ActiveRequests {
       Request request =
           new Request(call, stream.connection, permit, Mode.PIECEMEAL, nowNanos, deadlineNanos);
       request.dependOn(stream.unshownVersion);
-      request.earlierAnswers = stream.earlierAnswers;
       return request;
     }
     boolean isShortOfTime = runningMillis < limitMillis;

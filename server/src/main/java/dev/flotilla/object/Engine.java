@@ -18,7 +18,6 @@ import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.move.StreamState;
-import dev.flotilla.wire.shard.WriteKey;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -392,7 +391,7 @@ final class Engine {
     SessionView connection = request.connection;
     countRuns(connection);
     long rowsRead = connection.session.rowsRead();
-    Stream stream = connection.session.closedStream() ? null : streamLeftBy(request);
+    Stream stream = connection.session.closedStream() ? null : streamLeftOn(connection);
     Finished finished = new Finished(rowsRead, !connection.commits.isEmpty(), stream);
     request.moveTo(finished);
     if (stream != null && hasShownNothing(request)) {
@@ -409,29 +408,9 @@ final class Engine {
   }
 
   /** A stream keeps the connection only if its state cannot be packed. */
-  private Stream streamLeftBy(Request request) {
-    SessionView connection = request.connection;
+  private Stream streamLeftOn(SessionView connection) {
     StreamState state = connection.session.inTransaction() ? null : connection.session.pack();
-    return state == null
-        ? new Stream(connection, answersAfter(request))
-        : new Stream(database.tenant, state);
-  }
-
-  /** Those of the transaction that a finished request leaves open. */
-  private @Nullable EarlierAnswers answersAfter(Request request) {
-    List<WriteKey> keys = request.connection.session.writeKeys();
-    if (keys.isEmpty() || node.context.level().get() < EarlierAnswers.LEVEL) {
-      return null;
-    }
-    boolean hasCommitted = request.hasWritten() || !request.connection.commits.isEmpty();
-    EarlierAnswers answers =
-        hasCommitted || request.earlierAnswers == null
-            ? new EarlierAnswers()
-            : request.earlierAnswers;
-    if (keys.getLast().getKey().equals(request.call.idempotencyKey)) {
-      answers.add(request.call.idempotencyKey, request.connection.answer);
-    }
-    return answers;
+    return state == null ? new Stream(connection) : new Stream(database.tenant, state);
   }
 
   /** The answer to a lone BEGIN travels while the commits before it are stored, not after. */

@@ -96,11 +96,9 @@ final class ReceiptWriter {
       WireWriter.string(out, Receipt.STREAM_FIELD_NUMBER, request.turn.key());
       WireWriter.number(out, Receipt.TURN_FIELD_NUMBER, request.turn.number());
     }
-    EarlierAnswers answers = call.idempotencyKey.isEmpty() ? null : request.earlierAnswers;
     for (WriteKey key : keys) {
       if (!key.getKey().equals(call.idempotencyKey)) {
-        WireWriter.message(
-            out, Receipt.EARLIER_FIELD_NUMBER, answers == null ? key : answers.withAnswer(key));
+        WireWriter.message(out, Receipt.EARLIER_FIELD_NUMBER, key);
       }
     }
     return Arrays.copyOf(out.array(), out.size());

@@ -177,15 +177,6 @@ final class Replies {
       refuseWrite(request, stream);
       return;
     }
-    QueryCall call = request.call;
-    if (stream != null
-        && stream.inTransaction
-        && !request.hasWritten()
-        && !call.idempotencyKey.isEmpty()
-        && !call.firstResults.isEmpty()) {
-      // Its own writes will be rolled back at its COMMIT.
-      request.connection.answer.clear().put(call.firstResults);
-    }
     int resultBytes = request.connection.answer.size();
     if (stream != null) {
       WireWriter.string(request.connection.answer, Answer.BATON_FIELD_NUMBER, stream.baton);

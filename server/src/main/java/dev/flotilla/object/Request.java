@@ -62,9 +62,6 @@ final class Request {
   /** What its stream had, for a session that has none of it yet. */
   @Nullable StreamState carried;
 
-  /** Of the transaction that it came with. */
-  @Nullable EarlierAnswers earlierAnswers;
-
   /** Of its baton, if its stream came with no connection. */
   @Nullable Turn turn;
 

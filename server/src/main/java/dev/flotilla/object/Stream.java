@@ -24,7 +24,6 @@ final class Stream {
   final boolean inTransaction;
   final boolean holdsLock;
   final long memoryBytes;
-  final @Nullable EarlierAnswers earlierAnswers;
 
   /** The part of that which is on the heap. */
   final long storedSqlBytes;
@@ -66,25 +65,20 @@ final class Stream {
     this.tenant = tenant;
     this.state = state;
     this.connection = null;
-    this.earlierAnswers = null;
     this.inTransaction = false;
     this.holdsLock = false;
     this.storedSqlBytes = state.getSerializedSize();
     this.memoryBytes = OWN_BYTES + state.getSerializedSize();
   }
 
-  Stream(SessionView connection, @Nullable EarlierAnswers earlierAnswers) {
-    this.earlierAnswers = earlierAnswers;
+  Stream(SessionView connection) {
     this.tenant = connection.tenant();
     this.state = StreamState.getDefaultInstance();
     this.connection = connection;
     this.inTransaction = connection.session.inTransaction();
     this.holdsLock = connection.isWriting();
     this.storedSqlBytes = connection.session.storedSqlBytes();
-    this.memoryBytes =
-        OWN_BYTES
-            + connection.session.memoryBytes()
-            + (earlierAnswers == null ? 0 : earlierAnswers.heapBytes());
+    this.memoryBytes = OWN_BYTES + connection.session.memoryBytes();
   }
 
   /**

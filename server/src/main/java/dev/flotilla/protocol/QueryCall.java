@@ -1,6 +1,5 @@
 package dev.flotilla.protocol;
 
-import com.google.protobuf.ByteString;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -59,13 +58,6 @@ public abstract class QueryCall {
   public long attempt;
   public String idempotencyKey = "";
   public String formerKey = "";
-
-  /**
-   * Set by the leader, if a transaction that has committed is being run again: the results that
-   * this keyed request got in it.
-   */
-  public ByteString firstResults = ByteString.EMPTY;
-
   public String edgeNode = "";
   public int patienceMillis = Integer.MAX_VALUE;
   public int era;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Release;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
@@ -116,39 +115,6 @@ class KeysInTransactionsTest extends OneDatabase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {INSERT + " RETURNING random()", "INSERT INTO t (rowid) VALUES (7)"})
-  void andToEachOfItsWrites(String insert) {
-    finalizeUpgrade();
-    Answer first = rig.run(request("", "one", "BEGIN", insert));
-    String child = "INSERT INTO t VALUES ('child')";
-    Answer second = rig.run(request(first.getBaton(), "two", child));
-    rig.run(commit(second.getBaton(), "commit"));
-    world.machine("a").crash();
-    world.runFor(Duration.ofSeconds(3));
-
-    Answer again = rig.run(request("", "one", "BEGIN", insert));
-    assertThat(again.getResultsList()).isEqualTo(first.getResultsList());
-    again = rig.run(request(again.getBaton(), "two", child));
-    assertThat(again.getResultsList()).isEqualTo(second.getResultsList());
-    rig.run(commit(again.getBaton(), "commit"));
-
-    assertThat(rig.number(database, COUNT)).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail("last_insert_rowid: 2")
-  void evenIfOnlyTheCommitHasAKey() {
-    finalizeUpgrade();
-    Answer first = rig.run(request(begin(), "", INSERT));
-    rig.run(commit(first.getBaton(), "commit"));
-
-    Answer again = rig.run(request(begin(), "", INSERT));
-    rig.run(commit(again.getBaton(), "commit"));
-
-    assertThat(again.getResultsList()).isEqualTo(first.getResultsList());
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"", "another"})
   void andCannotCommitUnderAnotherKey(String key) {
     rig.run(commit(run(begin(), "job", INSERT), "commit"));
@@ -211,10 +177,6 @@ class KeysInTransactionsTest extends OneDatabase {
     assertThat(failure(request(baton, "one more", INSERT))).isEqualTo(Code.BAD_REQUEST);
     assertThat(failure(request("", "%064d".formatted(9_999), INSERT))).isEqualTo(Code.CONFLICT);
     assertThat(rig.number(database, COUNT)).isEqualTo(10_000);
-  }
-
-  private void finalizeUpgrade() {
-    world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
   }
 
   private String begin() {

@@ -79,6 +79,42 @@ final class RunawayTest extends SessionFixture {
   }
 
   @Test
+  void aCascadeMayGoDeepBesideALongValue() {
+    Client client =
+        connect(
+            """
+            PRAGMA recursive_triggers = ON;
+            CREATE TABLE post (id INTEGER PRIMARY KEY, up REFERENCES post ON DELETE CASCADE, body);
+            CREATE TABLE audit (id, size);
+            CREATE TRIGGER note AFTER DELETE ON post BEGIN
+              INSERT INTO audit VALUES (old.id, length(old.body));
+            END;
+            """
+                + NUMBERS.formatted(30)
+                + "INSERT INTO post SELECT i, nullif(i - 1, 0), '' FROM n");
+    client.execute("UPDATE post SET body = ? WHERE id = 2", ZEROS);
+
+    client.run("DELETE FROM post WHERE id = 1");
+
+    assertThat(client.query("SELECT count(*) FROM audit")).isEqualTo("30");
+  }
+
+  @Test
+  void oneLongValueMakesNoLoopLookAtTheClockInEachTurn() {
+    Client client = connect();
+    String query =
+        NUMBERS.formatted(100_000)
+            + "SELECT length(?1), (SELECT count(*) FROM n), "
+            + numbered("abs(#), ", 60)
+            + "0";
+    nanosPerClockReading = 1;
+
+    client.execute(query, ZEROS);
+
+    assertThat(nowNanos).as("readings of the clock").isLessThan(20_000);
+  }
+
+  @Test
   void aLongRunOnShortValuesNeedsNoSpareTime() {
     Client client = connect("CREATE TABLE t AS SELECT 7 AS id, 0 AS v");
     String update = "UPDATE t SET v = CASE id " + numbered("WHEN # THEN -# ", 10_000) + "END";

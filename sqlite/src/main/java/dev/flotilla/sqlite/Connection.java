@@ -335,12 +335,6 @@ public final class Connection implements AutoCloseable {
     run = current;
   }
 
-  /** Whether SQLite reports progress at each turn of a loop, however few instructions that has. */
-  void setChecksEachLoop(boolean each) {
-    int usual = brief ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK;
-    api.progressHandler.call(handle, each ? 1 : usual, Hooks.PROGRESS, NULL);
-  }
-
   /** SQLite is about to have a block of this size, which may hold a value. */
   void beforeBlock(long bytes) {
     if (run != null && run.noteValue(bytes)) {
@@ -359,7 +353,8 @@ public final class Connection implements AutoCloseable {
   public void setBrief(boolean wanted) {
     if (brief != wanted) {
       brief = wanted;
-      setChecksEachLoop(false);
+      int instructions = wanted ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK;
+      api.progressHandler.call(handle, instructions, Hooks.PROGRESS, NULL);
       setLimit(Limit.PATTERN_BYTES, wanted ? 0 : MAX_PATTERN_BYTES);
     }
   }

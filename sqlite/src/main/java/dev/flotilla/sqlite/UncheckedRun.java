@@ -19,6 +19,9 @@ public final class UncheckedRun {
   /** Reading a byte takes at most about a nanosecond, so bytes and nanoseconds are one here. */
   private static final long MAX_NANOS = 1L << 34;
 
+  /** The most of a statement's time that a weight by size may take from it. */
+  private static final long MAX_ROUGH_NANOS = 4 * GRACE_NANOS;
+
   private static final int MAX_TRIGGER_DEPTH = 1000;
 
   /** The message differs between SQLite's versions. */
@@ -65,7 +68,10 @@ public final class UncheckedRun {
     allowedNanos = Math.clamp(nanosLeft / 3 * 2 + GRACE_NANOS, GRACE_NANOS, MAX_NANOS);
     mayRecurse = recursiveTriggers;
     usualValueLimit = connection.usualValueLimit();
-    if (!isWeighed && !isUnderWay && (long) weight.reads() * usualValueLimit > allowedNanos) {
+    long roughNanos = (long) weight.reads() * usualValueLimit;
+    if (!isWeighed
+        && !isUnderWay
+        && (mayRecurse || roughNanos > Math.min(allowedNanos, MAX_ROUGH_NANOS))) {
       weight = ProgramWeight.of(statement);
       isWeighed = true;
     }
@@ -89,9 +95,6 @@ public final class UncheckedRun {
     }
     if (triggerDepth < MAX_TRIGGER_DEPTH) {
       setTriggerDepth(MAX_TRIGGER_DEPTH);
-    }
-    if (isLong()) {
-      connection.setChecksEachLoop(false);
     }
   }
 
@@ -128,19 +131,12 @@ public final class UncheckedRun {
       setTriggerDepth(Math.clamp(allowedNanos / nanos, 1, MAX_TRIGGER_DEPTH));
       nanos *= triggerDepth;
     }
-    if (isLong()) {
-      connection.setChecksEachLoop(true);
-    }
-    return isLong();
+    return nanos > GRACE_NANOS;
   }
 
   /** How long one run may take, with the values that the statement has met. */
   long nanos() {
     return nanos;
-  }
-
-  private boolean isLong() {
-    return nanos > GRACE_NANOS;
   }
 
   private void setTriggerDepth(int depth) {

@@ -122,12 +122,6 @@ public final class Deduplicator {
     Receipt receipt =
         receiptOf(call, call.idempotencyKey).or(() -> receiptOf(call, call.formerKey)).orElse(null);
     if (receipt == null || receipt.getCommittedUnderKey()) {
-      call.firstResults =
-          receipt != null
-                  && receipt.getContext() == Repeats.contextOf(call.baton)
-                  && fits(receipt.getAnswer(), call)
-              ? receipt.getAnswer()
-              : ByteString.EMPTY;
       return false;
     }
     object.endTransaction(call.baton);

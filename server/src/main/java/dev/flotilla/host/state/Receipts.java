@@ -164,15 +164,12 @@ public final class Receipts {
       keyed.add(withinBound(account, receipt.toBuilder().clearEarlier().build(), batch));
     }
     for (WriteKey earlier : receipt.getEarlierList()) {
-      Receipt.Builder own =
+      keyed.add(
           Receipt.newBuilder()
               .setKey(earlier.getKey())
               .setContext(earlier.getContext())
-              .setCommittedUnderKey(!receipt.getKey().isEmpty());
-      if (earlier.hasAnswer()) {
-        own.setAnswer(earlier.getAnswer());
-      }
-      keyed.add(own.build());
+              .setCommittedUnderKey(!receipt.getKey().isEmpty())
+              .build());
     }
     if (!keyed.isEmpty()) {
       keepCounted(account, commit.layer(), keyed, batch);
