@@ -9,7 +9,7 @@ A fixer read it from the code, while checking that the stated limit on gaps is o
 
 **Cause.** Shards keep their logs for the backup, but the catalog was trimmed by age alone.
 
-**Fix.** The sequencer's own log keeps what the backup lacks.
+**Fix.** The sequencer's own log keeps what the backup lacks. The first version let the backup's last entry go, which the uploader needs to compare. Its unit test passed, and an outage of 75 s on real processes still left the gap.
 
 **The limit.** An outage can last for ever and a disk is finite, so at some size either the log is dropped or changes are refused. That size is a million entries here, and 512 MiB for a shard.
 A standby does not know where the backup ends, so a change of sequencer during the outage still leaves a gap. A restore to a time in a gap is refused.

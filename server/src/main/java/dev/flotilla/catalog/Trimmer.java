@@ -50,9 +50,10 @@ public final class Trimmer {
   }
 
   /**
-   * Keeps what follows an entry in this node's log, since the backup would get a gap without it.
+   * Keeps an entry and what follows it in this node's log, since the backup would get a gap without
+   * it.
    */
-  public void keepAfter(LongSupplier lastBackedUp) {
+  public void keepFrom(LongSupplier lastBackedUp) {
     backedUp = lastBackedUp;
   }
 
@@ -91,7 +92,7 @@ public final class Trimmer {
     long cursor = sweep.cursor(horizon);
     long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);
     if (log.published().getSequence() - backedUp.getAsLong() <= MOST_FOR_BACKUP) {
-      through = Math.min(through, backedUp.getAsLong());
+      through = Math.min(through, backedUp.getAsLong() - 1);
     }
     Duration pause = IDLE_PAUSE;
     if (through > cursor && log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {

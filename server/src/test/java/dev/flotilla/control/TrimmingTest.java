@@ -109,7 +109,7 @@ class TrimmingTest {
       rig.churn(50);
       rig.runSeconds(45);
     }
-    assertThat(epoch.log.horizon().getTrimmed()).isLessThanOrEqualTo(uploaded);
+    assertThat(epoch.log.horizon().getTrimmed()).isLessThan(uploaded);
 
     epoch.onBackedUp(epoch.log.published().getSequence());
     rig.runSeconds(15);

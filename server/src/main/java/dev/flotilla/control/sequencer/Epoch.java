@@ -45,9 +45,9 @@ public final class Epoch {
     return context.loop().nanoTime();
   }
 
-  /** Until the epoch ends, the log keeps the entries after this one. */
+  /** Until the epoch ends, the log keeps the entries from this one on. */
   public void onBackedUp(long sequence) {
-    trimmer.keepAfter(() -> isOver() ? Long.MAX_VALUE : sequence);
+    trimmer.keepFrom(() -> isOver() ? Long.MAX_VALUE : sequence);
   }
 
   public boolean isOver() {

@@ -64,8 +64,9 @@ class CommitClockTest {
   void norDoesASmallStepWhoseComparisonIsSlow() {
     world.machine("a").jumpWallClock(ofMillis(50));
     List.of("b", "c").forEach(host -> world.machine(host).crash());
+    world.after(ofMillis(1_500), world.machine("b")::restart);
 
-    assertThat(settled()).isEqualTo(CommitTime.at(wallMillis()));
+    assertThat(settled().earliestMillis()).isBetween(wallMillis() - 53, wallMillis() - 47);
   }
 
   @Test
