@@ -27,3 +27,6 @@ A later attempt also took the heir's unchanged disk as proof that its era had no
 An heir that stays down is a [second fault](history-second-fault-no-vote.md), which a sequencer could not heal either.
 
 **Left.** An override that may give writes up still needs the sequencer until its era has a leader.
+
+Naming an heir for such an override was tried in the simulator. The shard served without the centre, and confirmed five writes. Then the heir got an old disk while another member was down, and the centre returned.
+The sequencer resumed the open override under the operator's old consent, and a read lacked all five. A safe version must end that consent once the era may have served. Restores, which compare a backup with the last closed era, must then count such eras too. That was not built.

@@ -16,7 +16,7 @@ One of the six creates had got 200 with no 504 before it. That run was before th
 
 **The second fix.** Three of 7,396 seeds still marked a create as lost. In 711317 and 716609, the override came just after a power cut, before the members had recovered, so none trusted its disk.
 But a recovery would have accepted the very answers that the survey had. They now count as proof too (`andSoDoesOneThatComesBeforeRebootedMembersHaveRecovered`).
-In 717385 the override did without one member while another was in doubt, which is the case below. No judge excuses it, so such seeds fail.
+In 717385 the override did without one member while another was in doubt, which is the case below. So is 721143 at 5110ac7f. No judge excuses it, so such seeds fail.
 
 **Left, with proof.** Without either proof, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
 The sequencer's own knowledge is no help. It used to have the creates made that nobody could have confirmed, and that [served a written database empty](unconfirmed-create-served-empty.md).
