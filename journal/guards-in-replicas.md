@@ -31,10 +31,13 @@ Of 60 random histories with pushes during pulls, 44 ended wrong on 0.4.0, and no
 | Note each row of one statement | The client writes the statement's later changes over the notes. Such a push needs a pull first. |
 | Stop renames with a trigger that names a missing table | By the client's source it would stop `DROP COLUMN` too. One that names a missing column stopped only that, in a run. |
 | Take a `REPLACE`'s note back if it is the last change but one | A tester found that a cascade's changes come between. The server took it for an upsert, and kept the children. The note's number is now kept. |
+| Let a note outlast a pull | A tester overwrote a reused id with the note of an ignored insert. A replayed note now only marks a split upsert. |
+| Guard a database with a virtual table | The client stops reading the schema there, and could no longer open the file. Such a database has no guards. |
 | Hash a step's bytes | A replay puts a table's name in lower case, so 26 of the 60 histories failed. |
 
 ## Costs
 
 - Each pull that brings something runs SQLite on a worker, and a replica's file has about seven more pages. Each push writes one more row, and later deletes it. Neither was timed.
 - In a replica, a prepared insert with a rowid as its key took 18 µs in place of 9, and preparing it 240 µs in place of 14. One that meets a row, as an upsert or a `REPLACE` does, took about 600 µs in place of 20. Each is one run on a busy machine.
+- The patch lies at the file's end, so growth sends all of it again. A tester measured 296 kB with 100 tables and 3.8 MB with 1,500, against 12 kB.
 - The patch rests on the client's private tables. A short run passed with 0.6.0 and 0.7.2 too. **0.4.4 cannot open a file with a trigger,** and its pull is the same as a later one's.

@@ -314,6 +314,25 @@ describe("a replica", () => {
     assert.deepEqual(await database.column("SELECT body FROM notes, tags"), ["b", "b"]);
   });
 
+  it("may not overwrite a row for having ignored an insert of its id before a pull", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await open(database);
+    await replica.exec("INSERT OR IGNORE INTO notes VALUES (1, 'a')");
+    await database.column("DELETE FROM notes");
+    await replica.pull();
+    await replica.exec(add("mine"));
+    await database.column(add("theirs"));
+    await assert.rejects(replica.push(), /would overwrite/);
+  });
+
+  it("opens and pushes beside a virtual table", async () => {
+    const database = await cluster.newDatabase(`${SETUP}; CREATE VIRTUAL TABLE f USING fts5(a)`);
+    const replica = await open(database);
+    await replica.exec(add("b"));
+    await replica.push();
+    assert.deepEqual(await database.column(BODIES), ["a", "b"]);
+  });
+
   it("can be uploaded, and leaves its guards behind", async () => {
     const replica = await open(await cluster.newDatabase(SETUP));
     await replica.exec(log("once"));

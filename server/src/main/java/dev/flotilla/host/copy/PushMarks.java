@@ -93,10 +93,10 @@ public final class PushMarks {
     try (Connection from = library.open(new Bounds(current));
         Statement marks =
             from.prepare(
-                // Of the lists of a replica's applied changes, the last has its count.
+                // Each replica's mark, and its last 20 lists of applied changes.
                 """
                 SELECT format('(%Q, %d, %s)', client_id, pull_gen, quote(change_id))
-                FROM (SELECT *, lead(client_id) OVER (ORDER BY client_id) AS next FROM
+                FROM (SELECT *, lead(client_id, 20) OVER (ORDER BY client_id) AS next FROM
                 """
                     + Push.MARKS
                     + ") WHERE typeof(change_id) != 'text' OR rtrim(next, '0123456789') IS NOT"

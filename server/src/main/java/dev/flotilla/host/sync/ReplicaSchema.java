@@ -7,6 +7,7 @@ import dev.flotilla.sql.pipeline.PushCodes;
 import dev.flotilla.sql.schema.ReplicaGuards;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.sync.Puller;
 import java.util.HexFormat;
 import java.util.List;
@@ -56,10 +57,20 @@ final class ReplicaSchema {
   }
 
   void addTo(Connection content) {
+    // The client reads a schema only as far as its first virtual table, and would find none of
+    // ours.
+    try (Statement virtual =
+        content.prepare("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")) {
+      if (virtual.step() == Statement.Step.ROW) {
+        return;
+      }
+    }
     addTables(content);
     followMark();
     // The client passes over a view that it cannot parse, except when it renames something.
-    guards.addView("SELECT array [x 'a rename would not be pushed, so make it on the server']");
+    guards.addView(
+        "SELECT array [x 'a rename would not be pushed, so make it on the server'] FROM (SELECT 1"
+            + " AS array)");
     int layoutBytes = 0;
     for (ReplicaTable table : ReplicaTable.allOf(content, ReplicaSchema::isTheApps)) {
       table
@@ -98,7 +109,7 @@ final class ReplicaSchema {
             + " INTEGER, change_type INTEGER, table_name TEXT, id, before BLOB, after BLOB, updates"
             + " BLOB)");
     content.execute("CREATE TABLE turso_cdc_version (table_name TEXT PRIMARY KEY, version)");
-    content.execute("CREATE TABLE " + PushCodes.NOTES + " (id INTEGER PRIMARY KEY, tag)");
+    content.execute("CREATE TABLE " + PushCodes.NOTES + " (id INTEGER PRIMARY KEY, tag TEXT)");
     content.execute(
         "INSERT INTO turso_cdc_version VALUES ('turso_cdc', 'v2'), ('marks', 0), ('let go', 0),"
             + " ('held', ''), ('pushed', '')");

@@ -94,11 +94,18 @@ public final class Push {
     boolean followsDeletes = change.isNoteOf(PushCodes.END_OF_DELETES);
     change = PushedChange.of(sent);
     if (change.isNote()) {
-      rowids.onNote(change);
+      // A pull may have taken the row away.
+      if (change.kind() == Kind.INSERT && !change.isReplayedNote()) {
+        rowids.allowOverwrite(change);
+      }
     } else if (followsDeletes && change.kind() == Kind.INSERT) {
       replaced.onEndOfDeletes(table());
     }
-    if (steps.isLeftOut(index) || (steps.onlyMakesRoom(index) && replaced.mayKeepRow(table()))) {
+    if (steps.isLeftOut(index)) {
+      return null;
+    }
+    if (steps.onlyMakesRoom(index) && replaced.mayKeepRow(table())) {
+      rowids.allowOverwrite(change);
       return null;
     }
     if (change.kind() == Kind.COMMIT) {

@@ -1,7 +1,10 @@
 package dev.flotilla.sql.pipeline;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.text.SetClause;
@@ -142,8 +145,20 @@ record PushedChange(
     if (id == null || !id.hasInteger()) {
       return Optional.empty();
     }
-    int tag = isNote() ? (int) arguments.getLast().getInteger() : PushCodes.nameTag(table);
+    int tag = isNote() ? notedTag() : PushCodes.nameTag(table);
     return Optional.of(new Rowid(tag, id.getInteger()));
+  }
+
+  /** A pull stores a note in its table, whose column makes text of the tag. */
+  boolean isReplayedNote() {
+    return !arguments.isEmpty() && arguments.getLast().hasText();
+  }
+
+  private int notedTag() {
+    Value tag = arguments.getLast();
+    return isReplayedNote()
+        ? requireNonNullElse(Ints.tryParse(tag.getText().toStringUtf8()), -1)
+        : (int) tag.getInteger();
   }
 
   boolean isNoteOf(int tag) {

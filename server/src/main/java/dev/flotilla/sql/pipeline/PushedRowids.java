@@ -39,8 +39,9 @@ final class PushedRowids {
     }
   }
 
-  void onNote(PushedChange note) {
-    note.newRowid().ifPresent(written::add);
+  /** The replica had the row that this note or change is about. */
+  void allowOverwrite(PushedChange change) {
+    change.rowid().ifPresent(written::add);
   }
 
   boolean hasRefusedOverwrite() {
