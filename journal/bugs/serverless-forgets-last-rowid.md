@@ -19,4 +19,5 @@ So `LastRowid` now refuses the function to a client that asks for the autocommit
 The function is now ours, and fails only when it would really give 0 to that client. `LastRowid` is gone. `MisledClientsTest.itIsRefusedOnlyACallThatIsReallyMadeThen` failed before. Each call costs an upcall, which was not measured.
 
 **Fourth fix.** A tester of clients found that `INSERT OR IGNORE` of an existing row, and then `changes(), last_insert_rowid()`, failed its transaction. It did so in the native `libsql` client too.
-An `INSERT` that has run on the stream's connection now ends the doubt, even if it added no row (`anInsertThatAddsNoRowCountsAsItsFirst`, which failed before). A baton does not carry that, so the two must share a request or a transaction.
+An `INSERT` that changed nothing now ends the doubt (`anInsertThatAddsNoRowCountsAsItsFirst`, which failed before). A baton does not carry that, so the two must share a request or a transaction.
+At first any `INSERT` counted, and a tester stored a lost rowid as 0 after an upsert of a counter. That can still follow an ignored `INSERT`, where a program could not rely on the rowid anyway.

@@ -119,6 +119,8 @@ final class MisledClientsTest extends SessionFixture {
     connect(SCHEMA);
     Client client = connect("BEGIN");
 
+    client.run("INSERT INTO parent VALUES (1) ON CONFLICT DO UPDATE SET id = 1");
+    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
     assertThat(errorIfTracked(client, "INSERT OR IGNORE INTO parent VALUES (1)")).isEmpty();
     assertThat(errorIfTracked(client, "SELECT changes(), last_insert_rowid()")).isEmpty();
 

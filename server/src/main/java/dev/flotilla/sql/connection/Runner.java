@@ -677,8 +677,8 @@ public final class Runner {
     }
     if (finished) {
       halted = null;
-      if (prepared.kind() == Kind.INSERT && !terms.isUpkeep()) {
-        sandbox.onInserted();
+      if (prepared.kind() == Kind.INSERT && connection.changes() == 0 && !terms.isUpkeep()) {
+        sandbox.onInsertIgnored();
       }
       file.onFinished();
       keepEffect(/* mayHaveUncountedRows= */ false);

@@ -59,7 +59,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private boolean enforced;
   private @Nullable Execution running;
   private boolean readOnlyTransaction;
-  private boolean hasRunInsert;
+  private boolean hasIgnoredInsert;
 
   /** Of the latest statement's transaction. It outlasts {@link #relax}, as a commit's files do. */
   private boolean onlyDeletes;
@@ -81,13 +81,13 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void attach(Backing streamBacking, PipelineTerms streamTerms, SchemaMemo memo) {
     backing = streamBacking;
     terms = streamTerms;
-    hasRunInsert = false;
+    hasIgnoredInsert = false;
     file.attach(streamBacking, memo);
   }
 
-  /** From now on the stream's last rowid is no lost stream's, even if the INSERT added no row. */
-  void onInserted() {
-    hasRunInsert = true;
+  /** After an INSERT that changed nothing, no client can expect the rowid of an earlier one. */
+  void onInsertIgnored() {
+    hasIgnoredInsert = true;
   }
 
   private Tenant tenant() {
@@ -229,7 +229,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public void checkLastRowid(long rowid) {
-    if (rowid == 0 && !hasRunInsert && terms.mayHaveLostStream()) {
+    if (rowid == 0 && !hasIgnoredInsert && terms.mayHaveLostStream()) {
       throw SqlFunction.error(
           "last_insert_rowid() is not known: this connection has inserted no row since it was"
               + " opened, or since a request failed; use the result's lastInsertRowid");
