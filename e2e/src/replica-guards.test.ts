@@ -163,6 +163,18 @@ describe("a push during a pull", () => {
     assert.deepEqual(await database.column("SELECT id FROM tags, log"), ["y"]);
   });
 
+  it("is applied once if the one before it was during a pull too", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const replica = await open(database);
+    for (const body of ["a", "b"]) {
+      await replica.exec(log(body));
+      await replica.pushDuringPull();
+      await replica.pull();
+    }
+    await replica.push();
+    assert.deepEqual(await database.column("SELECT body FROM log"), ["a", "b"]);
+  });
+
   it("lets no other unsent row take another client's id", async () => {
     const database = await cluster.newDatabase(SETUP);
     const replica = await open(database);

@@ -42,6 +42,10 @@ final class AppliedChanges {
     static Entry of(int step, PushedChange change, Stmt statement) {
       // A replay can put a table's name in lower case.
       Stmt plain = statement.toBuilder().setSql(Ascii.toLowerCase(statement.getSql())).build();
+      if (change.isNote()) {
+        // It also makes text of a note's tag.
+        plain = plain.toBuilder().removeArgs(plain.getArgsCount() - 1).build();
+      }
       byte[] digest = Hashing.farmHashFingerprint64().hashBytes(plain.toByteArray()).asBytes();
       return new Entry(
           step,
