@@ -46,6 +46,9 @@ An independent tester then broke that fix in three ways, on real processes. Each
 | An override passed over the bare log, and undid confirmed deletes. | It compared the log's start with the sound copy's commit index, which a restart lowers. | It compares with the end of that copy's log. |
 | The bare log filled its host for good. | Only a sound follower cut its log. | One that refuses a snapshot cuts it as far as the leader has. |
 
+That last fix lost a shard in seed 164. The leader had cut its log past the other voter's state, probably because that voter counted as current for a moment, and the bare log followed.
+A leader now keeps the log for the last follower that has a state, whatever its size.
+
 A leader that has restarted since the other voter failed has heard nothing of that voter, so the shard then still waits for room.
 
 `aMemberThatTheQuorumNeedsTakesItAll` had demanded that a disk with no free byte take 60% of its size. Its successor demands the write, and a whole copy once there is room.

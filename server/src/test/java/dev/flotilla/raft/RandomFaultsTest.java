@@ -80,6 +80,7 @@ final class RandomFaultsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(longs = 164) // The bare log was once cut past the only other state.
   void staysSafeWhileQuorumsNeedFullMembers(long seed) {
     Run run = new Run(seed, /* movesNodes= */ false);
     run.fillsDisks = true;

@@ -310,7 +310,11 @@ public final class Progress {
     long needed = Math.max(match, log.base().getIndex());
     boolean isAbsent = isSilent() || stalledTicks > STALL_TICKS;
     int allowed = isAbsent ? raft.absentSegments() : raft.node.tuning().catchUpSegments();
-    return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
+    // The only other state is of no use without that log.
+    return log.segmentsAfter(needed) <= allowed
+            || raft.peerStates.isLast(follower, log.membership())
+        ? needed
+        : Long.MAX_VALUE;
   }
 
   void tick() {
