@@ -35,6 +35,11 @@ describe("a node outlives", () => {
     assertError(await call(url, { token: jwt, body: dump }), 413, /memory/);
   });
 
+  it("a query that repeats a column with a long type", async () => {
+    const database = await cluster.newDatabase(`CREATE TABLE t (a ${long(900_000)})`);
+    await assertRefused(database, `SELECT ${list(450, () => "a")} FROM t`);
+  });
+
   it("a pattern on the last column of a wide index with a long name", async () => {
     const columns = list(900, (at) => `c${at}`);
     const database = await cluster.newDatabase(`CREATE TABLE t (${columns}, z TEXT);

@@ -3,7 +3,7 @@
 - **Promise:** one tenant cannot stop a node
 - **State:** fixed
 - **Test:** `LimitsTest.aStreamsCopyOfALargeSchemaCountsAsItsMemory` and `ScarceEdgeTest.aSchemasTextCountsAsTheImportsMemory`, which failed before
-- **Cost:** a schema of over a quarter of `query_memory_bytes` cannot be imported, dumped or written to
+- **Cost:** a schema of over a quarter of `query_memory_bytes` cannot be imported or dumped. If it has a stored column, it takes no write but a `DROP`
 
 **Found by** an independent tester of clients, also in 0.4.0. Eight streams that each inserted a row beside 90 MB of comments killed a host. A dump of 300 bytes that made 800 MB of views killed an edge.
 

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.sql.text.TextWork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -54,12 +55,14 @@ final class Job {
   private <T> T runNow(Work<T> work) {
     SqlThread thread = SqlThread.current();
     thread.enter(database);
+    TextWork.Bounds outer = TextWork.current().keepTo(scratch);
     try {
       return work.run(scratch);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("A transfer could not use its scratch files", e);
       throw Code.UNAVAILABLE.because("this edge's disk failed during the transfer");
     } finally {
+      var _ = TextWork.current().keepTo(outer);
       thread.leave();
     }
   }

@@ -84,6 +84,7 @@ final class LocalDatabase implements Supervisor, Closeable {
     this.patience = TIME_PER_MIB.multipliedBy(inputBytes >> 20).plusMillis(limits.requestMillis());
     this.memory = scratch.newMemory();
     restartClock();
+    scratch.takeTimeFrom(this);
     try {
       this.connection = opener.apply(this);
     } catch (RuntimeException e) {

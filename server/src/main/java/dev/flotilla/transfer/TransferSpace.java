@@ -6,6 +6,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
@@ -20,7 +21,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one transfer works with. Closing it closes all that it was given. One thread at a time. */
-final class TransferSpace implements Closeable {
+final class TransferSpace implements Closeable, TextWork.Bounds {
   /** A transfer leaves this much of the disk free, because the node's store may share it. */
   private static final long SPARE_DISK_BYTES = 1L << 30;
 
@@ -35,6 +36,8 @@ final class TransferSpace implements Closeable {
   private final Path directory;
   private final FairPool sqlMemory;
   private final Deque<Closeable> owned = new ArrayDeque<>();
+  private final TransferMemory textMemory;
+  private @Nullable LocalDatabase latest;
   private @Nullable DiskFile input;
   private volatile @Nullable LocalDatabase watched;
   private Edition edition = Edition.NEWEST;
@@ -48,6 +51,7 @@ final class TransferSpace implements Closeable {
     this.library = library;
     this.limits = limits;
     this.directory = directory;
+    this.textMemory = newMemory();
   }
 
   Sqlite library() {
@@ -74,6 +78,27 @@ final class TransferSpace implements Closeable {
 
   TransferMemory newMemory() {
     return new TransferMemory(sqlMemory, limits.queryMemoryBytes() / 2);
+  }
+
+  /** The transfer's work on text may last as long as that of this connection. */
+  void takeTimeFrom(LocalDatabase database) {
+    latest = database;
+  }
+
+  @Override
+  public void checkTime() {
+    if (latest != null) {
+      latest.checkProgress();
+    }
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    try {
+      textMemory.require(bytes);
+    } catch (Failure failure) {
+      throw failure.code().because("the schema's text cannot be read: " + failure.getMessage());
+    }
   }
 
   long nowNanos() {
@@ -154,6 +179,7 @@ final class TransferSpace implements Closeable {
 
   @Override
   public void close() throws IOException {
+    textMemory.release();
     while (!owned.isEmpty()) {
       owned.pop().close();
     }

@@ -87,7 +87,7 @@ class CommitNoticesTest extends OneDatabase {
           CREATE TABLE boxes_data (v) | boxes_data+0~0-0
           BEGIN; DROP TABLE t; CREATE TABLE t(v); INSERT INTO t VALUES (1); COMMIT | t+0~0-0
           BEGIN; INSERT INTO t VALUES (1); ALTER TABLE t ADD w; COMMIT | t+0~0-0
-          INSERT INTO t VALUES (1); BEGIN; ALTER TABLE T ALTER COLUMN v TO v text; ALTER TABLE T ALTER COLUMN v TO v; COMMIT | t+1~0-0 / flotilla: the schema has changed+0~0-0 t+0~0-0
+          INSERT INTO t VALUES (1); BEGIN; ALTER TABLE T ALTER COLUMN v TO v text; ALTER TABLE T ALTER COLUMN v TO v; COMMIT | t+1~0-0 / t+0~0-0
           INSERT INTO swap VALUES (5) | keyed+1~0-1 swap+0~0-0
           CREATE INDEX i ON t (v) | ""
           ANALYZE | ""

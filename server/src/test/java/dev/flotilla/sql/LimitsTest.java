@@ -315,6 +315,7 @@ class LimitsTest extends SessionFixture {
     for (int table = 0; table < 20; table++) {
       client.run("CREATE TABLE t%d (x /* %s */)".formatted(table, "x".repeat(900_000)));
     }
+    client.run("CREATE TABLE g (a, b AS (a) STORED)");
     Client writer = connect("INSERT INTO t0 VALUES (1)");
 
     assertThat(writer.session.memoryBytes()).isGreaterThan(20 * 900_000);

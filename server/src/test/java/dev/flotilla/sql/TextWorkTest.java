@@ -4,6 +4,9 @@ import static dev.flotilla.sql.Requests.sequence;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.TableRules;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,65 @@ class TextWorkTest extends SessionFixture {
       assertThat(client.session.memoryBytes()).isGreaterThan(20 * MIB);
       client.session.close();
     }
+  }
+
+  @Test
+  void schemaThatIsTooLargeToCopyIsStillReadAndDropped() {
+    setLimit("queryMemoryBytes", 32 * MIB);
+    connect(commentedTables(40) + "CREATE TABLE g (a, b AS (a) STORED)").session.close();
+    Client client = connect();
+    assertThat(client.error("INSERT INTO t0 VALUES (1)")).startsWith("SQLITE_NOMEM");
+    assertThat(client.query("SELECT count(*) FROM t0")).isEqualTo("0");
+    client.run("DROP TABLE g", "INSERT INTO t0 VALUES (1)", "UPDATE t0 SET a = 2");
+  }
+
+  @Test
+  void databaseKeepsNoLongNamesOnceItsConnectionsAreGone() {
+    connect(
+            repeat(
+                20,
+                at -> "CREATE TABLE %s%s (a, b AS (a) STORED);".formatted("t".repeat(100_000), at)))
+        .session
+        .close();
+    int first = pagesReadByANewConnection();
+    System.gc();
+    assertThat(pagesReadByANewConnection()).isEqualTo(first);
+  }
+
+  private int pagesReadByANewConnection() {
+    AtomicInteger pages = new AtomicInteger();
+    database.beforeRead = pages::incrementAndGet;
+    connect("SELECT 1").session.close();
+    sessions.closeIdle();
+    // A thread remembers the last connection that it used.
+    MemoryDatabase own = database;
+    database = new MemoryDatabase();
+    connect("SELECT 1");
+    database = own;
+    return pages.get();
+  }
+
+  @Test
+  void manyStreamsWriteUnderAVastSchemaThatHasNoStoredColumn() {
+    setLimit("queryMemoryBytes", 32 * MIB);
+    connect(commentedTables(40)).session.close();
+    for (int streams = 0; streams < 16; streams++) {
+      connect("PRAGMA recursive_triggers = ON; INSERT INTO t0 VALUES (1); UPDATE t0 SET a = 2");
+    }
+    assertThat(connect("CREATE TABLE g (a, b AS (a) STORED)").query("SELECT sum(a) FROM t0"))
+        .isEqualTo("32");
+  }
+
+  @Test
+  void surveyIsChargedForTheNameThatItRepeats() {
+    setLimit("queryMemoryBytes", 32 * MIB);
+    String table = "t".repeat(10_000);
+    Client client = connect("CREATE TABLE %s (a)".formatted(table));
+    client.grant = Grant.newBuilder().setTableRules(TableRules.getDefaultInstance()).build();
+    assertThat(
+            client.error(
+                "SELECT 1 IN (1%s) FROM %s".formatted(repeat(1000, _ -> ", abs(a)"), table)))
+        .startsWith("SQLITE_NOMEM");
   }
 
   @Test

@@ -224,7 +224,7 @@ public final class Statement implements AutoCloseable {
   }
 
   /** About the heap that a text of this length takes, with a copy that is made to work on it. */
-  public static long heapBytesOfText(long length) {
+  private static long heapBytesOfText(long length) {
     return 4 * length + 100;
   }
 

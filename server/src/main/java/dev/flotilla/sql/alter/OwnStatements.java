@@ -11,8 +11,11 @@ import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.StatementRequest;
 import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.WrittenTables;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.UpkeepSql;
+import dev.flotilla.sql.text.TextTally;
+import dev.flotilla.sqlite.Quote;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Stmt;
@@ -23,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs statements of ours on a stream, under its rules, and keeps them out of its answer. */
 public final class OwnStatements implements SchemaEditor {
-  /** Making and dropping it raises the schema's version, and leaves nothing else. */
-  private static final String MARK = "main.\"flotilla: the schema has changed\"";
+  private static final String MARK = "main." + Quote.name(WrittenTables.SCHEMA_MARK);
 
   private final Runner runner;
   private final AnswerWriter answer;
@@ -115,6 +117,7 @@ public final class OwnStatements implements SchemaEditor {
         runner.dropStatement();
         return null;
       }
+      new TextTally().addBytes((long) Character.BYTES * (out.size() - start));
       return StmtResult.parser().parseFrom(out.array(), start, out.size() - start);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);

@@ -50,6 +50,9 @@ public final class StaleIndexes {
       return null;
     }
     terms.beforeLongWork();
+    if (!terms.isUpgradeDeferred() && runner.isSeenToLackIndexLists()) {
+      return null;
+    }
     List<Definition> definitions;
     try {
       definitions = runner.definitions();

@@ -3,10 +3,14 @@ package dev.flotilla.sql.connection;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,58 +22,82 @@ final class Definitions {
   private final Connection connection;
   private final Sandbox sandbox;
   private final Freshness freshness;
+  private final List<KeptText> allKept = new ArrayList<>(3);
+  private final KeptText kept;
   private long generation = -1;
   private List<Definition> temporary = List.of();
 
   /** Null while the pages tell the truth. */
   private @Nullable List<Definition> asked;
 
+  private final Map<String, Boolean> searches = new HashMap<>();
+
   Definitions(Connection connection, Sandbox sandbox, Freshness freshness) {
     this.connection = connection;
     this.sandbox = sandbox;
+    this.kept = newKept();
     this.freshness = freshness;
   }
 
   /** Call it before a statement's first step. It says whether {@link #main} will be needed. */
   void refresh(boolean needsMain) {
     if (generation != freshness.generation()) {
-      clear();
-      temporary = connection.hasTemporaryDatabase() ? ask("temp") : List.of();
+      temporary = List.of();
+      asked = null;
+      searches.clear();
+      kept.clear();
+      if (connection.hasTemporaryDatabase()) {
+        temporary = ask("temp");
+      }
       generation = freshness.generation();
     }
-    boolean isUnreadable = freshness.schema().isUnknown();
-    if (!isUnreadable && !freshness.hasDefinedInMain()) {
-      dropAsked();
-    } else if (asked == null && (needsMain || isUnreadable)) {
-      asked = ask("main");
-    }
-  }
-
-  /** Gives their memory back. */
-  void clear() {
-    dropAsked();
-    sandbox.allocated(-heapBytes(temporary));
-    temporary = List.of();
-  }
-
-  private void dropAsked() {
-    if (asked != null) {
-      sandbox.allocated(-heapBytes(asked));
+    if (freshness.schema().isUnknown() || freshness.hasDefinedInMain()) {
+      if (asked == null && needsMain) {
+        asked = ask("main");
+      }
+    } else if (asked != null) {
+      kept.add(-heapBytes(asked));
       asked = null;
     }
+  }
+
+  /** Counts something that the connection makes from them, until {@link #clear} at the latest. */
+  KeptText newKept() {
+    allKept.add(new KeptText(sandbox));
+    return allKept.getLast();
+  }
+
+  /** Gives all that memory back, as the connection closes. */
+  void clear() {
+    allKept.forEach(KeptText::clear);
+  }
+
+  boolean mayStoreColumns() {
+    String condition = "type = 'table' AND instr(lower(sql), 'stored')";
+    return hasAny("main", condition) || (!temporary.isEmpty() && hasAny("temp", condition));
+  }
+
+  boolean mayHaveIndexLists() {
+    return hasAny("main", "type = 'view' AND instr(lower(name), '" + IndexLists.VIEW + "')");
+  }
+
+  /** It asks SQLite, which spares a copy of a schema that is too large to read from the pages. */
+  private boolean hasAny(String database, String condition) {
+    refresh(/* needsMain= */ false);
+    return searches.computeIfAbsent(
+        "SELECT '' FROM %s.sqlite_schema WHERE %s LIMIT 1".formatted(database, condition),
+        query -> !column(query).isEmpty());
   }
 
   /** They count as the connection's memory, since SQLite itself keeps no comments. */
   private List<Definition> ask(String database) {
     List<Definition> all = Definition.allOf(database, this::column);
-    sandbox.allocated(heapBytes(all));
+    kept.add(heapBytes(all));
     return all;
   }
 
   private static long heapBytes(List<Definition> definitions) {
-    return definitions.stream()
-        .mapToLong(it -> Statement.heapBytesOfText(it.sql().length() + it.name().length()))
-        .sum();
+    return definitions.stream().mapToLong(Definition::heapBytes).sum();
   }
 
   List<Definition> main() {

@@ -226,7 +226,7 @@ final class Execution {
       checkWaitsForLock();
       return false;
     }
-    current.refreshColumns();
+    refreshColumns(current, step);
     Buffer out = answer.out().put(current.columns());
     long rows = 0;
     for (; step == Step.ROW; step = statement.step()) {
@@ -407,10 +407,26 @@ final class Execution {
     try {
       answer.writeRow(current.statement(), current.columnCount());
     } catch (RuntimeException | Error e) {
-      if (current.writes()) {
-        current.statement().abort();
+      abortWrite(current);
+      throw e;
+    }
+  }
+
+  private static void refreshColumns(Prepared current, Step first) {
+    try {
+      current.refreshColumns();
+    } catch (RuntimeException e) {
+      if (first == Step.ROW) {
+        abortWrite(current);
       }
       throw e;
+    }
+  }
+
+  /** A write that has begun to give rows would commit as it is reset. */
+  private static void abortWrite(Prepared current) {
+    if (current.writes()) {
+      current.statement().abort();
     }
   }
 

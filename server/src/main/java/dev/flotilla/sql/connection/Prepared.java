@@ -6,6 +6,7 @@ import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.StatementShape;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.UncheckedRun;
 import dev.flotilla.wire.hrana.Col;
@@ -244,11 +245,12 @@ public final class Prepared {
 
   private List<Col> readColumns() {
     List<Col> read = new ArrayList<>();
+    TextTally tally = new TextTally();
     for (int index = 0, count = statement.columnCount(); index < count; index++) {
-      Col.Builder column = Col.newBuilder().setName(statement.columnName(index));
+      Col.Builder column = Col.newBuilder().setName(tally.add(statement.columnName(index)));
       String declaredType = statement.columnDeclaredType(index);
       if (declaredType != null) {
-        column.setDecltype(declaredType);
+        column.setDecltype(tally.add(declaredType));
       }
       read.add(column.build());
     }

@@ -14,6 +14,7 @@ final class RightsCheck {
   private final Sandbox sandbox;
   private final Freshness freshness;
   private final Definitions definitions;
+  private final KeptText kept;
 
   /** They hold for one generation, as the cached statements do. */
   private @Nullable TableNames names;
@@ -26,6 +27,7 @@ final class RightsCheck {
     this.sandbox = sandbox;
     this.freshness = freshness;
     this.definitions = definitions;
+    this.kept = definitions.newKept();
   }
 
   /** Throws {@code SQLITE_AUTH} unless the rules allow it. Call it within the sandbox's walls. */
@@ -61,9 +63,12 @@ final class RightsCheck {
 
   private TableNames names() {
     if (names == null || generation != freshness.generation()) {
+      names = null;
+      kept.clear();
       definitions.refresh(/* needsMain= */ true);
       TableNames read = new TableNames(definitions.main());
       sandbox.checkSchemaIsAsSeen();
+      kept.add(read.heapBytes());
       names = read;
       generation = freshness.generation();
     }

@@ -343,6 +343,11 @@ public final class Runner {
     return freshness.schema().hasBacklog();
   }
 
+  /** For a schema that is too large to read from its pages, a closer look that copies nothing. */
+  public boolean isSeenToLackIndexLists() {
+    return freshness.schema().isUnknown() && !whileCompiling(definitions::mayHaveIndexLists);
+  }
+
   /** The definitions of the main database, with the open transaction's changes. */
   public List<Definition> definitions() {
     return whileCompiling(() -> {

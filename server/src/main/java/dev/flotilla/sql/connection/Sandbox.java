@@ -361,6 +361,14 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
     }
   }
 
+  /** Counts heap that the connection keeps, or its end if negative. Throws if that is too much. */
+  void keep(long bytes) {
+    if (bytes > 0) {
+      memory.require(bytes);
+    }
+    memory.add(bytes);
+  }
+
   /** Gives what is no longer used back to the node. */
   void trim() {
     memory.trim();

@@ -30,6 +30,7 @@ final class StoredColumnCheck {
   private final Sandbox sandbox;
   private final Freshness freshness;
   private final Definitions definitions;
+  private final KeptText kept;
 
   // By the table's name. They hold for this snapshot's schema and this generation.
   private final Map<String, List<WatchedColumn>> inMain = new HashMap<>();
@@ -43,14 +44,17 @@ final class StoredColumnCheck {
   // Of the current statement.
   private final Set<WatchedColumn> safeInStatement = new HashSet<>();
   private boolean hasSeenSchema;
+  private boolean isNeedless;
 
   StoredColumnCheck(Sandbox sandbox, Freshness freshness, Definitions definitions) {
     this.sandbox = sandbox;
     this.freshness = freshness;
     this.definitions = definitions;
+    this.kept = definitions.newKept();
   }
 
   void beginStatement() {
+    isNeedless = false;
     if (hasSeenSchema) {
       safeInStatement.clear();
       hasSeenSchema = false;
@@ -65,12 +69,21 @@ final class StoredColumnCheck {
     if (!hasDefinedStored && !freshness.hasStrayed() && !freshness.schema().mayStoreColumns()) {
       return false;
     }
-    definitions.refresh(/* needsMain= */ write.traits().mayUpdate());
+    // The pages of such a schema cannot be read once the statement turns out to update rows.
+    boolean isUnreadable = freshness.schema().isUnknown();
+    isNeedless = isUnreadable && !definitions.mayStoreColumns();
+    if (isNeedless) {
+      return false;
+    }
+    // A DROP is how the owner mends a schema that is too large to copy.
+    definitions.refresh(
+        /* needsMain= */ write.traits().mayUpdate()
+            || (isUnreadable && write.kind() != Traits.Kind.DROP));
     return write.traits().mayUpdate();
   }
 
   void check(RowUpdate update, Statement statement) {
-    List<WatchedColumn> columns = watchedColumns(update);
+    List<WatchedColumn> columns = isNeedless ? List.of() : watchedColumns(update);
     for (int at = 0; at < columns.size(); at++) {
       WatchedColumn column = columns.get(at);
       if (column.driftsIn(update) && !isSafe(column, update, statement)) {
@@ -111,6 +124,7 @@ final class StoredColumnCheck {
     if (current != schema || generation != freshness.generation()) {
       inMain.clear();
       inTemp.clear();
+      kept.clear();
       schema = current;
       generation = freshness.generation();
     }
@@ -125,10 +139,14 @@ final class StoredColumnCheck {
           && Ascii.equalsIgnoreCase(definition.name(), table)
           && Ascii.toUpperCase(definition.sql()).contains("STORED")) {
         TableColumns columns = new TableColumns(table, definition.sql());
-        return columns.stored().isEmpty()
-            ? List.of()
-            : WatchedColumn.allOf(
-                columns, new StoredValueCopies(Iterables.concat(main, definitions.temporary())));
+        List<WatchedColumn> watched =
+            columns.stored().isEmpty()
+                ? List.of()
+                : WatchedColumn.allOf(
+                    columns,
+                    new StoredValueCopies(Iterables.concat(main, definitions.temporary())));
+        kept.add(watched.isEmpty() ? 0 : columns.heapBytes());
+        return watched;
       }
     }
     return List.of();

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
+import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Action;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class Guard {
 
   private @Nullable Traits compiling;
   private @Nullable List<Report> reports;
+  private TextTally reported = new TextTally();
   private ImmutableSet<String> virtualTables = ImmutableSet.of();
   private ImmutableSet<Unindexing> unindexings = ImmutableSet.of();
   private boolean foreignKeysOn = true;
@@ -74,6 +76,7 @@ public final class Guard {
   /** Until {@link #endReports}, each action is added to the result. */
   List<Report> beginReports() {
     reports = new ArrayList<>();
+    reported = new TextTally();
     return reports;
   }
 
@@ -227,8 +230,10 @@ public final class Guard {
   }
 
   /** Views can multiply a short statement's reads, and this memory counts against no limit. */
-  private static void report(List<Report> all, Report next) {
+  private void report(List<Report> all, Report next) {
     if (next.changesRows() || all.isEmpty() || !all.getLast().equals(next)) {
+      reported.add(next.subject());
+      reported.add(next.detail());
       all.add(next);
     }
     if (all.size() > MAX_REPORTS) {

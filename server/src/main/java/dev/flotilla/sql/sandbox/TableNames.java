@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.IndexLists;
+import dev.flotilla.sql.text.TextTally;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,11 +48,13 @@ public final class TableNames {
   private final Map<String, Role> roles = new HashMap<>();
   private final Map<Integer, String> owners = new HashMap<>();
   private final Set<String> withTriggers = new HashSet<>();
+  private long heapBytes;
 
   public TableNames(List<Definition> definitions) {
     owners.put(SCHEMA_ROOT_PAGE, "sqlite_master");
     for (Definition definition : definitions) {
       String table = Ascii.toLowerCase(definition.table());
+      heapBytes += TextTally.bytesOf(table);
       if (definition.rootPage() != 0) {
         owners.put(definition.rootPage(), table);
       }
@@ -64,6 +67,10 @@ public final class TableNames {
         withTriggers.add(table);
       }
     }
+  }
+
+  public long heapBytes() {
+    return heapBytes;
   }
 
   Role roleOf(String name) {

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * once.
  */
 public final class WrittenTables {
+  /**
+   * A view of ours. Making and dropping it raises the schema's version, and leaves nothing else.
+   */
+  public static final String SCHEMA_MARK = "flotilla: the schema has changed";
+
   /** Whether each may get an insert or an update, and so a {@code REPLACE}. */
   private final Map<String, Boolean> mayReplace = new LinkedHashMap<>(0);
 
@@ -37,7 +42,7 @@ public final class WrittenTables {
   void add(Action action, String table, String schema) {
     boolean isFirst = !hasWrite;
     hasWrite = true;
-    if (!schema.equals("main") || table.startsWith("sqlite_")) {
+    if (!schema.equals("main") || table.startsWith("sqlite_") || table.equals(SCHEMA_MARK)) {
       return;
     }
     if (isFirst) {

@@ -75,6 +75,9 @@ public record Schema(
   /** What its names and pages take of the heap. */
   public long heapBytes() {
     long bytes = (long) PAGE_ENTRY_BYTES * rememberedPages.size();
+    if (virtualTables.isEmpty() && withStored.isEmpty() && unindexings.isEmpty()) {
+      return bytes;
+    }
     for (String name : Iterables.concat(virtualTables, withStored)) {
       bytes += TextTally.bytesOf(name);
     }
