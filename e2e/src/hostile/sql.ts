@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
-import { assertError } from "../support/http.js";
 import { eventually, isWaiting, times } from "../support/wait.js";
 import { besideNeighbour, cluster, node, REQUEST_MS } from "./cluster.js";
 
@@ -41,7 +40,9 @@ describe("a tenant's SQL is stopped by a limit that the error names, if without 
     );
     // Each call takes most of a second, and none reads a page or allocates.
     const sql = `UPDATE t SET text = ${Array<string>(900).fill("(text LIKE pattern)").join(" + ")}`;
-    assertError(await besideNeighbour(() => database.probe(0, sql)), 400, OUT_OF_TIME);
+    const { code, message } = await besideNeighbour(() => database.stream().failure(sql));
+    assert.equal(code, "SQLITE_INTERRUPT");
+    assert.match(message, OUT_OF_TIME);
     await database.column("UPDATE t SET pattern = 'a%'");
     assert.deepEqual(await database.column("SELECT text LIKE pattern FROM t"), [1]);
     await eventually(async () => {
