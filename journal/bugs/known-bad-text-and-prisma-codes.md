@@ -1,21 +1,19 @@
 # Stored text that is not UTF-8, and Prisma's error codes
 
 - **Promise:** P7
-- **State:** fixed for text; Prisma's codes are a limit
-- **Test:** `RequestsTest.textThatIsNotUtf8IsRefusedWithTheWaysToReadIt`, which failed before; for the limit, `e2e/known/prisma-lacks-code.mjs`, expected to fail
-- **Cost:** a query that returned such text with U+FFFD now fails
+- **State:** a limit
+- **Test:** `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail
+- **Cost:** none
 
-Known bug 2.10, from a reading of the manual, has two halves.
+Known bug 2.10, from a reading of the manual, has two halves. Neither was changed.
 
-Hrana's text is a JSON or protobuf string, which cannot hold such bytes. The server can do one of three things:
-
-| Answer | Verdict |
-|---|---|
-| Replace the bad bytes | Releases up to 0.4.0 did. Two keys can then read the same, and an app that saves the row again destroys the bytes. |
-| Send a blob | The bytes are right but the type is not, and a row that is saved again no longer equals its text. |
-| Fail the statement | Chosen. The error names the column, and gives an expression for the bytes and one for the old reading. |
-
-An `EXPLAIN` still gets U+FFFD, since SQLite shows a blob's bytes as text there.
+Hrana's text is a JSON or protobuf string, which cannot hold such bytes. The server can replace them, send a blob, or fail the query. P7
+promises the first, and 923f892 documents it with `CAST(x AS BLOB)` as the way to the bytes, so either other answer would break released
+programs. The stored bytes are never changed, and exports keep them.
 
 Prisma's adapter maps an error by its `rawCode` alone. `@libsql/client` passes `undefined` for that with every error from a server, and its
 decoder keeps only `message` and `code`. So no answer of a server can give `P2002`. This was read from the versions that `e2e` pins.
+
+**An attempt that failed.** 44cdffbb failed each statement that would return such text, with an error that named the column. A tester showed that plain use reaches it, with no import or `CAST`.
+One emoji that JavaScript had cut in half, in valid JSON, made `SELECT doc ->> 'preview'` fail for all rows, and `DELETE … RETURNING` could no longer empty a queue. `printf('%.4s', 'café')` failed too.
+0.4.0 answers all three and promises U+FFFD, so the refusal was taken out.

@@ -66,10 +66,9 @@ for (const [transport, open] of Object.entries(PROTOBUF_CLIENTS)) {
       client.intMode = "bigint";
       const stream = client.openStream();
       const values = [null, -(2n ** 63n), 0.1, "żółć 🐢", new Uint8Array([0, 255]).buffer];
-      const sql = "SELECT ?, ?, ?, ?, ?, -1e999";
+      const sql = "SELECT ?, ?, ?, ?, ?, -1e999, CAST(x'61ff' AS TEXT)";
       const { row } = await stream.queryRow([sql, values]);
-      assert.deepEqual(Array.from(row ?? []), [...values, -Infinity]);
-      await assert.rejects(stream.queryRow("SELECT CAST(x'61ff' AS TEXT)"), /not UTF-8/);
+      assert.deepEqual(Array.from(row ?? []), [...values, -Infinity, "a\uFFFD"]);
 
       const batch = stream.batch(true);
       const counted = batch

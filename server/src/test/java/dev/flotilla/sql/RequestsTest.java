@@ -49,18 +49,9 @@ class RequestsTest extends SessionFixture {
   }
 
   @Test
-  void textThatIsNotUtf8IsRefusedWithTheWaysToReadIt() {
-    Client client = connect("CREATE TABLE t AS SELECT CAST(x'61ff62' AS TEXT) AS name");
-
-    assertThat(client.error("SELECT 1, name FROM t")).contains("column name", "not UTF-8");
-    assertThat(client.error("DELETE FROM t RETURNING name")).contains("not UTF-8");
-    assertThat(
-            client
-                .execute("SELECT CAST(name AS BLOB), text_substring(name, 1) FROM t")
-                .getRows(0)
-                .getValuesList())
-        .containsExactly(value(new byte[] {'a', -1, 'b'}), value("a\ufffdb"));
-    assertThat(client.query("EXPLAIN SELECT x'61ff62'")).contains("a\ufffdb");
+  void textThatIsNotUtf8IsRepaired() {
+    assertThat(connect().execute("SELECT CAST(x'61ff62' AS TEXT)").getRows(0).getValues(0))
+        .isEqualTo(value("a\ufffdb"));
   }
 
   @Test

@@ -111,7 +111,6 @@ public final class OwnStatements implements SchemaEditor {
     int start = out.size();
     long chargedBytes = answer.chargedBytes();
     runner.start(statement);
-    answer.setOurs(true);
     try {
       if (!runner.advance()) {
         runner.dropStatement();
@@ -122,7 +121,6 @@ public final class OwnStatements implements SchemaEditor {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     } finally {
-      answer.setOurs(false);
       out.truncate(start);
       answer.refundTo(chargedBytes);
     }

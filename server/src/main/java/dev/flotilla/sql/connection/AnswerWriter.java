@@ -1,7 +1,6 @@
 package dev.flotilla.sql.connection;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.RESPONSE_TOO_LARGE;
-import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -46,7 +45,6 @@ public final class AnswerWriter {
   private @Nullable Allowance allowance;
 
   private boolean released;
-  private boolean isOurs;
 
   AnswerWriter(long limitBytes, Allowance.Pool pool, PipelineTerms terms) {
     this.limitBytes = limitBytes;
@@ -61,11 +59,6 @@ public final class AnswerWriter {
     unrationedBytes = 0;
     grantedBytes = pool.modestBytes();
     released = false;
-  }
-
-  /** Whether the next rows are for a statement of ours, and reach no client. */
-  public void setOurs(boolean ours) {
-    isOurs = ours;
   }
 
   public Buffer out() {
@@ -146,7 +139,7 @@ public final class AnswerWriter {
     int row = WireWriter.begin(out, StmtResult.ROWS_FIELD_NUMBER);
     for (int column = 0; column < columns; column++) {
       switch (statement.type(column)) {
-        case TEXT -> writeText(statement, column);
+        case TEXT -> writeText(statement, statement.selectText(column));
         case BLOB -> writeBytes(statement, Value.BLOB_FIELD_NUMBER, statement.selectBlob(column));
         case INTEGER -> {
           int value = WireWriter.begin(out, Row.VALUES_FIELD_NUMBER);
@@ -167,17 +160,10 @@ public final class AnswerWriter {
   }
 
   /** SQLite can hold text that is not UTF-8, and no encoding of Hrana can. */
-  private void writeText(Statement statement, int column) {
-    int length = statement.selectText(column);
+  private void writeText(Statement statement, int length) {
     int before = out.size();
     int at = writeBytes(statement, Value.TEXT_FIELD_NUMBER, length);
     if (!Utf8.isWellFormed(out.array(), at, length)) {
-      if (!isOurs && !statement.isExplain()) {
-        throw SQLITE_ERROR.because(
-            ("the column %s has text that is not UTF-8. Select CAST(… AS BLOB) for its bytes, or"
-                    + " text_substring(…, 1) to replace the bad ones")
-                .formatted(statement.columnName(column)));
-      }
       byte[] repaired = new String(out.array(), at, length, UTF_8).getBytes(UTF_8);
       out.truncate(before);
       charge(repaired.length - length);
