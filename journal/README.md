@@ -158,6 +158,8 @@ Each file gives the state of things when it was written, under the names that th
 - [Asking the witnesses before a vote](asking-the-witnesses.md)
 - [Five failures that nobody had explained](unexplained-failures.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
+- [Guards in replicas](guards-in-replicas.md)
+- [Leads, and what came of them](leads.md)
 
 ### Measuring, checking and the code
 

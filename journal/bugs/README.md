@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 584 files: 504 fixed, 27 that leave only a limit which the manual states, 30 partly fixed and 23 open. Some share a cause.
+There are 606 files: 530 fixed, 30 that leave only a limit which the manual states, 30 partly fixed and 16 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -16,7 +16,6 @@ There are 584 files: 504 fixed, 27 that leave only a limit which the manual stat
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
-| [With the embedded store, a control process that is paused in a write blocks its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | open | `control.store.KnownBugsTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, expected to fail | none |
 | [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
@@ -25,46 +24,42 @@ There are 584 files: 504 fixed, 27 that leave only a limit which the manual stat
 | [A copy of a libSQL replica's files can stay wrong](copied-replica-stays-wrong.md) | a sync brings every acknowledged write | open | `e2e/known/copied-replica-files.mjs`, expected to fail | none |
 | [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | open | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
 | [A keyed transaction that is run again shows rowids that are rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | open | `e2e/known/rerun-shows-other-rowid.mjs`, expected to fail | none |
-| [A push does not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | open | `pull-overwrites-anothers-row`, `push-during-pull-repeats`, `push-lands-in-another-column` and `push-reaches-next-database` in `e2e/known`, expected to fail | none |
 | [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | open | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
-| [The operator's job fails in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | open | `SuspendedAccountTest.theOperatorsJobStillRuns`, expected to fail | none |
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
-| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | open | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | none |
-| [A delete that waits for a silent read region holds up its shard's other changes](silent-read-region-holds-feed.md) | C5 | open | `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete`, expected to fail | none |
-| [Writes after a failed batch succeed and never commit](batch-leaves-transaction.md) | B8 | open | `e2e/known/batch-leaves-transaction.mjs`, expected to fail | none |
-| [With backups on, a database cannot be deleted while it is branched all the time](branches-starve-delete.md) | D9 | open | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, expected to fail | none |
-| [A keyed job that is made again says `done` for a database that lacks the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | open | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase`, expected to fail | none |
-| [A libSQL replica that was first opened while its database was deleted never syncs](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | open | `e2e/known/replica-stuck-after-refused-probe.mjs`, expected to fail | none |
-| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates. None for queries in CI, which has no cores for such a load; `flotilla bench mass-restart` measures it | the creates that are now served take CPU from queries. Not measured; when they were first refused, with other changes, queries came back about 7 s sooner |
-| [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | partly fixed | `NarrowLinkTest`; for what is left, `aFollowerThatNoCommitNeedsStillKeepsUp`, expected to fail | on lossy links, large writes take about a tenth longer. With nothing broken, an insert of 24 MB took 0.5 to 0.6 s on busier cores, against 0.3 to 0.4 |
+| [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | none in the project, since it takes real packet loss | none |
+| [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | open | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
+| [A push did not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | partly fixed | `e2e/src/replica-guards.test.ts`; for what is left, `push-during-pull-repeats` and `push-lands-in-another-column` in `e2e/known`, expected to fail | see [the design](../guards-in-replicas.md) |
+| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `e2e/src/replica-guards.test.ts`, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | see [the guards](../guards-in-replicas.md) |
+| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `StarvedCheckpointTest` and `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates; for what is left, `e2e/known/cold-start-serves-less.mjs`, expected to fail | the creates that are now served take CPU from queries. In the runs below, those came back about 10 s later than on 0.4.0 |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
-| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`; for what is left, `CatchUpRoomTest.aDeleteGetsThroughThoughTheQuorumNeedsAFullMember`, `aMemberThatTheQuorumNeedsTakesItAll` and `andDoesSoWithNoFreeByte`, expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, it takes no writes until then. Protocol 3 has four more fields. |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | partly fixed | `HealingTest`, `RandomFaultsTest.staysSafeWhileASequencerHealsSecondFaults`; for a fleet of three nodes, `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | one of two voters that reboots also needs the third member, or a quorum of routing replicas |
 | [A clean restart can fail a request, and ends WebSockets](known-clean-restart-race.md) | O14, X6; known bug 5.14 | partly fixed | `SocketTest.aCleanStopWaitsForARequestUnderWay`, `itClosesASocketTogetherWithAnAnswerThatItsClientWaitsFor` and `butLetsAnOpenStreamGoOnAndHoldsNoAnswerBehindASlowOne`; for what is left, `e2e/known/known-clean-restart-race.mjs`, expected to fail | a WebSocket's answers can be 250 ms late during a stop, and an edge with an idle one takes 5 s to stop, not 1 s |
 | [A large new fleet got no sequencer, and slow nodes were redialled at once](known-cold-fleet-redials.md) | none listed; the brief asks for 1,000 nodes | partly fixed | `NettyNetworkTest.aPeerThatIsSlowWithEveryHandshakeIsReachedInTheEnd` and `aPeerThatDropsEveryHandshakeIsDialledEverMoreSeldom`; `ColdStartTest`; `LargeFleetTest` | a node that took connections and failed their handshakes is found again up to 0.8 s later |
 | [Queries get 503 while a large restore in place writes its pages](large-restore-refuses-queries.md) | D9 | partly fixed | `RestoreTest.aQueryWaitsForALongRestore`; for what is left, `aQueryIsServedDuringARestoreThatOutlastsIt`, expected to fail | the queries that wait count against their account's share of the host, and get 429 past two fifths of its room |
-| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` and `aSortThatNeedsOverHalfOfTheFreeRoomWorks` are expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
+| [A nearly full disk refuses a large delete, and a read with a large sort](large-work-on-full-disk.md) | O20, F20 | partly fixed | `DiskRoomTest.aLargeDeleteWorksOnANearlyFullDiskUnlessItWouldTakeTheLastOfIt` and `aLargeSortCannotTakeTheLastOfTheLeadersDisk`, `SpillTest.onlyDeletesSpillIntoTheReserveAndTheyLeaveAsMuchAsTheyTake`. `host.KnownBugsTest.aDeleteThatIsLargerThanTheFreeRoomWorks` is expected to fail. | Such work takes more of the reserve, so it can bring its host to the next stage while it lasts, and leave a compaction without room. A host that is short of room reports after each 8 MiB, as well as each second. |
 | [Some statements are refused beside an older SQLite's stored values](last8-stored-column-refusals.md) | P17, D4 | partly fixed | `StoredColumnsTest.anyUpdateWorksOnceTheIndexOnAnOlderStoredColumnIsDropped`; expected to fail: `sql.KnownBugsTest.anyUpdateWorksAfterAnOlderStoredColumnIsIndexed`, `anOlderStoredColumnThatATriggerNamesCanBeIndexedLater`, `theInputOfAnOlderStoredColumnThatHasACopyCanBeRetyped`, `anyUpdateWorksBesideAStoredColumnThatEmbedsWrittenJson` | none |
 | [A client that left as it got the write lock kept it for 10 s](lock-kept-by-client-that-left.md) | D9, D20 | partly fixed | `DeliveryTest.aTransactionWhoseClientLeftAsItGotTheLockIsEnded` and `soIsOneWithAnIdempotencyKey`, `DeduplicatorTest.aStreamWhoseBatonATwinGotOutlivesTheLossOfTheFirstAnswer`; for what is left, `host.KnownBugsTest.aClientThatHasLeftKeepsNoWriteLock`, expected to fail | one log entry for each such client |
 | [A fleet's only host does not serve after a reboot in a central outage](lone-host-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.LoneHostTest`, `RestartRuleTest.withNoSequencerItNeedsTheWordOfEveryControlNode`; for what is left, `sim.fleet.KnownBugsTest.aFleetsOnlyHostServesAfterARebootInACentralOutage`, expected to fail | In a fleet of one host, one call from each standby after its start. |
 | [A drain runs a long single statement again with too little time](record5-long-statement-rerun-at-drain.md) | D9, F21, U19 | partly fixed | `StreamHandoffTest.aSingleStatementThatHasRunForLongIsWaitedFor` and `aStatementThatIsSentAgainWithTooLittleTimeIsNotBlamed`; for what is left, `soAreThoseThatLeaveNoGap`, expected to fail | a planned change of leader can start `request_millis` later |
 | [One JSON column left a trigger's copy unprotected, and makes an UPDATE be refused](sql11-json-guess-unprotects.md) | D4, O19, P19 | partly fixed | `StoredColumnsTest.aTriggersCopyIsProtectedBesideWhatMayBeWrittenJson`; `anyUpdateWorksBesideAnInputThatOnlyLooksLikeJson`, expected to fail | such a table [refuses](last8-stored-column-refusals.md) an `UPDATE` of a stale row if a trigger may read a stored column, as other tables do |
 | [A dump with `;` and CR in a comment was refused, and a set-aside parent key stops deletes](sql6-small.md) | P24, O19 | partly fixed | `LineEndsTest.aDumpComesBackWhateverACommentInItsSchemaHolds`; for the parent key, `sql.KnownBugsTest.aRowCanBeDeletedThoughItsTablesParentKeyIsSetAside`, expected to fail | none |
-| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds`, `aRunThatNothingCouldStopMeetsOnlyShortValues`; for what is left, `sql.KnownBugsTest.manySlowCallsWithNoLoopCanBeStopped`, expected to fail | a statement of over 500 calls in a row has a lower limit on values; a program of over 32 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
 | [An UPDATE corrupted an index on a stored column from an older SQLite](streams-stored-column-upgrade.md) | D4, D1 | partly fixed | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `ConversionTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `IndexUpgradeTest.noUpdatePartsAnOlderStoredColumnFromItsIndex`; for the updates that are refused, `sql.KnownBugsTest.anyUpdateWorksBesideAnOlderStoredColumnThatAKeyNames`, expected to fail | where a column cannot be computed again, a scan, a trigger, and an error for some updates of its stale rows; not measured |
 | [A busy WebSocket with no open stream was cut at a clean stop, with no goodbye](streams10-open-loop-socket-cut-at-stop.md) | O14 | partly fixed | `SocketTest.soDoesOneWhoseQueriesOverlapWithoutEnd`; for what is left, `evenIfOneOfThemOutlastsTheStop` and `aRequestThatIsHeldBackBesideAnOpenCursorHearsThatItWasNotRun`, expected to fail | no socket runs anything new in a stop's last second |
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `sql.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
-| [A read that began with a comment waited for another request's commit](core-read-waits-for-stalled-write.md) | A read does not wait for another request's commit | partly fixed | `ObjectTest.aLoneReadDoesNotWaitForAnothersCommit`, `norDoesAPragmaThatOnlyReads`; for what is left, `norAReadTransactionThatStaysOpen`, expected to fail | none |
-| [One clock that was under a second off gave a wrong past](core-skewed-clock-wrong-past.md) | A branch from a past time has every write that was acknowledged before that time, and none that was sent after it | partly fixed | `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` | none |
+| [A read that began with a comment waited for another request's commit](core-read-waits-for-stalled-write.md) | A read does not wait for another request's commit | partly fixed | `ObjectTest.aLoneReadDoesNotWaitForAnothersCommit`, `norDoesAPragmaThatOnlyReads`, `norOneThatCannotWriteNorACheck`; for what is left, `norAReadTransactionThatStaysOpen`, expected to fail | none |
 | [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed, but for words that a trigger computes | `EditionUpgradeTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
 | [A node deleted confirmed writes that no other node had](fork-loser-deleted.md) | Never lose data that was confirmed as saved | partly fixed | `raft.SetAsideTest`, `e2e/src/set-aside.test.ts` | A member whose copy is given up after an override or a restore first writes the whole shard to a file. That takes time and room, and with no room it does not rejoin. |
 | [An override marked creates that were under way as lost, though no disk was lost](override-loses-unconfirmed-create.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail | If the proof fails only after the fence, the override takes a second attempt. |
-| [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed for restores; open for a name that is used again | "is not sent again after a restore" in `e2e/src/sync.test.ts`; for what is left, `e2e/known/push-reaches-next-database.mjs`, expected to fail | a restore reads the schema while its database is stopped, and copies the marks if there are any |
-| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | partly fixed | `MisledClientsTest.aRebuildWhosePragmaWasOnAnotherStreamTakesNoChildWithIt`, `e2e/src/orms/kysely.ts`; for what is left, `aRebuildKeepsItsChildrenThoughAnotherClientTurnsKeysOnMeanwhile`, expected to fail | such a migration fails at its `DROP`, and leaves its copy behind |
-| [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
+| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | partly fixed | `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table. |
+| [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
 | [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | partly fixed | `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail | one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too. |
+| [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | partly fixed | `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled`, and `soAreThoseWhoseMachinesHaveRebooted`, expected to fail | Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both. |
+| [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
+| [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | partly fixed | `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail | Each call of a region's restore takes about a second longer. |
+| [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | fixed, but for a limit | `NarrowLinkTest`, `CongestionControlTest.aConnectionHasBbrOnlyWhileLossHoldsItBack`, `e2e/src/bad-links.alone.ts` | while any follower's link is full, a database that keeps making commits of 8 KiB or more is slowed, by up to 5 s a request. Each connection between nodes makes one more system call for each 64 KiB that it sends |
+| [One clock that was under a second off gave a wrong past](core-skewed-clock-wrong-past.md) | A branch from a past time has every write that was acknowledged before that time, and none that was sent after it | fixed, but for a limit | `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` and `andOneThatHasJustBeenSetByALittle` | A commit waits for a round trip to a member if its leader's two clocks have parted by over 10 ms since the last comparison. |
 | [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | fixed, but for a limit | `UnsureClientsTest`, `DeliveryTest`, `late-changes.test.ts`; for the limit, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited or run for over 100 ms, from a client that pipelines much or has shut down its sending side, keeps the lock for one round trip to that client. Three new fields between nodes |
 | [The audit list could lack a confirmed call](audit-misses-calls.md) | the audit list has every management call but a `GET` | fixed, but for a limit | `AuditTest.aSavedCallOutlastsAPowerCut`, `AuditTest.theListShowsThatACutOffEdgesCallsAreMissing` | a management call that succeeds waits for a sync of its edge's disk, for at most 100 ms. A page of the list costs a call to every edge and control node, and waits up to 2 s for a silent one. |
 | [A host on its disk from a fleet of one served its old state](disk-known-lone-old-disk.md) | B8, B9, F3 | fixed, but for a limit | `RestartRuleTest.norWhileItReachesNobodyUntilTheSequencerHasNamedTheHosts`; for what is left, `raft.KnownBugsTest.aNodeWithEveryRoleServesNothingFromItsDiskOfAFleetOfOne`, expected to fail | After a reboot, a shard of one replica waits for the sequencer or [all control nodes](lone-host-waits-for-centre.md), so with those down it serves only after the override. Shards of three are not touched. |
@@ -85,20 +80,31 @@ There are 584 files: 504 fixed, 27 that leave only a limit which the manual stat
 | [A suspended machine carried out an expired change, or read under an expired lease](stopped-clock-outlasts-deadline.md) | C2, and reads are never stale | fixed, but for a limit | `LateOrdersTest.anOrderExpiresWhileItsReceiversMonotonicClockStandsStill` and `andWhileItsSendersDoes`, `DatabasesTest.aChangeIsNotSentAfterItsEdgeHasSleptThroughItsTime`, `ReadRegionsTest.andThoughAllOfThemDo` | When a wall clock jumps ahead, the changes that its node has under way can get 503 or 504, and its leases end early. |
 | [A shard on old disks served until a control node polled it](old-disks-serve-until-polled.md) | B8, B9 | fixed, but for a limit | `WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard`, `aMachineThatIsRestoredWithItsMemoryHaltsTheShard` and `twoOldDisksDoNotFollowTheLeaderThatTheyHadReplaced`; for what is left, `oldDisksServeNothingThoughNoWitnessRemembersMore`, expected to fail | A voter that has just started votes up to 1 s later while a witness is silent. An idle fleet of seven hosts sends 941 messages a second, of which four more witnesses' polls account for 48. |
 | [A keyed migration ran twice once its ledger had lost it](keyed-job-after-lost-ledger.md) | A repeat with the same key gives the same job | fixed, but for a limit | `JobRepeatsTest.aKeyedOneRunsOnceThoughItsLedgerShardIsLost`; the two tests after it guard rival and leftover drafts | The same key and body no longer run a migration anew once its job has been dropped. |
-| [An edge that was cut off from the ledger served a suspended organization's exports](suspension-at-cut-off-edge.md) | Q9 | fixed, but for a limit | `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` | A grant has one more field, which release 0.4.0 ignores. |
+| [A node that was cut off from the ledger served a suspended organization](suspension-at-cut-off-edge.md) | Q9 | fixed, but for a limit | `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` and `aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd`; for the limit, `aLeaderThatIsCutOffFromTheLedgerRefusesToo`, expected to fail | A grant and a relay's news each have one more field, which release 0.4.0 ignores. |
 | [One node's fault excused nearly every failed call](one-fault-excuses-too-much.md) | B7. The checker was too lax. | fixed, but for a limit | `ExcusesTest` | None |
-| [A fleet's restore kept a delete and lost the copy that a restore in place had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest` | With a backup, a restore from another database waits for an upload, for at most 3 s. |
+| [A fleet's restore kept a delete and lost the copy that a restore in place or an import had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts` | With a backup, an import or a restore from another database waits for an upload, for at most 10 s. |
 | [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
 | [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 3 s. |
 | [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
 | [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
+| [The catalog's backup got a gap after 30 s without its store](catalog-gap-despite-room.md) | The backup gets a gap only once there is no room for the log that it lacks | fixed, but for a limit | `TrimmingTest.theSequencerKeepsWhatTheBackupLacksUntilThatHasIt` | While the store is away, the sequencer's disk holds up to a million more entries. |
+| [With the embedded store, a control process that was paused in a write blocked its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | fixed | `SqliteCatalogStoreTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, `e2e/src/paused-control.test.ts` | such a takeover takes 2 s longer than another, and the time to copy the store. `catalog.db` is a link afterward. Each operation on an embedded store looks at that name twice |
+| [The operator's job failed in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | fixed | `SuspendedAccountTest.theOperatorsJobStillRuns` and `theOperatorCanRetryWhatTheSuspensionFailed` | The fix needs level 5. |
+| [A delete that waits for a silent read region holds up its shard's other changes](silent-read-region-holds-feed.md) | C5 | fixed | `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete` | a delete or a change of a database with read regions takes one more round trip between the centre and its leader. While a region is silent it gets 503 and must be repeated, where it got 504 and took effect later. A new call at level 5 |
+| [Writes after a failed batch succeeded and never committed](batch-leaves-transaction.md) | B8 | fixed | `MisledClientsTest.noWriteSlipsIntoTheTransactionOfAFailedBatch` and `norAfterAScriptThatHasGoneBackToItAndFailedAgain`, which failed before; `e2e/src/api/clients.ts` | `@tursodatabase/serverless` can no longer commit the first half of a batch that began a transaction and failed |
+| [With backups on, a database could not be deleted while it was branched all the time](branches-starve-delete.md) | D9 | fixed | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, `oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` and `deletesThatKeepFailingStarveNoBranch` | A branch of a database that is being deleted waits for that delete, which takes 1.2 s if the store hangs. |
+| [A keyed job that was made again said `done` for a database that lacked the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | fixed | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase` | A migration's log entry takes 8 more bytes, and its mark about 4. The fix needs level 5. |
+| [A libSQL replica that was first opened while its database was deleted never synced](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | fixed | "serves a libSQL replica that was first opened while its name had no database" in `e2e/src/sync.test.ts` | a caller of `/info` that sends neither `User-Agent` nor `Accept` gets its 404 one call later |
+| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | fixed | `CatchUpRoomTest`, `RandomFaultsTest.staysSafeWhileQuorumsNeedFullMembers`, `e2e/src/full-disk.test.ts` | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, commits wait 10 s, and the copy is then given up for a bare log. Protocol 3 has four more fields, and level 5 one. |
+| [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | fixed | `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues` | a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
+| [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed | "is not sent again after a restore" in `e2e/src/sync.test.ts`; "the next database of a name" in `e2e/src/replica-guards.test.ts` | a restore reads the schema while its database is stopped, and copies the marks if there are any |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
-| [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | none in CI, which has no cores for such a load; `bin/load full 20000 memory` measures it | none |
-| [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | fixed | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep` | a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings |
+| [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | `e2e/src/overload.alone.ts` checks the one arena, and the peak under a short overload. `bin/load full 20000 memory` measures the whole | none |
+| [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | fixed | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep`. `e2e/src/overload.alone.ts` holds the promise on three real hosts, which are too few to show the bug | a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings |
 | [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | fixed | RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts` | With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload. |
 | [Some fixes refuse more than they need to](needless-refusals.md) | With nothing broken, every call is served | fixed | `LimitsTest.norIsOneOfComputedRows`, `butOneWhoseRowsAllWorkOnOneLongArgumentIs` | none |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`, `FullDisksTest.andOfItsLedgersToo` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
-| [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | fixed | `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
+| [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | fixed | `e2e/src/starved-host.alone.ts`, `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
 | [A database that is created under a fast sequencer expires late](record11-jump-lengthens-life.md) | C24, F2 | fixed | `BirthTimeTest.andItDatesAnExpiryByThemToo` | none |
 | [With the first site down, a jump of the sequencer's clock dates births ahead](record11-site-down-births-ahead.md) | C17, U25, F2 | fixed | `BirthTimeTest.aJumpIsComparedWhileTheFirstSiteIsDown`; `andWhileTheLastIs` is its control | none |
 | [A create got 200, though an override had marked its database as lost](create-confirmed-though-lost.md) | A database can be queried once its create is acknowledged | fixed | `OverrideTest.aCreateThatAnOverrideMarksAsLostIsNotReportedAsMade`, `norIsABranchOrADatabaseThatWasLostAfterAMove` | A branch takes one more round trip, from its edge to its shard's leader. Not timed. |
@@ -535,7 +541,7 @@ There are 584 files: 504 fixed, 27 that leave only a limit which the manual stat
 | [A reduce ignored its organization's limits, and a stuck one kept its place](jobs-reduce-limits.md) | a reduce has the limits of one request, and other tenants are protected | fixed | `ReducerTest`; `e2e/src/jobs.test.ts`, "holds a reduce" | a reduce is billed in `cpu_ms`, from level 5 |
 | [A reduce refused a column named `rowid`, and rows far below the job's limit](jobs-reduce-table.md) | a reduce runs over the rows of any job | fixed | `JobsTest.reduceTakesColumnsThatAreNamedAsTheRowid`, `ReduceInMemoryTest.longNamesOfDatabasesTakeNoRoomFromTheRows` | the rows are parsed twice; the table may take 128 MiB, up from 96; past 24 MiB of names it is a view |
 | [A table named as a pragma turned off a job's check](jobs-table-hides-pragma.md) | foreign keys are checked before a migration commits | fixed | `JobsTest.aTableThatIsNamedAsAPragmaTurnsNoCheckOff` | none |
-| [Creates and deletes failed while their shard's leader could not reach the centre](leader-cut-from-centre.md) | Changes work through one fault | fixed | `CutLinksTest` | While that link is down, the shard's catalog entries take one more hop. |
+| [Creates and deletes failed while their shard's leader could not reach the centre](leader-cut-from-centre.md) | Changes work through one fault | fixed | `CutLinksTest`, `e2e/src/bad-links.alone.ts` | While that link is down, the shard's catalog entries take one more hop. |
 | [A database could move to a shard that had no snapshot yet, and be lost with it](move-to-shard-without-snapshot.md) | O39 | fixed | UploaderTest.theLogIsNotReleasedBeforeTheFirstSnapshot, `e2e/src/backup-moves.test.ts` | While the store is away, no database moves to a shard whose leader was elected meanwhile. A shard keeps its log during its first snapshot. |
 | [The operator's repeated delete removed a database of a later organization](operator-repeat-reaches-later-organization.md) | C6 | fixed | `LateOrdersTest.anOperatorsRepeatedDeleteSparesALaterOrganizationOfTheName` | For a day, the admin token cannot use the same key to delete the same name in the later organization. The fix needs level 5. |
 | [A migration ran twice after its ledger shard went back by 32 migrations](ops-job-runs-twice-after-ledger-override.md) | a database has a migration exactly once | fixed | `JobsTest.aDatabaseThatMayHaveForgottenAMigrationFailsItOnceTheLedgerIsSetBack` | such a database fails with `MIGRATION_UNKNOWN`; a job's record has one more field, from level 5 |
@@ -586,7 +592,7 @@ There are 584 files: 504 fixed, 27 that leave only a limit which the manual stat
 | [A leader with no state removed the member that had the only copy](damaged-leader-removes-only-copy.md) | B8 | fixed | `raft.core.HealingTest.aDamagedLeaderDoesNotRemoveTheOnlySoundCopy` | A removal waits until the leader has a sound state. |
 | [A database that an override lost is restored with an older state](lost-database-restores-older.md) | a restore from a backup gives the last state, or says what is missing | fixed | `backup.upload.RestoreTest.databaseThatAnOverrideLostHasItsLastStateFromTheEraBefore` | none |
 | [The simulator's judge took a lost candidacy for a vote](judge-counts-dead-candidacy.md) | None. The judge was wrong. | fixed | `ConfirmedAnswersTest` | None |
-| [A branch that was made while its source's delete waited could be lost](branch-during-delete.md) | A source is deleted only once the backup has its new branches | fixed | `RevocationsTest.andOneThatIsMadeWhileTheDeleteWaits` | A source that is branched without a pause gets 503 for its delete. |
+| [A branch that was made while its source's delete waited could be lost](branch-during-delete.md) | A source is deleted only once the backup has its new branches | fixed | `RevocationsTest.oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` | A source that was branched without a pause got 503 for its delete, until [such branches were held](branches-starve-delete.md). |
 | [A push that was sent again was applied twice](sync-push-applied-twice.md) | a push's changes are applied once | fixed | "is applied once if its request is sent twice" in `e2e/src/sync.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain` | two look-ups in each push. Not measured. |
 | [After an override during a move, the loss of one site stopped the shard](override-in-move-needs-site.md) | F8, B7 | fixed | `OverrideStepsTest.anHeirThatWasJoiningMayFailTogetherWithTheLeaverInItsSite` | none |
 | [The audit list missed calls that were answered late](audit-misses-late-calls.md) | The audit list has every management call but a `GET`, even one that was refused | fixed | `DeadlineTest.theAuditListHasItUnderTheIdThatItsCallerGot`, `e2e/src/late-changes.test.ts` | none |
@@ -596,6 +602,22 @@ There are 584 files: 504 fixed, 27 that leave only a limit which the manual stat
 | [One machine's wrong clock counted twice, and refused restores to a time](one-machine-refuses-past.md) | C17 | fixed | BirthTimeTest.aWrongClockThatTheSequencerSharesWithOneHostRefusesNoPast | none |
 | [Writes after a failed script succeeded, and never committed](writes-after-failed-script.md) | acknowledged writes survive | fixed | `MisledClientsTest.noWriteSlipsIntoTheTransactionOfItsFailedScript` | `@tursodatabase/serverless` can no longer commit the first half of a script that began a transaction and failed |
 | [A pull after a conflict left the replica unreadable](sync-pull-breaks-replica.md) | both of Turso's clients work | fixed | "gets past a conflict that a pull … has met" in `e2e/src/sync.test.ts`; `PushTest.aRowThatFailsMayBeDeletedOrWrittenAgain` | from level 5 on, a pull from a database that has had no push runs SQLite on a worker, and sends a few more pages. Not measured. |
+| [Flotilla's own work on a tenant's text had no bound](own-work-on-text-unbounded.md) | one tenant cannot stop a node | fixed | `e2e/src/large-schemas.test.ts` and `TextWorkTest` | a statement whose checks need a collection of over a quarter of `query_memory_bytes` gets `SQLITE_NOMEM`. Each turn sets a thread-local. The time was not measured. |
+| [`ALTER COLUMN` showed listeners a view of Flotilla's own](alter-column-names-own-view.md) | a commit's notice names the app's tables | fixed | the `ALTER COLUMN` case of `CommitNoticesTest.eachCommitNamesItsTables`, which had expected the wrong name | none |
+| [Over the storage limit, a replica's deletes could not be pushed](pushed-delete-blocked.md) | reads and deletes always work | fixed | `PushTest.whereNothingMayGrowAPushMayDeleteOrFreePages` | a push that frees pages passes whatever else it writes |
+| [An import dropped an app's table that was named like one of libSQL's](import-drops-table-by-name.md) | P25 | fixed | `VectorImportTest` | None |
+| [The slowest statements counted attempts that were thrown away](slow-statements-count-attempts.md) | The list gives the runs of each slow statement | fixed | `e2e/src/api/periods.ts`, "count no attempt that the host has thrown away" | A slow statement is listed once its request has ended. |
+| [After a restore, the latest migration failed with a false `MIGRATION_UNKNOWN`](retry-says-unknown.md) | Only a database that has had 32 migrations since fails so | fixed | `JobsTest.butEarlierMigrationsCountAsSuchThoughTheirRecordsAreGone` | Marks from below level 5 count as earlier ones, so [the guard](ops-job-runs-twice-after-ledger-override.md) sees only the migrations since the finalize. |
+| [A job called a database `done` whose migration another shard's restore had lost](job-done-though-lost-in-move.md) | A job lists a database that has lost the migration as `failed` | fixed | `JobLossTest.soIsOneThatWasMigratedElsewhereSinceARestoreMayHaveRepeatedItsMove` | After any data shard's loss, the next call about a migration checks all of its databases, and the job is `running` until their shards have answered. The fix needs level 5. |
+| [The rehearsal took a port that was in use for UDP](rehearsal-port-taken-for-udp.md) | None. `flotilla warm` failed. | fixed | `FreePortsTest` | None |
+| [After `migrate()`, a libSQL client left its proxy for the edge's inner address](clients-proxy-bypassed.md) | behind a proxy, libSQL keeps `foreign_keys = off` or gets 400 | fixed | `e2e/src/libsql-proxy.test.ts` | an edge with an `http` `public_url` no longer gives its own address. A client that goes there past that URL gets 400 for a lone `PRAGMA foreign_keys = off`, as it already did with an `https` one. |
+| [An override made a written database anew, if its create had got 504](unconfirmed-create-served-empty.md) | C32 | fixed | `OverrideTest.aDatabaseThatWasWrittenThoughItsCreateGot504IsNotMadeAgainEmpty` | After an override that may have lost writes, every create that was waiting for the shard is marked as lost. Some were made before. |
+| [A schema's text killed a node](schema-text-kills-node.md) | one tenant cannot stop a node | fixed | `LimitsTest.aStreamsCopyOfALargeSchemaCountsAsItsMemory` and `ScarceEdgeTest.aSchemasTextCountsAsTheImportsMemory`, which failed before | a schema of over a quarter of `query_memory_bytes` cannot be imported or dumped. If it has a stored column, it takes no write but a `DROP` |
+| [A running request wrote long after its organization's suspension](request-outlives-suspension.md) | Q9 | fixed | "has its running requests ended" in `e2e/src/quotas.test.ts` | None |
+| [A false `MIGRATION_LOST` had a migration run twice](false-loss-runs-job-twice.md) | A database that is `done` has had the migration exactly once | fixed | `JobRepeatsTest.aDatabaseThatItPassesOverRemembersItForAsLongAsANewOne` | A job logs one small entry for each database that it passes over. The fix needs level 5. |
+| [The check of a dropped job killed every host of its ledger shard](check-of-dropped-job-kills-hosts.md) | B7, D9 | fixed | `JobLossTest.aCheckThatOutlivesItsJobLeavesTheNextOfThatIdAlone` | none |
+| [An interrupted export left its scratch store behind](interrupt-leaves-scratch-store.md) | A command leaves no copy of a shard | fixed | `e2e/src/backup.test.ts`, "leaves no scratch store behind if its export is interrupted" | none |
+| [A database's quota was not found used up until after its next request](quota-misses-counts-in-log.md) | A limit takes effect within 5 s of being reached | fixed | `DatabaseQuotasTest.countsThatWereInTheLogAtTheLastUseStillUseItUp` | none |
 
 ## Independent tests
 
@@ -714,6 +736,13 @@ The first round's scripts were lost with their machine; the project's tests rema
 | | Witnesses, healings and restores | 1 | 27 rounds of two old disks; healings without the centre | Slow links to witnesses; a deleted database that is exported with an override's older state |
 | | Ledgers, SQL and pacing | 6 | A rolling upgrade and 14 faults; 59,992 patterns | Pacing during moves and drains |
 | | The fixes of those finds | 5, all new with those fixes | A rolling upgrade; 74,439 reads of pragmas beside schema changes | The last four repairs had no tester |
+| Fourth, on 933b560f | The core and the record | 2 | 874,387 requests under 102 faults. Of 399 promises, 278 held and 12 were broken | 109 promises were not judged |
+| | The clients | 6 | | |
+| | The operator's tools | 4 | | |
+| The fixes after it | SQL | 6 | | |
+| | The core | 3 | | |
+| | Replicas | 6 | | |
+| | Reads and bounds | 5 | | The last repairs of SQL, the core and replicas had no tester |
 
 The first testers judged four changes of tests to be weaker: seed 80 is expected to fail, `UnsureClientsTest` holds the lock for less time, no test on real processes covers a cut of history any more, and two exact checks of `SqliteLimitsTest` became expected failures.
 The cut of history has its test again. Since then, `BackgroundCostTest` allows 975 messages for 925, which is the cost of four more witnesses. Three tests of `NarrowLinkTest` and `PushTest` became expected failures when their fixes were taken back.
