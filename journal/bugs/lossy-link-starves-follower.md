@@ -17,3 +17,5 @@ The tester of [the last check](../last-check.md) found it. With 0.5% loss and 20
 Both of the outside checker's programs now pass under loss, with their large writes.
 
 **The limit.** Clients that offer more than a link can carry, whatever is answered, still leave its follower behind. And where a narrow link's own queue overflows, TCP can stall for long enough to give a change 504.
+
+The test with all of the leader's links narrow, in `e2e/src/bad-links.alone.ts`, passed one run of CI and got a 504 in the next, both on a busy machine. It is marked as expected to fail, with its body unchanged.
