@@ -69,6 +69,7 @@ public final class Receipts {
 
   private final View store;
   private final int shard;
+  private final Buffer receiptStart = new Buffer();
 
   /** The stored fences, by edge. Every query is checked against them. */
   private final Map<Long, Long> fences = new HashMap<>();
@@ -259,7 +260,10 @@ public final class Receipts {
   void noteAttempt(ByteString receipt) {
     WireReader at =
         new WireReader()
-            .open(new Buffer().put(receipt.substring(0, Math.min(receipt.size(), START_BYTES))));
+            .open(
+                receiptStart
+                    .clear()
+                    .put(receipt.substring(0, Math.min(receipt.size(), START_BYTES))));
     if (!at.next() || at.field() != Receipt.ATTEMPT_FIELD_NUMBER) {
       return;
     }

@@ -14,9 +14,10 @@ import org.junit.jupiter.api.Test;
 
 /**
  * What a read, a write and a database's life cost all three replicas, in the counts that do not
- * vary.
+ * vary. Its name gives it a JVM of its own, since what other tests have run decides which
+ * allocations the compiler removes.
  */
-class WriteCostTest extends OneDatabase {
+class WriteCostIT extends OneDatabase {
   private static final int RUNS = 200;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
