@@ -13,3 +13,5 @@ The tester of the core found it in its record. During a central outage, a fleet'
 
 **Left.** A reboot removes the mark. The replicas then hold the very bytes that they would hold after a power cut at the time of the copy, and in that case they must serve without the centre.
 Only the central store has seen a revocation, so nothing in reach tells the two apart. The shards could show a missing create, and asking them all was not tried.
+
+The tester of this fix found another gap, which is open. Two empty replicas copy the log of an old one, and then vouch for it (`andEmptyOnesThatCopyAnOldOne`). They could inherit its note. That was not tried.

@@ -213,6 +213,19 @@ class RoutingTest {
     assertUnsureUntilRefilled(Disk::restore);
   }
 
+  @Test
+  @ExpectedToFail("sure of a missing name")
+  void andEmptyOnesThatCopyAnOldOne() {
+    Disk old = world.machine("site-1-a").disk();
+    assertUnsureUntilRefilled((disk, copy) -> {
+      if (disk == old) {
+        disk.restoreUnderMark(copy);
+      } else {
+        disk.wipe();
+      }
+    });
+  }
+
   private void assertUnsureUntilRefilled(BiConsumer<Disk, Image> setBack) {
     List<Machine> replicas =
         Stream.of("site-1-a", "site-2-a", "site-3-a").map(world::machine).toList();
