@@ -399,3 +399,40 @@ A review by a non-author read every change to an existing test, rig, judge or pr
 
 The rewrite of the pages on internals **bent five facts**, which are restored. It had usage's hours go by the steady clock, and a ledger that recounts give no answer, where it only makes questions wait.
 It let two copies from one source outvote a third, and had a stopping leader wait for long statements. And it let a transaction wait in place for the lock. What a deleted account leaves behind had been dropped, and is back.
+
+## Tests changed after 933b560f, up to 5a4104b8
+
+A non-author read every change to an existing test, rig or script of a known bug, and ran nothing. No judge of the simulator or of the checker changed.
+
+| Test, rig or script | Verdict |
+|---|---|
+| `SpilledCommitTest.itIsDroppedOnceItHasFilledAFollowersDisk` | **Weaker, and against the rule** that a failing fault test keeps its timing. It failed after the change to `Checkpointer`, and got 5 ms of latency. Its assertions are the same. The author's reason is plausible: the commit now ends before a heartbeat tells of the full disk. But then such a commit is not dropped, and no test shows that. |
+| `SqliteCatalogStoreTest`, for the store's `KnownBugsTest` | Stricter about the data, and **weaker** about time. The claim had 3 s, and now has no limit. That was also the limit of `StoreQueue`, and the fix first waits 2 s for the lock. `paused-control.test.ts` allows 90 s. |
+| `RunawayTest`, for `manySlowCallsWithNoLoopCanBeStopped` | **Weaker.** The old test was expected to fail, and wanted a stop 100 ms after an interrupt. That is still not so. The new one sends no interrupt, and gives a request of 1 s up to 3 s of processor time, where the manual says within a second of its time. It has many more kinds of statement. |
+| `hostile/sql.ts` | As strict: it wants `SQLITE_INTERRUPT` in place of a 400, with the same words. It no longer reaches an abandoned worker, which `OverdueTest` still does. |
+| `DroppedParentsTest`, for `StrandedPragmaTest` and three tests of `MisledClientsTest` | Stricter about the rebuilds that it has: three expected failures must now pass. It has fewer harmless drops, and none beside a temporary copy. **A gap:** by the code, a copy whose columns all have new names is now missed, where the old guard saw it. No expected failure shows a missed copy. |
+| `CatchUpRoomTest` | Three expected failures must now pass, and the class runs only at level 5. One is **weaker**: it gets room before its copy must be whole, and may take a snapshot. That is sound, since no disk with no free byte could do what it had asked. |
+| `BackgroundCostTest` | **Slightly weaker** in sum: 981 messages a second for 975. The routing witnesses' 56 are counted apart, and the rest is held to 925 again. |
+| `sync.test.ts` | The test of `transform` is **weaker**: its upsert now arrives without one, so it would pass if the rewrite did nothing. The other two are as strict. `replica-guards.test.ts` has the single upsert, and `PushTest` keeps the server's refusal of a new key. |
+| `PushTest` | Two expected failures must now pass, but **only for a guarded replica**. |
+| `ReadRegionsTest` | Stricter: a refusal in place of an unknown outcome, and the database must still answer. The old path, which a fleet below level 5 takes, is no longer tested there. |
+| `RevocationsTest` | As strict, for a new behaviour: the late branch is refused, and not the delete. No confirmed branch loses its source either way. |
+| `SimulationTest` | Stricter: seed 80 must pass again. Only its run has changed, and `KnownBugsTest` still shows the bug. |
+| `JobLossTest` | As strict. It now drops only the checks that go to the shards that were set back, since a job also checks the others. The expected counts are the same. |
+| `JsonIndexCheckTest`, `DiskRoomTest`, `ScarceEdgeTest` | As strict or stricter. Their expected failures must now pass: the first by a refusal with a sound index, and the sort at level 5. A large dump is a new expected failure. |
+| `CommitNoticesTest` | Stricter: it had expected an internal name. |
+| Seven deleted scripts of known bugs | Each has an ordinary test now. That of the failed batch wants a refusal, and not a commit. That of the import has no source to delete, wants the copy itself, and was not seen to fail. Those of shared ids, renames and a reused name have **only guarded replicas**. These three bugs remain where there are no guards, and no expected failure shows them. |
+| Six changed scripts of known bugs | Each shows what is left of its bug. The cases that left the five on pushes have counterparts in `replica-guards.test.ts`. |
+| All others | They have new helpers, cases or messages, or an expected failure that must now pass. |
+
+It also read these older changes, made after 839cf090.
+
+| Test or rig | Verdict |
+|---|---|
+| `override-delete.test.ts` | New, and never edited. It fails on any 200 from the deleted database. |
+| `limits.test.ts` | Reversed with the rule, and as exact: a history stays whole while the disk has room. The cut moved to `history-cut.test.ts`, which is **skipped where it may not mount**. |
+| `backup-refusals.test.ts`, `SessionFixture` | The same. A helper was moved or split. |
+| `support/node.ts` | Stricter: any signal to a node that has died fails the test. |
+| `UploaderTest` | As strict. An awaited entry must now be restorable with no further step. The wait after an earlier failure is judged by its result, as it no longer has a state between. |
+| `CatchUpTest` | As it was. An expected failure came and went, for a branch whose source was deleted. The fix holds that delete back, and `RevocationsTest` shows it. This class has no case left for a catch-up that still meets that order. |
+| `Healer` | Harder: it heals in more cases, twice at once, and without the centre. **A narrow allowance:** a named heir may serve while its healing is open, as the new design has it. The runs with no named heir remain. |

@@ -1,7 +1,7 @@
 # A statement can outlive its deadline and keep a worker
 
 - **Promise:** U19, S15
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues`
 - **Cost:** a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine)
 

@@ -129,8 +129,9 @@ enum PlantedBug {
       "raft/driver/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
   TABLES_RUN_AHEAD_OF_THE_LOG(
       "storage/Checkpointer",
-      "Futures.on(parts.loop(), log.syncUnhurried(), _ -> write(layer, checkpoint, flush));",
-      "write(layer, checkpoint, flush);"),
+      "Futures.on( parts.loop(), log.syncUnhurried(), _ -> onSynced(new Frozen(layer, checkpoint,"
+          + " flush)));",
+      "onSynced(new Frozen(layer, checkpoint, flush));"),
   STALE_FRAME_IS_REPLAYED(
       "storage/LogRecovery",
       "if (!belongsAt(position, header)",
@@ -184,10 +185,7 @@ enum PlantedBug {
       "return completedFuture(null).thenApply(_ -> {"),
   OLD_ROUTING_DISK_COUNTS(
       "routing/Voter", "promise.getIncarnation() == context.store().incarnation()", "true"),
-  NOT_FOUND_FROM_ONE_SITE(
-      "routing/CatchUpRounds",
-      "quorums.canRead(replica -> poll.counts(replica) || replica.equals(counted))",
-      "true"),
+  NOT_FOUND_FROM_ONE_SITE("routing/CatchUpRounds", "replica.equals(counted)", "true"),
   FROZEN_MOVE_IS_CALLED_OFF(
       "control/commands/MoveCommands", "stands.getStage() != Stage.FROZEN &&", ""),
   FREEZE_OVERRIDES_BAR(
