@@ -3,6 +3,7 @@ package dev.flotilla.host;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Answer;
@@ -99,10 +100,22 @@ class SpilledCommitTest extends OneDatabase {
   void itIsDroppedOnceItHasFilledAFollowersDisk() {
     // With no distance, it could end before the next heartbeat tells of that disk.
     world.network().setLatency((_, _) -> Duration.ofMillis(5).toNanos());
+    assertDroppedForAFollowersDisk();
+  }
+
+  @Test
+  @ExpectedToFail("the large commit")
+  void evenIfItEndsBeforeTheNextHeartbeat() {
+    assertDroppedForAFollowersDisk();
+  }
+
+  private void assertDroppedForAFollowersDisk() {
     CompletableFuture<Answer> large = rig.send(rig.query(database, fillRandomly(12_000)));
     world.runUntil(() -> rig.pageRecords("a", SHARD) > 500);
     world.machine("c").disk().setRoom(150 * MIB, 1_000 * MIB);
+    world.runUntil(large::isDone);
 
+    assertThat(large).as("the large commit").isCompletedExceptionally();
     assertThat(world.awaitFailure(large).code()).isEqualTo(Code.UNAVAILABLE);
     world.runFor(Duration.ofSeconds(1));
     assertThat(rig.pageRecords("c", SHARD)).isLessThan(6_000);
