@@ -134,6 +134,7 @@ final class UpCommand implements Callable<Integer> {
     LocalCluster nodes;
     ClusterFile cluster;
     boolean isRestoring;
+    boolean isNew = restore == null && !FileChecks.exists(folder.fleetFile());
     Path unfinished = folder.path().resolve(RESTORING_SHARDS);
     Thread stopper = new Thread(folder.runningNodes()::stop, "stop");
     try (FileChannel lock = FileChannel.open(folder.path().resolve("up.lock"), CREATE, WRITE)) {
@@ -165,6 +166,9 @@ final class UpCommand implements Callable<Integer> {
         restoreShards(nodes, http, cluster);
       }
       nodes.awaitReady(http, cluster);
+      if (isNew) {
+        nodes.reachNewestLevel(http, cluster);
+      }
     }
     Files.deleteIfExists(unfinished);
     announce(folder, cluster);
