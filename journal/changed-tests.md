@@ -436,3 +436,6 @@ It also read these older changes, made after 839cf090.
 | `UploaderTest` | As strict. An awaited entry must now be restorable with no further step. The wait after an earlier failure is judged by its result, as it no longer has a state between. |
 | `CatchUpTest` | As it was. An expected failure came and went, for a branch whose source was deleted. The fix holds that delete back, and `RevocationsTest` shows it. This class has no case left for a catch-up that still meets that order. |
 | `Healer` | Harder: it heals in more cases, twice at once, and without the centre. **A narrow allowance:** a named heir may serve while its healing is open, as the new design has it. The runs with no named heir remain. |
+
+The same reader saw the next five commits. The old timing of `SpilledCommitTest` is back as an expected failure. The `todo` in `bad-links.alone.ts` is **weaker**, since that test may now fail for any reason.
+`WriteCostIT` is slightly easier, and the two planted bugs are the same. `CatchUpRoomTest` then returned to its earlier form, when its fix was undone.

@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 607 files: 529 fixed, 30 that leave only a limit which the manual states, 32 partly fixed and 16 open. Some share a cause.
+There are 608 files: 528 fixed, 30 that leave only a limit which the manual states, 33 partly fixed and 17 open. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
@@ -28,6 +28,7 @@ There are 607 files: 529 fixed, 30 that leave only a limit which the manual stat
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
 | [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | none in the project, since it takes real packet loss | none |
 | [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | open | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
+| [A repeated keyed job misreports a database that was restored in place](restore-undoes-renewed-mark.md) | A migration is applied exactly once. | open | None | None |
 | [A push did not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | partly fixed | `e2e/src/replica-guards.test.ts`; for what is left, `push-during-pull-repeats` and `push-lands-in-another-column` in `e2e/known`, expected to fail | see [the design](../guards-in-replicas.md) |
 | [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `e2e/src/replica-guards.test.ts`, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | see [the guards](../guards-in-replicas.md) |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `StarvedCheckpointTest` and `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates; for what is left, `e2e/known/cold-start-serves-less.mjs`, expected to fail | the creates that are now served take CPU from queries. In the runs below, those came back about 10 s later than on 0.4.0 |
@@ -60,6 +61,7 @@ There are 607 files: 529 fixed, 30 that leave only a limit which the manual stat
 | [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | partly fixed | `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail | Each call of a region's restore takes about a second longer. |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues` | a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
 | [A new fleet can stay at its release's oldest level](new-fleet-stays-at-old-level.md) | A new fleet reaches its newest level with no operator. | partly fixed | None | The audit list of a new local cluster may show one finalize. |
+| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`, with cases that are expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, it commits nothing. Protocol 3 has four more fields. |
 | [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | fixed, but for a limit | `NarrowLinkTest`, `CongestionControlTest.aConnectionHasBbrOnlyWhileLossHoldsItBack`, `e2e/src/bad-links.alone.ts` | while any follower's link is full, a database that keeps making commits of 8 KiB or more is slowed, by up to 5 s a request. Each connection between nodes makes one more system call for each 64 KiB that it sends |
 | [One clock that was under a second off gave a wrong past](core-skewed-clock-wrong-past.md) | A branch from a past time has every write that was acknowledged before that time, and none that was sent after it | fixed, but for a limit | `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` and `andOneThatHasJustBeenSetByALittle` | A commit waits for a round trip to a member if its leader's two clocks have parted by over 10 ms since the last comparison. |
 | [A client that shut down its sending side, and hangs up later, still has its queued write applied](record7-half-closed-hang-up.md) | D30, for a client that P10 allows | fixed, but for a limit | `UnsureClientsTest`, `DeliveryTest`, `late-changes.test.ts`; for the limit, `edge.http.KnownBugsTest.aClientThatHangsUpLongAfterItFinishedSendingIsNoticed`, expected to fail | a write that has waited or run for over 100 ms, from a client that pipelines much or has shut down its sending side, keeps the lock for one round trip to that client. Three new fields between nodes |
@@ -97,7 +99,6 @@ There are 607 files: 529 fixed, 30 that leave only a limit which the manual stat
 | [With backups on, a database could not be deleted while it was branched all the time](branches-starve-delete.md) | D9 | fixed | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, `oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` and `deletesThatKeepFailingStarveNoBranch` | A branch of a database that is being deleted waits for that delete, which takes 1.2 s if the store hangs. |
 | [A keyed job that was made again said `done` for a database that lacked the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | fixed | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase` | A migration's log entry takes 8 more bytes, and its mark about 4. The fix needs level 5. |
 | [A libSQL replica that was first opened while its database was deleted never synced](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | fixed | "serves a libSQL replica that was first opened while its name had no database" in `e2e/src/sync.test.ts` | a caller of `/info` that sends neither `User-Agent` nor `Accept` gets its 404 one call later |
-| [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | fixed | `CatchUpRoomTest`, `RandomFaultsTest.staysSafeWhileQuorumsNeedFullMembers`, `e2e/src/full-disk.test.ts` | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, commits wait 10 s, and the copy is then given up for a bare log. Protocol 3 has four more fields, and level 5 one. |
 | [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed | "is not sent again after a restore" in `e2e/src/sync.test.ts`; "the next database of a name" in `e2e/src/replica-guards.test.ts` | a restore reads the schema while its database is stopped, and copies the marks if there are any |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
 | [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | `e2e/src/overload.alone.ts` checks the one arena, and the peak under a short overload. `bin/load full 20000 memory` measures the whole | none |

@@ -1,9 +1,9 @@
 # A host that restarts with a nearly full disk is filled by the log that it missed, and stops
 
 - **Promise:** O20, F3, F1
-- **State:** fixed
-- **Test:** `CatchUpRoomTest`, `RandomFaultsTest.staysSafeWhileQuorumsNeedFullMembers`, `e2e/src/full-disk.test.ts`
-- **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, and under a quarter of the reserve is free, commits wait 10 s, and the copy is then given up for a bare log. Protocol 3 has four more fields, and level 5 one.
+- **State:** partly fixed
+- **Test:** `CatchUpRoomTest`, with cases that are expected to fail
+- **Cost:** A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, it commits nothing. Protocol 3 has four more fields.
 
 An independent test of the core found it. A host's pressure is forgotten while it is down, so its shards grow, and it takes all of that on its return. No data is lost.
 On a disk of 1 GiB with about 200 MiB free, 600 MB halted it in three runs and left 69 MiB in a fourth. A run that waited for 900 MB halted it too.
@@ -28,7 +28,7 @@ and refuses until that fits, as it does after deletes. So a host with no room wr
 | Keep a dead host's pressure | Its shards are blocked for as long as it is down. |
 | Hold the backlog back only inside the reserve, and then always send a snapshot | The host deleted four sound states for snapshots that barely fitted, and its disk swung down to nothing. A flush then failed, and [the store never resumed](store-never-resumes.md). |
 
-**The second fix.** A quorum that needed the held-back voter committed nothing, not even the deletes that make room. Sending it the backlog all the same stops a real host.
+**The second fix, which was undone.** A quorum that needed the held-back voter committed nothing, not even the deletes that make room. Sending it the backlog all the same stops a real host.
 It now deletes its state, and its log goes on from the snapshot that it refused. That needed no new kind of member, since one that waits for a snapshot already has a log and no state.
 
 The entries that it skips were committed without it, so both other voters have them. If the leader's disk is lost next, the absent voter's state and this log make the whole shard. Two rules protect that state:
@@ -51,4 +51,6 @@ A leader now keeps the log for the last follower that has a state, whatever its 
 
 A leader that has restarted since the other voter failed has heard nothing of that voter, so the shard then still waits for room.
 
-`aMemberThatTheQuorumNeedsTakesItAll` had demanded that a disk with no free byte take 60% of its size. Its successor demands the write, and a whole copy once there is room.
+**Why it was undone.** The next tester lost a whole shard again, in two runs of two on real processes. One member had only a log, and stopped. The leader restarted, and so forgot that.
+The third member returned with a full disk, and deleted its state for a snapshot. The leader's disk was lost during that copy. This was the fifth loss, and the old bug is only an outage, so all of it was taken out.
+Too many rules assume that a voter's log comes with a state. A new try should put "has no state" into the replicated membership. The code is in 0cefb303, aaa6e61a and 0092601c.

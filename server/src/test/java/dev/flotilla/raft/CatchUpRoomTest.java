@@ -4,16 +4,13 @@ import static dev.flotilla.raft.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.core.Tuning;
-import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member c has missed entries, and its disk, whose reserve is 20,000 bytes, is nearly full. */
 final class CatchUpRoomTest {
@@ -22,11 +19,6 @@ final class CatchUpRoomTest {
   private final Rig rig =
       Rig.ofThree(
           1, new Tuning(600, 2_000, 5_000, 800, 3_000, 640, 640, 1_000, Duration.ofDays(1)));
-
-  @BeforeEach
-  void reachNewestLevel() {
-    rig.world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
-  }
 
   @Test
   void aBacklogThatDoesNotFitGivesWayToASnapshot() {
@@ -119,14 +111,13 @@ final class CatchUpRoomTest {
   }
 
   @Test
-  void aMemberThatTheQuorumNeedsIsWholeOnceItHasRoom() {
+  @ExpectedToFail("still waiting")
+  void aMemberThatTheQuorumNeedsTakesItAll() {
     miss(60, /* freeBytes= */ 0);
     rig.machine("b").crash();
-
     rig.write(1);
-
-    setRoom(11_000);
     rig.awaitAgreement("a", "c");
+    assertThat(snapshots()).isZero();
   }
 
   @Test
@@ -153,6 +144,7 @@ final class CatchUpRoomTest {
   }
 
   @Test
+  @ExpectedToFail("a small write")
   void aDeleteGetsThroughThoughTheQuorumNeedsAFullMember() {
     setStateBytes("a", 70_000);
     miss(60, /* freeBytes= */ 0);
@@ -186,6 +178,7 @@ final class CatchUpRoomTest {
   }
 
   @Test
+  @ExpectedToFail("still waiting")
   void andDoesSoWithNoFreeByte() {
     miss(60, /* freeBytes= */ 0);
     loseChunks();
@@ -194,96 +187,6 @@ final class CatchUpRoomTest {
 
     assertThat(rig.awaitLeaderOtherThan("a")).isEqualTo("b");
     rig.write(1);
-  }
-
-  @Test
-  void aFullMemberKeepsItsStateThroughAnothersRestart() {
-    miss(60, /* freeBytes= */ 0);
-    rig.runSeconds(30);
-    rig.machine("b").crash();
-    var _ = rig.tally("a").write(rig.command());
-
-    rig.runSeconds(8);
-    rig.machine("b").restart();
-    rig.runSeconds(30);
-
-    assertThat(rig.state("c", SHARD)).isNotEmpty();
-  }
-
-  @Test
-  void whatAFullMemberHasOnlyLoggedOutlivesTheLeadersDisk() {
-    writeWithOnlyALogBesideTheLeader();
-
-    rig.restartEmpty("a");
-    rig.machine("b").restart();
-
-    rig.awaitAgreement("a", "b");
-  }
-
-  @Test
-  void theAbsentMemberNeedNotDeleteTheOnlyOtherState() {
-    writeWithOnlyALogBesideTheLeader();
-
-    rig.machine("b").restart();
-
-    rig.awaitAgreement("a", "b");
-    assertThat(rig.counter("b", "snapshots.installed")).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 70_000})
-  void norDoesItIfItReturnsFullAndIsNeeded(long snapshotBytes) {
-    writeWithOnlyALogBesideTheLeader();
-    rig.machine("c").crash();
-    setStateBytes("a", snapshotBytes);
-    rig.machine("b").disk().setRoom(1_000, CAPACITY);
-    rig.machine("b").restart();
-    rig.runSeconds(1);
-    setStateBytes("b", 10_000);
-    loseChunks();
-
-    var _ = rig.tally("a").write(rig.command());
-    rig.runSeconds(60);
-
-    assertThat(rig.state("b", SHARD)).isNotEmpty();
-  }
-
-  @Test
-  void anOverrideJoinsThatStateAndTheLog() {
-    miss(60, /* freeBytes= */ 0);
-    rig.write(1);
-    rig.machine("b").crash(); // It has not heard that this write is committed.
-    rig.write(20);
-    rig.machine("a").crash();
-    rig.reboot("b");
-    rig.runSeconds(10);
-
-    assertThat(rig.override(SHARD, List.of("b", "c"))).isTrue();
-
-    rig.awaitAgreement("b");
-  }
-
-  @Test
-  void theLogGoesOnceBothOthersAreWhole() {
-    writeWithOnlyALogBesideTheLeader();
-
-    rig.machine("b").restart();
-    rig.runSeconds(30);
-
-    assertThat(rig.replica("c").getLogEntries()).isLessThan(10);
-    setRoom(90_000);
-    rig.awaitAgreement("a", "b", "c");
-  }
-
-  private void writeWithOnlyALogBesideTheLeader() {
-    miss(60, /* freeBytes= */ 0);
-    rig.machine("b").crash();
-    rig.write(1);
-    rig.runSeconds(30);
-    for (int i = 0; i < 700; i++) {
-      rig.world.await(
-          rig.tally("a").write(rig.command().concat(ByteString.copyFrom(new byte[3_000]))));
-    }
   }
 
   private void miss(int kilobytes, long freeBytes) {

@@ -2,7 +2,6 @@ package dev.flotilla.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
@@ -78,16 +77,6 @@ final class RandomFaultsTest {
     play(run);
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  @ValueSource(longs = 164) // The bare log was once cut past the only other state.
-  void staysSafeWhileQuorumsNeedFullMembers(long seed) {
-    Run run = new Run(seed, /* movesNodes= */ false);
-    run.fillsDisks = true;
-    run.world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
-    play(run);
-  }
-
   private static void play(Run run) {
     try {
       run.play();
@@ -104,7 +93,6 @@ final class RandomFaultsTest {
   private static final class Run {
     private static final List<Integer> SHARDS = List.of(1, 2);
     private static final int FAULTS = 60;
-    private static final long DISK_BYTES = 1 << 30;
 
     private final List<String> nodes;
     private final Rig rig;
@@ -120,7 +108,6 @@ final class RandomFaultsTest {
     private boolean hasBackup;
     private boolean hasHealer;
     private boolean namesHeirs;
-    private boolean fillsDisks;
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -153,16 +140,10 @@ final class RandomFaultsTest {
         if (hasHealer && i % 15 == 0) {
           failOneOfTwoVoters();
         }
-        if (fillsDisks && i % 15 == 0) {
-          needAFullMember();
-        }
         world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2_500)));
         strike(world.machine(nodes.get(random.nextInt(nodes.size()))));
       }
       heal();
-      if (fillsDisks) {
-        makeRoom();
-      }
       List<String> members = drawMembers();
       for (int shard : SHARDS) {
         if (mayNeedOverride
@@ -213,24 +194,8 @@ final class RandomFaultsTest {
       }
     }
 
-    private void needAFullMember() {
+    private void failOneOfTwoVoters() {
       heal();
-      makeRoom();
-      List<String> members = shuffledMembers();
-      world.machine(members.getFirst()).disk().setRoom(0, DISK_BYTES);
-      rig.runSeconds(3);
-      rig.loseMessagesOf(members.getFirst());
-      rig.runSeconds(10);
-      rig.loseNoMessages();
-      world.machine(members.getLast()).crash();
-      rig.runSeconds(random.nextInt(11, 20));
-    }
-
-    private void makeRoom() {
-      world.machines().forEach(it -> it.disk().setRoom(DISK_BYTES, DISK_BYTES));
-    }
-
-    private List<String> shuffledMembers() {
       List<String> members =
           new ArrayList<>(
               rig.leader(1)
@@ -238,12 +203,6 @@ final class RandomFaultsTest {
                   .map(it -> it.member.members())
                   .orElse(nodes));
       Collections.shuffle(members, random);
-      return members;
-    }
-
-    private void failOneOfTwoVoters() {
-      heal();
-      List<String> members = shuffledMembers();
       Machine away = world.machine(members.getFirst());
       away.crash();
       rig.runSeconds(17);

@@ -202,30 +202,6 @@ public final class Follower implements RaftRole {
     return true;
   }
 
-  /**
-   * Deletes the state, and goes on with only the log after a snapshot that does not fit. The
-   * entries that it skips were committed without it, so a quorum of the others has them.
-   */
-  public boolean trySkipTo(SnapshotChunk.Header header) {
-    if (log.has(header.getPosition()) || !acceptSnapshot(header)) {
-      return false;
-    }
-    raft.setCondition(Condition.ABSENT);
-    log.restore(header.getPosition(), header.getMembership());
-    discards++;
-    return true;
-  }
-
-  /** With no state, cuts the log as far as the leader has. A snapshot under way must then end. */
-  public boolean tryCutBareLog(SnapshotChunk.Header header) {
-    long end = Math.min(header.getLogBase().getIndex(), log.commit());
-    if (header.getTerm() != raft.term() || hasWholeState() || end <= log.base().getIndex()) {
-      return false;
-    }
-    log.restore(log.positionAt(end), log.membershipAt(end));
-    return true;
-  }
-
   public void onSnapshotStored(SnapshotChunk.Header header) {
     stored = new Stored(header, raft.discards());
     useSnapshotIfReached();

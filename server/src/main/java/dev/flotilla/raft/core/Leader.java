@@ -59,9 +59,6 @@ public final class Leader implements RaftRole {
 
   private boolean awaitsScrub;
 
-  /** Whether the copies that are sound and current are a quorum. */
-  private boolean hasWholeQuorum;
-
   /** The backup has the entries up to here. */
   private long released;
 
@@ -263,10 +260,10 @@ public final class Leader implements RaftRole {
   }
 
   private void noteWhoIsNeeded() {
-    hasWholeQuorum =
+    boolean othersSuffice =
         reachedByQuorum(raft.isDiskHung() ? 0 : 1, progress -> progress.isBehind() ? 0 : 1) == 1;
     followers.forEach((node, progress) ->
-        progress.setNeeded(!hasWholeQuorum && Memberships.isVoter(log.membership(), node)));
+        progress.setNeeded(!othersSuffice && Memberships.isVoter(log.membership(), node)));
   }
 
   /** Once this leader is gone, an election may need the farthest voter. */
@@ -278,22 +275,16 @@ public final class Leader implements RaftRole {
         .ifPresent(millis -> raft.roundTripMillis = millis);
   }
 
+  /** A leader with no sound state removes nobody, since the leaver may have the only one. */
   private void takeStep(Membership next) {
-    if (next.getVotersCount() < log.membership().getVotersCount() && !keepsStates(next)) {
+    if (raft.condition() != Condition.SOUND
+        && next.getVotersCount() < log.membership().getVotersCount()) {
       return;
     }
     awaitsScrub = dropsLastWitness(next);
     if (!awaitsScrub) {
       changeMembers(next);
     }
-  }
-
-  /** Unless this leader and a member that stays are sound, a leaver's state cannot be spared. */
-  private boolean keepsStates(Membership next) {
-    List<String> others =
-        Memberships.everyone(next).stream().filter(node -> !node.equals(leader())).toList();
-    return raft.condition() == Condition.SOUND
-        && (others.isEmpty() || others.stream().anyMatch(node -> !progressOf(node).isBehind()));
   }
 
   /**
@@ -367,9 +358,7 @@ public final class Leader implements RaftRole {
   }
 
   private void sendHeartbeats() {
-    // An absent voter with the only other state must not have to delete it for a snapshot.
-    long keepAfter =
-        Math.min(hasWholeQuorum ? log.applied() : log.base().getIndex(), keptForBackup());
+    long keepAfter = Math.min(log.applied(), keptForBackup());
     for (Progress progress : followers.values()) {
       keepAfter = Math.min(keepAfter, progress.keepAfter());
     }

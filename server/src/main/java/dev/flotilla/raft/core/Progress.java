@@ -48,11 +48,6 @@ public final class Progress {
   /** Room that is lacking for less than this may only have been taken by a compaction. */
   private static final int LONG_REFUSAL_TICKS = 150;
 
-  /**
-   * A follower gives its state up only for a quorum that has waited longer than a restart takes.
-   */
-  private static final int LONG_NEEDED_TICKS = 100;
-
   private record Flight(long lastIndex, int bytes, LinkQueue.Place place) {}
 
   final RoundTrip roundTrip = new RoundTrip();
@@ -117,7 +112,6 @@ public final class Progress {
   /** Whether nothing can be committed without it. Until the leader has counted, that may be. */
   private boolean isNeeded = true;
 
-  private int neededTicks;
   private int heldBackTicks;
 
   /** Since it last had no room for a snapshot. */
@@ -223,8 +217,7 @@ public final class Progress {
 
   /** A snapshot may fit where the log does not, since it has the later deletes in it. */
   public boolean isDueSnapshot() {
-    boolean mayReplaceLog = isLongHeldBack() && !raft.peerStates.isLast(follower, log.membership());
-    return (needsSnapshot() || mayReplaceLog) && refusedTicks > ROOM_TICKS;
+    return (needsSnapshot() || isLongHeldBack()) && refusedTicks > ROOM_TICKS;
   }
 
   public boolean isLongHeldBack() {
@@ -259,15 +252,6 @@ public final class Progress {
 
   void setNeeded(boolean now) {
     isNeeded = now;
-  }
-
-  /** Whether commits have long waited for it, and the leader's state would not be the last. */
-  public boolean shouldGiveUpState() {
-    return neededTicks > LONG_NEEDED_TICKS && raft.peerStates.canSpare(follower, log.membership());
-  }
-
-  boolean hasRoom() {
-    return room == null;
   }
 
   /**
@@ -310,18 +294,12 @@ public final class Progress {
     long needed = Math.max(match, log.base().getIndex());
     boolean isAbsent = isSilent() || stalledTicks > STALL_TICKS;
     int allowed = isAbsent ? raft.absentSegments() : raft.node.tuning().catchUpSegments();
-    // The only other state is of no use without that log.
-    return log.segmentsAfter(needed) <= allowed
-            || raft.peerStates.isLast(follower, log.membership())
-        ? needed
-        : Long.MAX_VALUE;
+    return log.segmentsAfter(needed) <= allowed ? needed : Long.MAX_VALUE;
   }
 
   void tick() {
     System.arraycopy(earlierCommits, 0, earlierCommits, 1, LAG_TICKS);
     earlierCommits[0] = log.commit();
-    boolean isStuck = log.commit() == earlierCommits[1] && log.commit() < log.lastIndex();
-    neededTicks = isNeeded && isStuck ? neededTicks + 1 : 0;
     quietTicks++;
     unheardTicks++;
     stalledTicks = match == log.lastIndex() ? 0 : stalledTicks + 1;

@@ -67,7 +67,6 @@ public final class Raft {
   public final HardState hardState;
   public final GivingUp givingUp = new GivingUp(this);
   public final Recollection recollection = new Recollection();
-  final PeerStates peerStates = new PeerStates();
 
   /** See {@code Replicas.keepLogsUntilReleased}. */
   public boolean keepsLogUntilReleased;
@@ -181,7 +180,6 @@ public final class Raft {
       enterEra(HardState.era(message.getTerm()));
     }
     noteLives(from, message);
-    peerStates.note(from, message.getStateless());
     if (takesPart()) {
       recoverIfOutlived(log.membership().getLivesOrDefault(node.name(), 0));
     }

@@ -74,19 +74,7 @@ public final class SnapshotReceiver {
     if (room.admits(shard, header, hasState, promisedBytes)) {
       return true;
     }
-    if (header.getIsNeeded()
-        && member.raft.role() instanceof Follower follower
-        && follower.trySkipTo(header)) {
-      LOG.warn("The disk has no room for shard {}, and keeps only its log, for the quorum", shard);
-      transfers.remove(shard);
-      room.onSkipped(shard, hasState);
-      member.settle();
-    } else if (!hasState
-        && member.raft.role() instanceof Follower follower
-        && follower.tryCutBareLog(header)) {
-      transfers.remove(shard);
-      member.settle();
-    } else if (!hasState
+    if (!hasState
         && header.getTerm() == member.raft.term()
         && member.raft.role() instanceof Follower
         && room.givesUp(shard)) {

@@ -83,14 +83,6 @@ final class SnapshotRoom {
     givenUp.remove(shard);
   }
 
-  /** The shard keeps only its log, and may take the room of its state again once that will do. */
-  void onSkipped(int shard, boolean hadState) {
-    givenUp.add(shard);
-    if (hadState) {
-      shrinking.add(shard);
-    }
-  }
-
   private long spareBytes(boolean shrinks) {
     return context.store().room().spareBytes(shrinks ? DiskUse.ESSENTIAL : DiskUse.ORDINARY);
   }

@@ -37,7 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
-  private static final int LOG_ONLY_LEVEL = 5;
   private static final int MAX_TRANSFERS = 4;
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
 
@@ -129,10 +128,6 @@ public final class SnapshotSender {
               .setMembership(log.membershipAt(log.applied()))
               .setLogBase(log.base())
               .setReplacesLog(progress.isLongHeldBack())
-              .setIsNeeded(
-                  progress.shouldGiveUpState()
-                      && !isLastResort
-                      && context.level().get() >= LOG_ONLY_LEVEL)
               .setBytes(SnapshotRoom.stateBytes(context.store(), member.shard()))
               .addAllSources(member.raft.lineage().nodes());
       send(
