@@ -469,4 +469,8 @@ public final class Progress {
     entries.forEach(entry -> append.addEntries(entry.bytes));
     raft.send(follower, raft.message().setAppend(append));
   }
+
+  boolean hasRoom() {
+    return room == null;
+  }
 }
