@@ -2,8 +2,8 @@
 
 - **Promise:** P1
 - **State:** partly fixed
-- **Test:** `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail
-- **Cost:** such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table.
+- **Test:** `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream`, `aCopyThatDiffersMuchMayComeBeforeThePragma` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail
+- **Cost:** such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table. After a lost `PRAGMA` and any insert or update, a `DROP` that cascades is refused until a client turns foreign keys on.
 
 **Found by** an independent tester of clients. The migration succeeded, and none of three `ON DELETE CASCADE` children was left. Release 0.4.0 does the same.
 
@@ -31,7 +31,28 @@ A teardown's `DROP TABLE users` and a rebuild's are the same request. Only what 
 **Fix.** `TableCopies` looks for the copy in the data, so a sleep, a failover, another client's `PRAGMA` and the way of copying no longer matter. SQLite's hook tells which tables the `DROP` has really changed, and the check runs at the commit.
 Any other `DROP` is as in SQLite. This replaces `StrandedPragma`, `IgnoredPragma`, `Rebuilds` and `NamedTables`. `DroppedParentsTest` has the cases that broke each earlier guard.
 
-It is still a guess. A copy that keeps under three quarters of the names and values is missed, and its children are deleted, as in SQLite. An unrelated table with the same columns and ids is taken for a copy, and the error gives the way out.
+**That guess was wrong both ways.** A reviewer saw that it missed a copy whose columns all had new names, which the note in memory had caught. A tester lost children through an exact copy that gained a key to its own table,
+and had a teardown refused because `tags (id, name)` passed for a copy of `users`.
 
-**Left.** A migration's own `DELETE` or `REPLACE` still cascades. Its request is byte for byte that of another client of the app, whose `DELETE` must cascade, so no server can answer both rightly.
-SQLite does the same with two connections. The only refusal possible is that of the `PRAGMA` itself, in the table's second row.
+**The only design with no guess was built, and taken out.** It refuses a `PRAGMA foreign_keys = OFF` whose stream closes in the same request. We ran real clients against real nodes, over HTTP and WebSocket, with the same results on both:
+
+| After the `PRAGMA`, on other streams | `TableCopies` alone | Refusing the `PRAGMA` | Now |
+|---|---|---|---|
+| Kysely rebuilds with new names, with new values too, or through the app | Child lost | Refused | Refused |
+| Kysely deletes or replaces the parent, and puts it back | Child lost | Refused | Child lost |
+| Kysely adds a column | Runs | **Refused** | Runs |
+| Kysely drops all tables, parent first | Runs | **Refused** | Runs |
+| `reset()` of `drizzle-seed` | Runs | **Refused** | Runs |
+
+The last is a library's own code, which its user cannot mend. Refusing only where children exist would not help, since all three have them.
+
+**Second fix.** `LostPragma` brings the note back beside `TableCopies`, with no search for a copy. A rebuild has to store rows between its `PRAGMA` and its `DROP`, and a teardown stores none, so any insert or update counts.
+A new `PRAGMA` starts afresh, or a reset script that never turns the keys on would fail at its second run. It does not undo a refusal.
+
+With that in place, `TableCopies` asks more of a table of another width: a narrow one must match in full, and a wider one in more than an id. It also takes a table that has each row's values under other names, or a child that has whole rows.
+The new cases of `DroppedParentsTest` failed before.
+
+**Left.** The note is in the leader's memory, and any client's `PRAGMA` can clear it. A copy that differs much is missed then, or if it is older than the `PRAGMA`. An unrelated table with the same columns and ids is still taken for a copy, and the error gives the way out.
+
+A migration's own `DELETE` or `REPLACE` still cascades. `PRAGMA foreign_keys = OFF` and then `DELETE FROM parent` is also how `reset()` begins, so a server that refuses the one breaks the other.
+To run it with the keys off would leave orphans for another client of the app, whose `DELETE` is the same request and must cascade. SQLite does the same with two connections.

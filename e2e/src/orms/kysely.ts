@@ -57,6 +57,10 @@ describe("Kysely's rebuild of a table, with a stream for each statement", () => 
       const db = new Kysely({ dialect: new LibsqlDialect({ url, authToken: database.token }) });
       test.after(() => db.destroy());
       await sql`PRAGMA foreign_keys = OFF`.execute(db);
+      await sql`CREATE TABLE coded AS SELECT hex(id) AS code FROM parent`.execute(db);
+      await assert.rejects(db.schema.dropTable("parent").execute(), /another stream/);
+      await sql`PRAGMA foreign_keys = ON`.execute(db);
+      await sql`PRAGMA foreign_keys = OFF`.execute(db);
       await sql`CREATE TABLE next (id INTEGER PRIMARY KEY)`.execute(db);
       await sql`INSERT INTO next SELECT * FROM parent`.execute(db);
       await assert.rejects(db.schema.dropTable("parent").execute(), /rows of child/);

@@ -13,6 +13,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The rebuild of a table takes no children with it. Any other DROP is as in SQLite. */
 final class DroppedParentsTest extends SessionFixture {
   private static final String COPY = "CREATE TABLE next AS SELECT * FROM parent;";
+  private static final String USERS =
+      """
+      CREATE TABLE users (id PRIMARY KEY, name, team, city);
+      CREATE TABLE posts (id, name, team, author REFERENCES users ON DELETE CASCADE);
+      INSERT INTO users VALUES (1, 'Ann', 1, 'Oslo'); INSERT INTO posts VALUES (1, 'Hi', 1, 1);
+      """;
 
   @BeforeEach
   void createTables() {
@@ -51,6 +57,7 @@ final class DroppedParentsTest extends SessionFixture {
   @ValueSource(
       strings = {
         "next (id, above); INSERT INTO next SELECT * FROM parent",
+        "next (number, above); INSERT INTO next SELECT * FROM parent",
         "next (id TEXT, up); INSERT INTO next SELECT id, 'none' FROM parent WHERE id > 1",
         "next (a, b, c, id); INSERT INTO next (id) SELECT id FROM parent",
         "next (id, up REFERENCES parent ON DELETE CASCADE); INSERT INTO next SELECT * FROM parent"
@@ -60,6 +67,87 @@ final class DroppedParentsTest extends SessionFixture {
 
     assertThat(connect().error("DROP TABLE parent")).contains("next", "ON DELETE");
     assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE next AS SELECT hex(id) AS name FROM older",
+        "CREATE TABLE next (name) | INSERT INTO next SELECT hex(id) FROM parent",
+        "CREATE TABLE next (name) | INSERT INTO next VALUES ('p1'), ('p2')",
+        "ALTER TABLE child ADD name | UPDATE child SET name = hex(parent)"
+      })
+  void afterALostPragmaItNeedNotResembleTheTable(String streams) {
+    connect("PRAGMA foreign_keys = OFF");
+    for (String script : streams.split("[|]", -1)) {
+      connect(script);
+    }
+
+    assertThat(connect().error("DROP TABLE parent")).contains("rows of child", "another stream");
+    connect("PRAGMA foreign_keys = OFF");
+    assertThat(connect().error("DROP TABLE parent")).contains("rows of child", "another stream");
+    assertThat(connect().query("SELECT parent FROM child")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "| INSERT INTO child VALUES (2) | PRAGMA foreign_keys = ON",
+        "| INSERT INTO child VALUES (2) | PRAGMA foreign_keys = OFF",
+        "; INSERT INTO child VALUES (2) | INSERT INTO child VALUES (2)",
+        "| DROP VIEW older | CREATE TABLE t (id) | DELETE FROM t | CREATE VIEW v AS SELECT 1"
+      })
+  void aPragmaWithNoRowsStoredUnderItStopsNoDrop(String rest) {
+    for (String script : ("PRAGMA foreign_keys = OFF" + rest).split("[|]", -1)) {
+      connect(script);
+    }
+
+    assertThat(connect("DROP TABLE parent").query("SELECT * FROM child")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("children left")
+  void aCopyThatDiffersMuchMayComeBeforeThePragma() {
+    connect("CREATE TABLE next AS SELECT hex(id) AS name FROM parent");
+    connect("PRAGMA foreign_keys = OFF");
+    var _ = resultOf(Requests.execute("DROP TABLE parent"));
+
+    assertThat(connect().query("SELECT * FROM child")).as("children left").isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t (id, name); INSERT INTO t VALUES (1, 'red')",
+        "t (id, team, city); INSERT INTO t VALUES (1, 1, 'Rome')",
+        "t (id, c0); INSERT INTO t VALUES (1, 'Ann')"
+      })
+  void aSmallTableWithCommonNamesIsNoCopy(String table) {
+    connect(USERS + "CREATE TABLE " + table);
+
+    assertThat(connect("DROP TABLE users").query("SELECT * FROM posts")).isEmpty();
+  }
+
+  @Test
+  void norIsAWiderOneThatSharesOnlyAnId() {
+    connect(
+        """
+        CREATE TABLE tags (id PRIMARY KEY, name); INSERT INTO tags VALUES (1, 'red');
+        CREATE TABLE tagged (tag REFERENCES tags ON DELETE CASCADE); INSERT INTO tagged VALUES (1);
+        """
+            + USERS);
+
+    assertThat(connect("DROP TABLE tags").query("SELECT * FROM tagged")).isEmpty();
+  }
+
+  @Test
+  void theCopyMayGainAKeyToItsTable() {
+    connect(
+        USERS
+            + "CREATE TABLE next (id, name, team, city, boss REFERENCES users ON DELETE SET NULL);"
+            + "INSERT INTO next SELECT *, NULL FROM users");
+
+    assertThat(connect().error("DROP TABLE users")).contains("rows of posts");
   }
 
   @Test
@@ -80,6 +168,7 @@ final class DroppedParentsTest extends SessionFixture {
         "BEGIN; DROP TABLE parent; UPDATE next SET up = parent FROM child; DROP TABLE child; END",
         "BEGIN; DROP TABLE parent; DROP TABLE IF EXISTS temp.child; COMMIT",
         "BEGIN; DROP VIEW older; DROP TABLE parent; ALTER TABLE child RENAME TO c; COMMIT",
+        "BEGIN; DROP TABLE parent; CREATE TABLE c AS SELECT * FROM 'child'; DROP TABLE child; END",
         "SAVEPOINT a; DROP TABLE parent; RELEASE a"
       })
   void aScriptThatWouldKeepOrCopyTheChildrenIsRefused(String script) {

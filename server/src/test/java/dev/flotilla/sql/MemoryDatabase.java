@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.common.math.LongMath;
 import dev.flotilla.sql.connection.Backing;
+import dev.flotilla.sql.connection.LostPragma;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.StagedPages;
@@ -44,6 +45,7 @@ public final class MemoryDatabase {
   private List<byte[]> head = List.of();
   private long headId = IDS.incrementAndGet();
   private SchemaMemo headSchema = new SchemaMemo();
+  private final LostPragma lostPragma = new LostPragma();
   boolean rationed;
   boolean awaited;
   public long account;
@@ -112,6 +114,11 @@ public final class MemoryDatabase {
     @Override
     public boolean takeRation(long answerBytes) {
       return !database.rationed;
+    }
+
+    @Override
+    public LostPragma lostPragma() {
+      return database.lostPragma;
     }
 
     @Override

@@ -82,6 +82,11 @@ public interface Backing extends DiskUser {
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
 
+  /** Only where statements can write do the sessions need to share it. */
+  default LostPragma lostPragma() {
+    return new LostPragma();
+  }
+
   /** Empty where nothing can be committed to a database. */
   default String databaseId() {
     return "";

@@ -317,6 +317,10 @@ public final class PipelineTerms {
     rowsRead += upkeep ? 0 : rows;
   }
 
+  public LostPragma lostPragma() {
+    return backing.lostPragma();
+  }
+
   public long rowsRead() {
     return rowsRead;
   }

@@ -4,6 +4,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.alter.OwnStatements;
+import dev.flotilla.sql.connection.LostPragma;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Prepared;
 import dev.flotilla.sql.connection.Runner;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * rows, with their {@code ON DELETE} actions. A migration turns foreign keys off to prevent that,
  * but its {@code PRAGMA} does nothing in a transaction, or on another stream.
  *
- * <p>A {@code DROP} counts as a rebuild's if its table has a copy, or its transaction has had that
- * {@code PRAGMA}. It then does not commit, unless the tables that it has changed are dropped too.
+ * <p>A {@code DROP} counts as a rebuild's if its transaction has had that {@code PRAGMA}, if rows
+ * have followed a {@link LostPragma}, or if its table has a copy. It then does not commit, unless
+ * the tables that it has changed are dropped too.
  */
 final class DroppedParents {
   private final PipelineTerms terms;
@@ -53,20 +55,62 @@ final class DroppedParents {
     } else if (started.kind() == Kind.PRAGMA) {
       hasIgnoredPragma |= !ForeignKeysPragma.turnsOn(started.statement().sql()).orElse(true);
     } else if (!changed.isEmpty() && !isUndoing && mayKeepChanges(started)) {
-      SqlFailure failure = refusal();
+      SqlFailure failure = refuse();
       changed.clear();
       runner.dropUnstarted();
       runner.lose(failure);
       throw failure;
     }
-    if (started.kind() == Kind.DROP && !started.isExplain()) {
-      sign =
-          hasIgnoredPragma
-              ? "PRAGMA foreign_keys has no effect in a transaction"
-              : findCopy(runner, startAgain).map(it -> it + " looks like its copy").orElse(null);
+    if (started.isExplain()) {
+      return;
+    }
+    followPragma(runner, started);
+    if (started.kind() == Kind.DROP) {
+      sign = signOfRebuild(runner, startAgain);
       writtenByDrop = runner.started().traits().writtenTables();
       runner.checkCommitOfStarted(() -> beforeOwnCommit(runner));
     }
+  }
+
+  private void followPragma(Runner runner, Prepared started) {
+    LostPragma pragma = terms.lostPragma();
+    Kind kind = started.kind();
+    if (kind == Kind.PRAGMA && !runner.inTransaction()) {
+      ForeignKeysPragma.turnsOn(started.statement().sql())
+          .ifPresent(on -> {
+            if (on) {
+              pragma.forget();
+            } else {
+              pragma.onSent();
+            }
+          });
+    } else if (pragma.wasSent()) {
+      if (!runner.numbers().getForeignKeysOff()) {
+        if (storesRows(started)) {
+          pragma.onRowsStored();
+        }
+      } else if (kind == Kind.INSERT || kind == Kind.DEFINE || kind == Kind.DROP) {
+        // The setting has reached the work that it was meant for.
+        pragma.forget();
+      }
+    }
+  }
+
+  private static boolean storesRows(Prepared statement) {
+    return statement.kind() == Kind.INSERT
+        || statement.kind() == Kind.UPDATE
+        || (statement.traits().createsTableOrIndex()
+            && SqlTokens.words(statement.statement().sql()).contains("select"));
+  }
+
+  private @Nullable String signOfRebuild(Runner runner, Runnable startAgain) {
+    if (hasIgnoredPragma) {
+      return "PRAGMA foreign_keys has no effect in a transaction";
+    }
+    if (terms.lostPragma().wasFollowedByRows()) {
+      return "a PRAGMA foreign_keys = OFF on another stream has no effect on this one";
+    }
+    return findCopy(runner, startAgain).map(it -> it + " looks like its copy").orElse(null);
   }
 
   private Optional<String> findCopy(Runner runner, Runnable startAgain) {
@@ -107,7 +151,7 @@ final class DroppedParents {
   private void beforeOwnCommit(Runner runner) {
     noteDrop(runner);
     if (!changed.isEmpty()) {
-      throw refusal();
+      throw refuse();
     }
   }
 
@@ -115,7 +159,12 @@ final class DroppedParents {
   private boolean mayKeepChanges(Prepared statement) {
     SqlTokens tokens = SqlTokens.ofStatement(statement.statement().sql());
     while (statement.kind() != Kind.DROP && !tokens.isAt("")) {
-      if (tokens.skip("REFERENCES") || tokens.isAtString()) {
+      // After one of these, SQLite takes a string for a name.
+      boolean isAtName = tokens.isAtAny("FROM", "JOIN", "TABLE", "IN", ".");
+      if (isAtName) {
+        tokens.next();
+      }
+      if (!isAtName && (tokens.skip("REFERENCES") || tokens.isAtString())) {
         tokens.next();
       } else if (changed.containsKey(tokens.nextName())) {
         return true;
@@ -124,7 +173,8 @@ final class DroppedParents {
     return statement.kind().controlsTransaction();
   }
 
-  private SqlFailure refusal() {
+  private SqlFailure refuse() {
+    terms.lostPragma().onDropRefused();
     return SQLITE_CONSTRAINT.because(changed.values().iterator().next());
   }
 

@@ -26,10 +26,29 @@ final class TableCopies {
 
   private record Sample(List<String> names, List<List<Value>> rows) {
     boolean isLike(Sample other) {
+      int width = names.size();
+      int otherWidth = other.names.size();
+      // Unrelated tables often share names such as id and name, and the value of an id.
       double needed =
-          LIKENESS * 2 * Math.min(names.size(), other.names.size()) - shared(names, other.names);
-      return rows.stream()
-          .anyMatch(row -> other.rows.stream().anyMatch(it -> shared(row, it) >= needed));
+          Math.max(
+              2 * Math.min(LIKENESS * width, otherWidth) - shared(names, other.names),
+              otherWidth > width ? Math.min(2, width) : 1);
+      return rows.stream().anyMatch(row -> other.has(row, needed))
+          || eachRowIsIn(other, LIKENESS * Math.max(width, otherWidth));
+    }
+
+    /** Any child has one value of its parent's row. */
+    boolean isWholeIn(Sample child) {
+      return shared(names, child.names) >= LIKENESS * names.size()
+          && eachRowIsIn(child, Math.max(2, names.size()));
+    }
+
+    private boolean eachRowIsIn(Sample other, double values) {
+      return rows.stream().allMatch(row -> other.has(row, values));
+    }
+
+    private boolean has(List<Value> row, double values) {
+      return rows.stream().anyMatch(it -> shared(row, it) >= values);
     }
 
     private static <T> long shared(List<T> some, List<T> others) {
@@ -39,7 +58,7 @@ final class TableCopies {
 
   private TableCopies() {}
 
-  /** One of its {@code children} can be a copy only of a table that refers to itself. */
+  /** A copy is among the {@code children} if the table has a key to itself, or is gaining one. */
   static Optional<String> of(String table, Set<String> children, OwnStatements sql) {
     String name = Quote.text(table);
     boolean refersToItself =
@@ -59,8 +78,10 @@ final class TableCopies {
     return own.rows.isEmpty()
         ? Optional.empty()
         : sql.column(younger).stream()
-            .filter(it -> refersToItself || !children.contains(it))
-            .filter(it -> own.isLike(sample(it, sql)))
+            .filter(it ->
+                (refersToItself || !children.contains(it))
+                    ? own.isLike(sample(it, sql))
+                    : own.isWholeIn(sample(it, sql)))
             .findFirst();
   }
 
