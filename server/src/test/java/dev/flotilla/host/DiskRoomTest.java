@@ -114,6 +114,27 @@ class DiskRoomTest extends OneDatabase {
   }
 
   @Test
+  void noOpenTransactionSpillsIntoTheLastOfTheDisk() {
+    String insert =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 40000)"
+            + " INSERT INTO t SELECT randomblob(780) FROM n";
+    String delete = "DELETE FROM t WHERE rowid % 4 = 0";
+    rig.run(database, insert);
+
+    setRoom("a", 150 * MIB, 1_000 * MIB);
+    assertThat(refusalBeforeCommit("UPDATE t SET v = randomblob(780)")).isEmpty();
+
+    setRoom("a", 90 * MIB, 1_000 * MIB);
+    assertThat(refusalBeforeCommit(insert)).contains("SQLITE_FULL");
+    assertThat(refusalBeforeCommit(delete)).isEmpty();
+
+    setRoom("a", 5 * MIB, 1_000 * MIB);
+    assertThat(refusalBeforeCommit(delete)).contains("SQLITE_FULL");
+    rig.run(database, "DELETE FROM t WHERE rowid <= 250");
+    assertThat(rig.number(database, COUNT)).isEqualTo(39_750);
+  }
+
+  @Test
   void aNewLeaderKnowsOfAFullFollower() {
     setRoom("c", 150 * MIB, 1_000 * MIB);
     world.machine("a").crash();
@@ -206,6 +227,11 @@ class DiskRoomTest extends OneDatabase {
   private void setRoom(String host, long freeBytes, long capacityBytes) {
     world.machine(host).disk().setRoom(freeBytes, capacityBytes);
     world.runFor(Duration.ofMillis(1_500));
+  }
+
+  private String refusalBeforeCommit(String sql) {
+    var answer = world.await(rig.send(rig.query(database, "BEGIN", sql, "ROLLBACK")));
+    return answer.getResults(1).getError().toString();
   }
 
   private String refusal(String sql) {

@@ -30,7 +30,7 @@ public final class Scratch {
 
   private static final long MEMORY_SHARE_BYTES = 8 << 20;
 
-  /** An account gets this much however full the disk is, so that it can still delete. */
+  /** An account gets this much whatever others hold, if the disk has room for its kind of write. */
   private static final long MODEST_BYTES = 64 << 20;
 
   private final Disk disk;
@@ -73,9 +73,9 @@ public final class Scratch {
   synchronized void draw(Tenant tenant, long bytes, DiskUser user, boolean onlyDeletes) {
     long held = heldBytes.countedFor(tenant) + bytes;
     Store.Room room = user.diskRoom();
-    if (held > MODEST_BYTES
-        && !isWithinShare(held, room)
-        && !(onlyDeletes && leavesAsMuch(held, room))) {
+    DiskUse use = onlyDeletes ? DiskUse.ESSENTIAL : DiskUse.ORDINARY;
+    boolean fits = held <= MODEST_BYTES ? room.allows(use) : isWithinShare(held, room);
+    if (!fits && !(onlyDeletes && leavesAsMuch(heldBytes.total() + bytes, room))) {
       throw SQLITE_FULL.because(
           "the account's large transactions have taken their part of the free room on the host's"
               + " disk; change fewer rows at a time");
