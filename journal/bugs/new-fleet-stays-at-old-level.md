@@ -1,16 +1,20 @@
-# A new fleet can stay at its release's oldest level
+# A new fleet could stay at its release's oldest level
 
 - **Promise:** A new fleet reaches its newest level with no operator.
-- **State:** partly fixed
-- **Test:** None
-- **Cost:** The audit list of a new local cluster may show one finalize.
+- **State:** fixed
+- **Test:** `NewFleetTest`
+- **Cost:** A new fleet's catalog has one more entry, with a field that release 0.4.0 ignores.
 
 The lead found it in two runs of CI. In one, reduces passed their quota for 90 s, and about 30 repeats did not show it. We first suspected a lost bill.
 In the next, four tests of `sync.test.ts` failed, and three repeats passed. All five need a fix that begins at level 5.
 
-**Cause,** from the code alone, since the nodes' logs were not kept. `Finalizer` takes a fleet for new only while the catalog names no voters, and the first sequencer logs those at once.
-If its epoch ends before every node has answered, no later one raises the level.
+**Cause.** The nodes' logs were not kept, so we cannot say which of these three CI met. We had guessed only the first. The simulator showed each.
 
-**Fix.** `flotilla up` finalizes a cluster that it has just made, if that is still needed.
+- `Finalizer` took a fleet for new only while the catalog named no voters, and the first sequencer logs those at once. No later one raised the level.
+- A poll that no node answered in time had no obstacles and a newest level of 0, so it passed for a success.
+- A poll that met a stopping node was not repeated.
 
-**Left.** Other fleets need the catalog itself to say that they are new. That was not tried.
+**Fix.** Before the voters, the first sequencer logs the present level with a `founding_level`. Any sequencer that finds that entry polls until every node runs, and then replaces it.
+If a node of an older release answers, it replaces the entry with a plain one, so that the later upgrade of that node finalizes nothing. A fleet that 0.4.0 founded has no such entry.
+
+The first fix had `flotilla up` finalize a new cluster, which helped no other fleet. Now `up` only waits for the level.

@@ -100,24 +100,13 @@ final class LocalCluster {
     await(http, cluster, status -> status.path("ready").asBoolean());
   }
 
-  /** Only a fleet's first sequencer does this by itself, and that one may not have lasted. */
-  void reachNewestLevel(Http http, ClusterFile cluster) throws IOException, InterruptedException {
-    EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), PROBE_TIME);
-    ManagementClient admin = new ManagementClient(edge, "/admin/v1", cluster.adminToken());
-    await(http, cluster, status -> isAtNewestLevel(status.path("upgrade")) || tryFinalize(admin));
+  /** A new fleet can be ready a moment before it has raised its level. */
+  void awaitNewestLevel(Http http, ClusterFile cluster) throws IOException, InterruptedException {
+    await(http, cluster, status -> isAtNewestLevel(status.path("upgrade")));
   }
 
   private static boolean isAtNewestLevel(JsonNode upgrade) {
     return upgrade.path("level").equals(upgrade.path("newest_level"));
-  }
-
-  private static boolean tryFinalize(ManagementClient admin) {
-    try {
-      admin.at("upgrade", "finalize").post(ManagementClient.object());
-      return true;
-    } catch (Reply.FailedException _) {
-      return false;
-    }
   }
 
   /** Waits until every edge gives such a status. Throws if a node dies or the time runs out. */

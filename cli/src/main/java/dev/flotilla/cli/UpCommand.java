@@ -167,7 +167,7 @@ final class UpCommand implements Callable<Integer> {
       }
       nodes.awaitReady(http, cluster);
       if (isNew) {
-        nodes.reachNewestLevel(http, cluster);
+        nodes.awaitNewestLevel(http, cluster);
       }
     }
     Files.deleteIfExists(unfinished);

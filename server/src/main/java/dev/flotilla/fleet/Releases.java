@@ -30,6 +30,17 @@ public record Releases(Topology topology, Map<String, NodeStatus> reports) {
             .toList();
   }
 
+  public boolean anyCannotRun(int level) {
+    return reports.values().stream().anyMatch(report -> report.getNewestLevel() < level);
+  }
+
+  /** Whether every node in service has answered, and none is stopping. */
+  public boolean areAllRunning() {
+    return topology.nodes().stream()
+        .map(node -> reports.get(node.name()))
+        .allMatch(report -> report != null && !report.getStopping());
+  }
+
   private Optional<String> obstacle(String node, int wanted) {
     NodeStatus report = reports.get(node);
     if (report == null) {

@@ -50,6 +50,9 @@ final class Endpoint implements Network {
   @Override
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, Method<Q, A> method, Q request, Duration timeout) {
+    if (!network.hasMachine(node)) {
+      return failedFuture(Code.UNREACHABLE.because(node + " has never been started"));
+    }
     Link link = network.link(machine, node);
     Call<A> call = new Call<>(link, method, timeout);
     Message message = new Message(machine.name(), node, method, request, false);

@@ -156,6 +156,11 @@ public final class SimNetwork {
     return late.isPositive();
   }
 
+  /** A test may add a node to the catalog alone. */
+  boolean hasMachine(String node) {
+    return world.topology().isInService(node);
+  }
+
   Link link(Machine from, String to) {
     return links.computeIfAbsent(
         new Direction(from.name(), to), _ -> new Link(world, from, world.machine(to)));

@@ -41,12 +41,17 @@ public final class Finalizer {
     this.poll = new NodePoll(epoch.context.network());
   }
 
-  /** A new fleet has nothing to go back to, so it needs no operator to reach its newest level. */
+  /**
+   * A new fleet has nothing to go back to, so it needs no operator to reach its newest level. The
+   * catalog says so before it names voters, and any later sequencer goes on from there.
+   */
   void start() {
-    if (map.voters() == null && level.get() < level.release().newestLevel()) {
-      finalizeOnceAllAnswer();
+    int newest = level.release().newestLevel();
+    if (map.voters() == null && map.level() == null && level.get() < newest) {
+      sequencer.append(Entry.newBuilder().setLevel(level.get()).setFoundingLevel(newest));
     }
     review();
+    finalizeOnceAllAnswer();
   }
 
   /** A catalog that was restored may lack a level that a shard's backup has. */
@@ -79,10 +84,20 @@ public final class Finalizer {
   }
 
   private void finalizeOnceAllAnswer() {
+    Entry founding = map.level();
+    if (founding == null || founding.getFoundingLevel() == 0) {
+      return;
+    }
     survey(releases -> {
-      if (releases.obstacles().isEmpty()) {
-        append(releases.newestLevel());
-      } else if (releases.reports().size() < releases.topology().nodes().size()) {
+      if (!founding.equals(map.level())) {
+        return;
+      }
+      if (releases.anyCannotRun(founding.getFoundingLevel())) {
+        // The fleet has a release to go back to after all, so the finalize is its operator's.
+        sequencer.append(Sequencer.replacing(founding).setLevel(founding.getLevel()));
+      } else if (releases.areAllRunning()) {
+        append(founding.getFoundingLevel());
+      } else {
         epoch.after(RETRY, this::finalizeOnceAllAnswer);
       }
     });

@@ -41,6 +41,18 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerS
   }
 
   Fleet boot(long seed, Set<String> joiners, Limits limits) {
+    Fleet fleet = switchOn(seed, joiners, limits);
+    World world = fleet.world();
+    Duration step = Duration.ofSeconds(2);
+    for (int i = 0; new Health(world, fleet.reports()).ailment().isPresent(); i++) {
+      Check.PROGRESS.require(i < 150, "%s", new Health(world, fleet.reports()).ailment());
+      world.runFor(step);
+    }
+    return fleet;
+  }
+
+  /** Boots the fleet, and lets no time pass. */
+  Fleet switchOn(long seed, Set<String> joiners, Limits limits) {
     Topology founders =
         new Topology(
             topology().nodes().stream().filter(it -> !joiners.contains(it.name())).toList());
@@ -66,11 +78,6 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerS
     world.network().setLatency(this::latencyNanos);
     Fleet fleet = new Fleet(world, scenario, Policy.DEFAULT);
     fleet.boot();
-    Duration step = Duration.ofSeconds(2);
-    for (int i = 0; new Health(world, fleet.reports()).ailment().isPresent(); i++) {
-      Check.PROGRESS.require(i < 150, "%s", new Health(world, fleet.reports()).ailment());
-      world.runFor(step);
-    }
     return fleet;
   }
 
