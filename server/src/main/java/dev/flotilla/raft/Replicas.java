@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Witnesses;
@@ -406,6 +407,11 @@ public final class Replicas {
     return member == null
         ? Testimony.getDefaultInstance()
         : Confirmation.testify(member.raft, leader);
+  }
+
+  @VisibleForTesting
+  Optional<Raft> coreOf(int shard) {
+    return Optional.ofNullable(members.get(shard)).map(member -> member.raft);
   }
 
   public boolean knowsLeader(int shard) {

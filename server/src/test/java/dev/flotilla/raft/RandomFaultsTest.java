@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.raft.SnapshotChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Overlapping faults from a seed, under writes and reads at every node that thinks it leads. {@link
- * Tally} and {@link History} check safety throughout. At the end the faults heal, and every shard
- * must move and agree. {@code -Draft.seeds=N} runs more seeds, from {@code -Draft.seed}.
+ * Tally}, {@link History} and {@link Redundancy} check safety throughout. At the end the faults
+ * heal, and every shard must move and agree. {@code -Draft.seeds=N} runs more seeds, from {@code
+ * -Draft.seed}.
  */
 final class RandomFaultsTest {
   static LongStream seeds() {
@@ -77,6 +79,14 @@ final class RandomFaultsTest {
     play(run);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void staysSafeWhileFullMembersTakeSlowSnapshots(long seed) {
+    Run run = new Run(seed, /* movesNodes= */ false);
+    run.fillsDisks = true;
+    play(run);
+  }
+
   private static void play(Run run) {
     try {
       run.play();
@@ -93,6 +103,7 @@ final class RandomFaultsTest {
   private static final class Run {
     private static final List<Integer> SHARDS = List.of(1, 2);
     private static final int FAULTS = 60;
+    private static final long DISK_BYTES = 1 << 30;
 
     private final List<String> nodes;
     private final Rig rig;
@@ -108,6 +119,7 @@ final class RandomFaultsTest {
     private boolean hasBackup;
     private boolean hasHealer;
     private boolean namesHeirs;
+    private boolean fillsDisks;
 
     /** The fault model: a node loses data only once the last one that did has caught up. */
     private boolean mayLoseData = true;
@@ -131,6 +143,7 @@ final class RandomFaultsTest {
     long play() {
       rig.found(1, "a", "b", "c");
       rig.found(2, "b", "c", "a");
+      world.checkAlways(this::checkRedundancy);
       CompletableFuture<Void> end = new CompletableFuture<>();
       rig.repeat(Duration.ofMillis(random.nextInt(10, 80)), end, this::load);
       if (hasHealer) {
@@ -140,10 +153,16 @@ final class RandomFaultsTest {
         if (hasHealer && i % 15 == 0) {
           failOneOfTwoVoters();
         }
+        if (fillsDisks && i % 15 == 0) {
+          needAMemberWithNoState();
+        }
         world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2_500)));
         strike(world.machine(nodes.get(random.nextInt(nodes.size()))));
       }
       heal();
+      if (fillsDisks) {
+        relieve();
+      }
       List<String> members = drawMembers();
       for (int shard : SHARDS) {
         if (mayNeedOverride
@@ -158,6 +177,12 @@ final class RandomFaultsTest {
       SHARDS.forEach(shard -> rig.awaitAgreement(shard, members));
       world.runUntil(() -> nodes.stream().allMatch(node -> isAtRest(node, members)));
       return world.traceHash();
+    }
+
+    private void checkRedundancy() {
+      if (mayLoseData) {
+        SHARDS.forEach(shard -> Redundancy.check(rig, shard));
+      }
     }
 
     private boolean isAtRest(String node, List<String> members) {
@@ -194,8 +219,33 @@ final class RandomFaultsTest {
       }
     }
 
-    private void failOneOfTwoVoters() {
+    /** One member deletes its state for a snapshot that stalls, and then another falls behind. */
+    private void needAMemberWithNoState() {
       heal();
+      relieve();
+      List<String> members = shuffledMembers();
+      Machine full = world.machine(members.getFirst());
+      full.disk().setRoom(DISK_BYTES / 16, DISK_BYTES);
+      rig.runSeconds(3);
+      rig.loseMessagesOf(full.name());
+      rig.runSeconds(random.nextInt(4, 12));
+      world
+          .network()
+          .dropIf(message -> message.body() instanceof SnapshotChunk chunk && !chunk.hasHeader());
+      rig.runSeconds(5);
+      Machine away = world.machine(members.getLast());
+      away.crash();
+      away.disk().setRoom(random.nextBoolean() ? DISK_BYTES / 16 : DISK_BYTES, DISK_BYTES);
+      rig.runSeconds(random.nextInt(5, 30));
+      away.restart();
+    }
+
+    private void relieve() {
+      rig.loseNoMessages();
+      world.machines().forEach(it -> it.disk().setRoom(DISK_BYTES, DISK_BYTES));
+    }
+
+    private List<String> shuffledMembers() {
       List<String> members =
           new ArrayList<>(
               rig.leader(1)
@@ -203,6 +253,12 @@ final class RandomFaultsTest {
                   .map(it -> it.member.members())
                   .orElse(nodes));
       Collections.shuffle(members, random);
+      return members;
+    }
+
+    private void failOneOfTwoVoters() {
+      heal();
+      List<String> members = shuffledMembers();
       Machine away = world.machine(members.getFirst());
       away.crash();
       rig.runSeconds(17);

@@ -278,14 +278,17 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
                     .thenComparing(Copies::isSound)));
   }
 
-  /** A log with no state is of use only if it continues the log of a sound copy. */
+  /**
+   * A log with no state is of use only if it continues the log of a sound copy. Its base is
+   * committed, so every log of that history that ends no earlier has it.
+   */
   private boolean isOfUse(Copy copy) {
     return copy.getCondition() != Condition.ABSENT
         || byNode.values().stream()
             .anyMatch(other ->
                 isSound(other)
-                    && Positions.eraOf(other.getLast()) == Positions.eraOf(copy.getLast())
-                    && !Positions.isBefore(other.getCommit(), copy.getBase()));
+                    && wholeSinceEra(other) == wholeSinceEra(copy)
+                    && !Positions.isBefore(other.getLast(), copy.getBase()));
   }
 
   /** The era that the last override or restore of this copy's history began. */

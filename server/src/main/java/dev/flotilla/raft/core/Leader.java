@@ -3,6 +3,7 @@ package dev.flotilla.raft.core;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.Log;
 import dev.flotilla.raft.log.Memberships;
@@ -158,6 +159,29 @@ public final class Leader implements RaftRole {
     }
   }
 
+  public boolean isDueSnapshot(Progress progress) {
+    return (progress.needsSnapshot() || mayReplaceLog(progress))
+        && !progress.hasJustRefusedSnapshot();
+  }
+
+  /** A snapshot may fit where the log does not, since it has the later deletes in it. */
+  public boolean mayReplaceLog(Progress progress) {
+    return progress.isLongHeldBack() && log.applied() <= wholeIndex();
+  }
+
+  /**
+   * A quorum of copies with sound states has the entries up to here. Later ones may have been
+   * committed by a log whose state was deleted for a snapshot.
+   *
+   * <p>A follower deletes its state if it lacks the start of this log, or the entry of a snapshot
+   * that replaces the log. Neither may pass this index, so that it does so only if a quorum has
+   * later states. That needs no memory of earlier terms, and holds however late a message is.
+   */
+  private long wholeIndex() {
+    return reachedByQuorum(
+        raft.condition() == Condition.SOUND ? syncedIndex : 0, Progress::wholeMatch);
+  }
+
   public void onChunkTaken(String member) {
     Progress progress = followers.get(member);
     if (progress != null) {
@@ -275,16 +299,22 @@ public final class Leader implements RaftRole {
         .ifPresent(millis -> raft.roundTripMillis = millis);
   }
 
-  /** A leader with no sound state removes nobody, since the leaver may have the only one. */
   private void takeStep(Membership next) {
-    if (raft.condition() != Condition.SOUND
-        && next.getVotersCount() < log.membership().getVotersCount()) {
+    if (next.getVotersCount() < log.membership().getVotersCount() && !keepsTwoStates(next)) {
       return;
     }
     awaitsScrub = dropsLastWitness(next);
     if (!awaitsScrub) {
       changeMembers(next);
     }
+  }
+
+  /** Unless this leader and another member that stays keep theirs, a leaver's state is needed. */
+  private boolean keepsTwoStates(Membership next) {
+    List<String> others =
+        Memberships.everyone(next).stream().filter(node -> !node.equals(leader())).toList();
+    return raft.condition() == Condition.SOUND
+        && (others.isEmpty() || others.stream().anyMatch(node -> progressOf(node).keepsState()));
   }
 
   /**
@@ -309,7 +339,7 @@ public final class Leader implements RaftRole {
       return;
     }
     if (message.hasAppendReply()) {
-      progress.onAppendReply(message.getAppendReply());
+      progress.onAppendReply(message.getAppendReply(), message.getStateless());
       advanceCommit();
     } else if (message.hasHeartbeatReply() && message.getHeartbeatReply().getRound() != 0) {
       progress.onHeartbeatReply(message.getHeartbeatReply(), keptForBackup());
@@ -358,7 +388,7 @@ public final class Leader implements RaftRole {
   }
 
   private void sendHeartbeats() {
-    long keepAfter = Math.min(log.applied(), keptForBackup());
+    long keepAfter = Longs.min(log.applied(), wholeIndex(), keptForBackup());
     for (Progress progress : followers.values()) {
       keepAfter = Math.min(keepAfter, progress.keepAfter());
     }

@@ -63,6 +63,9 @@ public final class Progress {
   /** The follower has the leader's entries up to here, on disk. */
   private long match;
 
+  /** The same, but only as far as it had a state when it said so. */
+  private long matchWithState;
+
   /** It has said that it has entries up to here, if only in memory. */
   private long received;
 
@@ -140,6 +143,16 @@ public final class Progress {
     return match;
   }
 
+  /** Its copy is whole up to here: it has the entries, and a sound state to apply them to. */
+  long wholeMatch() {
+    return isKnownSound ? matchWithState : 0;
+  }
+
+  /** Whether it has a sound state, and keeps up, so that no snapshot is about to replace that. */
+  boolean keepsState() {
+    return fitTicks > 0 && wholeMatch() >= log.base().getIndex();
+  }
+
   public long roundTripNanos() {
     return roundTrip.nanos();
   }
@@ -215,12 +228,11 @@ public final class Progress {
     return !isSilent() && (wantsSnapshot || isBehindLog());
   }
 
-  /** A snapshot may fit where the log does not, since it has the later deletes in it. */
-  public boolean isDueSnapshot() {
-    return (needsSnapshot() || isLongHeldBack()) && refusedTicks > ROOM_TICKS;
+  boolean hasJustRefusedSnapshot() {
+    return refusedTicks <= ROOM_TICKS;
   }
 
-  public boolean isLongHeldBack() {
+  boolean isLongHeldBack() {
     return heldBackTicks > ROOM_TICKS;
   }
 
@@ -347,7 +359,7 @@ public final class Progress {
         && !isHeldBack();
   }
 
-  void onAppendReply(AppendReply reply) {
+  void onAppendReply(AppendReply reply, boolean isStateless) {
     silentTicks = 0;
     if (reply.getStream() != stream) {
       return;
@@ -361,6 +373,7 @@ public final class Progress {
       match = reply.getMatched();
       onStored();
     }
+    matchWithState = isStateless ? 0 : Math.max(matchWithState, reply.getMatched());
     if (isKnownSound && match == log.lastIndex()) {
       behindTicks = 0;
     }
@@ -410,7 +423,8 @@ public final class Progress {
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;
     }
-    if (quietTicks >= QUIET_TICKS && Math.min(match, reply.getLastIndex()) < log.lastIndex()) {
+    long known = wantsSnapshot ? match : matchWithState;
+    if (quietTicks >= QUIET_TICKS && Math.min(known, reply.getLastIndex()) < log.lastIndex()) {
       ask();
     }
   }
@@ -450,6 +464,7 @@ public final class Progress {
   private void restartAfter(long index) {
     stream++;
     match = Math.min(match, index);
+    matchWithState = Math.min(matchWithState, match);
     next = index + 1;
     received = match;
     flights.forEach(flight -> link.forget(flight.place, raft.now()));

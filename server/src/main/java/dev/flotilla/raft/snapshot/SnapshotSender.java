@@ -66,7 +66,7 @@ public final class SnapshotSender {
     // A leader that is not established serves too: its quorum may depend on the follower.
     if (member.raft.role() instanceof Leader leader && isBestSource(member, leader)) {
       for (Progress progress : leader.followers()) {
-        if (progress.isDueSnapshot()
+        if (leader.isDueSnapshot(progress)
             && busy.size() < MAX_TRANSFERS
             && busy.add(new Destination(member.shard(), progress.follower()))) {
           new Transfer(member, leader, progress).start();
@@ -127,7 +127,7 @@ public final class SnapshotSender {
               .setPosition(log.positionAt(log.applied()))
               .setMembership(log.membershipAt(log.applied()))
               .setLogBase(log.base())
-              .setReplacesLog(progress.isLongHeldBack())
+              .setReplacesLog(leader.mayReplaceLog(progress))
               .setBytes(SnapshotRoom.stateBytes(context.store(), member.shard()))
               .addAllSources(member.raft.lineage().nodes());
       send(
