@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
 public final class WrittenJson {
   private static final Pattern GIVES_JSON =
       Pattern.compile("(json(?!_(array_length|error_position|pretty|type|valid))(_\\w+)?|->)\\(.*");
+  private static final Pattern GIVES_OTHER_SUBTYPE =
+      Pattern.compile("(jsonb_\\w+|fts5_insttoken|fts5_locale)\\(.*");
   private static final Pattern GIVES_FIRST_ARGUMENT =
       Pattern.compile("(nullif|min|max|(first|last|nth)_value)\\(.*");
   private static final Pattern GIVES_ANY_ARGUMENT = Pattern.compile("(min|max)\\(.*");
@@ -41,12 +43,16 @@ public final class WrittenJson {
    * A row that is written to a table or an index.
    *
    * @param fields those that may be JSON
+   * @param isText if not, they have a mark that only {@code subtype()} shows, as JSONB can
    */
-  public record Row(boolean isInMain, int rootPage, boolean hasRowid, BitSet fields) {}
+  public record Row(
+      boolean isInMain, int rootPage, boolean hasRowid, BitSet fields, boolean isText) {}
 
   private record Cursor(boolean isInMain, int rootPage) {}
 
   private final boolean readsJsonTable;
+  private final boolean followsText;
+  private boolean metOtherSubtype;
   private final Set<Row> rows = new LinkedHashSet<>();
 
   /** For each call of a trigger or a foreign key's action, the JSON among its parameters. */
@@ -68,19 +74,28 @@ public final class WrittenJson {
   private Map<Integer, Cursor> cursors = new HashMap<>();
   private Map<Integer, BitSet> records = new HashMap<>();
 
-  private WrittenJson(boolean readsJsonTable) {
+  private WrittenJson(boolean readsJsonTable, boolean followsText) {
+    this.followsText = followsText;
     this.readsJsonTable = readsJsonTable;
   }
 
   /** The program names no virtual table, so the caller says if one is like {@code json_each}. */
   public static Set<Row> in(Statement write, boolean readsJsonTable) {
-    WrittenJson found = new WrittenJson(readsJsonTable);
+    WrittenJson text = new WrittenJson(readsJsonTable, /* followsText= */ true);
+    Set<Row> rows = text.rowsOf(write);
+    if (text.metOtherSubtype) {
+      rows.addAll(new WrittenJson(readsJsonTable, /* followsText= */ false).rowsOf(write));
+    }
+    return rows;
+  }
+
+  private Set<Row> rowsOf(Statement write) {
     int known;
     do {
-      known = found.ofAllCalls.cardinality();
-      found.follow(write);
-    } while (!found.eachIsCalledOnce && found.ofAllCalls.cardinality() > known);
-    return found.rows;
+      known = ofAllCalls.cardinality();
+      follow(write);
+    } while (!eachIsCalledOnce && ofAllCalls.cardinality() > known);
+    return rows;
   }
 
   private void follow(Statement write) {
@@ -181,7 +196,9 @@ public final class WrittenJson {
 
   private boolean givesJson(Instruction call) {
     String function = call.p4();
-    return GIVES_JSON.matcher(function).matches()
+    boolean givesOther = GIVES_OTHER_SUBTYPE.matcher(function).matches();
+    metOtherSubtype |= givesOther;
+    return (followsText ? GIVES_JSON.matcher(function).matches() : givesOther)
         || (registers.holdsJson(call.p2()) && GIVES_FIRST_ARGUMENT.matcher(function).matches());
   }
 
@@ -224,7 +241,13 @@ public final class WrittenJson {
     Cursor cursor = cursors.get(insert.p1());
     BitSet fields = records.get(insert.p2());
     if (cursor != null && fields != null && (insert.p5() & WRITES_NOTHING) == 0) {
-      rows.add(new Row(cursor.isInMain, cursor.rootPage, insert.opcode().equals("Insert"), fields));
+      rows.add(
+          new Row(
+              cursor.isInMain,
+              cursor.rootPage,
+              insert.opcode().equals("Insert"),
+              fields,
+              followsText));
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.flotilla.sql.schema.TableColumns;
 import dev.flotilla.sqlite.WrittenJson;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Refuses a write that would leave its row out of an index. If {@code j} is written as {@code
@@ -15,6 +16,20 @@ import java.util.List;
  * is stored, {@code j} is plain text, and SQLite looks for it under {@code ["[1]"]}.
  */
 final class JsonIndexCheck {
+  /** A quote or a comment may come before the bracket. */
+  private static final Pattern CALLS_SUBTYPE =
+      Pattern.compile("(?i)\\bsubtype[\\]\"`]?\\s*+(\\(|--|/\\*)");
+
+  private static final String OF_TEXT =
+      "this statement may write %1$s.%2$s as JSON, which the index %3$s would embed now"
+          + " and take for a string later, and so miss the row. Write the value as plain"
+          + " text, with || '' after it, CAST it to a number's type, or put json(%2$s) in"
+          + " the indexed expression";
+  private static final String OF_SUBTYPE =
+      "this statement may write %1$s.%2$s with a subtype, which is not stored, so the index %3$s"
+          + " would miss the row. Write unhex(hex(...)) of the value, or keep subtype() out of the"
+          + " index";
+
   private JsonIndexCheck() {}
 
   static void check(Prepared write, Definitions definitions) {
@@ -30,15 +45,14 @@ final class JsonIndexCheck {
   private static void check(Definition table, WrittenJson.Row row, List<Definition> schema) {
     TableColumns columns = new TableColumns(table.name(), table.sql());
     for (Definition index : schema) {
-      if (index.isIndex() && Ascii.equalsIgnoreCase(index.table(), table.name())) {
+      if (index.isIndex()
+          && Ascii.equalsIgnoreCase(index.table(), table.name())
+          && (row.isText() || CALLS_SUBTYPE.matcher(table.sql() + index.sql()).find())) {
         BitSet embedded = columns.embeddedBy(index);
         embedded.and(columns.inFields(row.fields(), row.hasRowid()));
         if (!embedded.isEmpty()) {
           throw SQLITE_ERROR.because(
-              ("this statement may write %1$s.%2$s as JSON, which the index %3$s would embed now"
-                   + " and take for a string later, and so miss the row. Write the value as plain"
-                   + " text, with || '' after it, CAST it to a number's type, or put json(%2$s) in"
-                   + " the indexed expression")
+              (row.isText() ? OF_TEXT : OF_SUBTYPE)
                   .formatted(table.name(), columns.name(embedded.nextSetBit(0)), index.name()));
         }
       }

@@ -169,6 +169,18 @@ class JsonIndexCheckTest extends SessionFixture {
     assertThat(client.error("INSERT INTO front VALUES (1, json('[1]'))")).contains("t.j as JSON");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"jsonb_array(1)", "jsonb_object()", "fts5_insttoken('a')"})
+  void anotherSubtypeIsRefusedOnlyUnderAnIndexThatShowsIt(String value) {
+    Client client = connect(SCHEMA + "CREATE TABLE s (j); CREATE INDEX kinds ON s (subtype(j))");
+
+    assertThat(client.error("INSERT INTO s VALUES (%s)".formatted(value))).contains("index kinds");
+    client.run("INSERT INTO t (j) VALUES (%s)".formatted(value));
+    client.run("INSERT INTO s VALUES (unhex(hex(%s)))".formatted(value));
+
+    assertThat(client.query("PRAGMA integrity_check")).isEqualTo("ok");
+  }
+
   @Test
   void jsonFromADefaultIsRefused() {
     connect(DEFAULTS);
