@@ -479,9 +479,18 @@ final class DatabaseFile implements VfsFile {
     }
   }
 
-  /** It must hold a snapshot. */
+  /** That of this transaction's snapshot, or else of the latest commit. */
   Schema schemaOfSnapshot() {
-    return bucketOf(backing, shared).schema;
+    if (!reading) {
+      backing.beginRead();
+    }
+    try {
+      return bucketOf(backing, shared).schema;
+    } finally {
+      if (!reading) {
+        backing.endRead();
+      }
+    }
   }
 
   /** The definitions in this transaction's snapshot, or else in the latest commit. */

@@ -51,7 +51,10 @@ final class Definitions {
       }
       generation = freshness.generation();
     }
-    if (freshness.schema().isUnknown() || freshness.hasDefinedInMain()) {
+    // The connection's schema does not follow this stream's own commits.
+    if (freshness.schema().isUnknown()
+        || freshness.hasDefinedInMain()
+        || (needsMain && sandbox.database().schemaOfSnapshot().isUnknown())) {
       if (asked == null && needsMain) {
         asked = ask("main");
       }

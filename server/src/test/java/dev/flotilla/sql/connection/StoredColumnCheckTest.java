@@ -39,6 +39,17 @@ class StoredColumnCheckTest extends SessionFixture {
     assertThat(client.query("SELECT n, s, id FROM t, owner")).isEqualTo("1|[[1]]|1");
   }
 
+  @Test
+  void aStreamThatHasMadeItsSchemaTooLargeToReadIsStillChecked() {
+    Client client = connect(TABLE + INDEX);
+    for (int view = 0; view < 40; view++) {
+      client.run("CREATE VIEW v%s AS SELECT /*%s*/ 1".formatted(view, "x".repeat(500_000)));
+    }
+
+    assertThat(client.error(UPDATE)).contains(REFUSED);
+    assertThat(client.execute("UPDATE t SET j = json(j)").getAffectedRowCount()).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM owner", "DROP TABLE owner", "REPLACE INTO owner VALUES (1)"})
   void aForeignKeysActionIsChecked(String sql) {
