@@ -145,6 +145,27 @@ class TableTokensTest extends TableTokenFixture {
   }
 
   @Test
+  void namingTheColumnsOfAConflictToIgnoreReadsNothing() {
+    owner.run(
+        "CREATE TABLE mail (id INTEGER PRIMARY KEY, U UNIQUE, a, b, UNIQUE (a, b))",
+        "CREATE TABLE bare (k UNIQUE ON CONFLICT REPLACE, u UNIQUE)");
+    Client adder = token("mail,bare:data_add");
+    adder.run(
+        "INSERT INTO mail VALUES (1, 1, 1, 1) ON CONFLICT (u) DO NOTHING",
+        "INSERT INTO mail VALUES (1, 2, 2, 2) ON CONFLICT (id) DO NOTHING",
+        "INSERT INTO mail VALUES (3, 3, 1, 1) ON CONFLICT (\"mail\".\"a\", B) DO NOTHING");
+    assertThat(owner.query("SELECT count(*) FROM mail")).isEqualTo("1");
+    refuses(
+        adder,
+        "INSERT INTO mail (u) SELECT u + 1 FROM mail WHERE 1 ON CONFLICT (u) DO NOTHING",
+        "INSERT INTO mail (u) VALUES ((SELECT u FROM bare)) ON CONFLICT (u) DO NOTHING",
+        "INSERT INTO mail (u) VALUES (7) ON CONFLICT (u) DO NOTHING RETURNING u",
+        "INSERT INTO bare VALUES (1, 1) ON CONFLICT (u) DO NOTHING");
+    owner.run("CREATE TRIGGER g BEFORE INSERT ON mail BEGIN SELECT json(a) FROM mail; END");
+    refuses(adder, "INSERT INTO mail (u) VALUES (8) ON CONFLICT (u) DO NOTHING");
+  }
+
+  @Test
   void foreignKeysSearchFreelyButTheirActionsNeedRights() {
     owner.run(
         "CREATE TABLE posts (author REFERENCES secret, note REFERENCES notes ON DELETE CASCADE)");
