@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 import type { Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
 import { assertError, call, ok } from "./support/http.js";
+import { runJob } from "./support/jobs.js";
 import type { Node } from "./support/node.js";
 import { eventually } from "./support/wait.js";
 
@@ -154,6 +155,29 @@ it("an import that crashes its edge kills no other", async () => {
   assert.match(await status(), new RegExp(`${id} \\(app\\) crashed ${victim.name}`));
   await flotilla("release", id, "--dir", cluster.dir);
   ok(await database.probe());
+});
+
+it("a job's reduce that crashes its host kills no other", async () => {
+  const database = await cluster.newDatabase(SCHEMA);
+  const { account } = database;
+  const { id } = await runJob(account, { select: {}, sql: "SELECT 1", read_only: true });
+  const reduce = (sql: string, edge: number) =>
+    account.call(`/jobs/${id}/reduce`, { body: { sql } }, edge);
+
+  // Its edge may be the node that crashes.
+  await reduce("SELECT acosh(2)", 0).catch(() => undefined);
+  const victim = await eventually(() => {
+    const stopped = cluster.nodes.find((node) => !node.isRunning);
+    assert.ok(stopped);
+    return Promise.resolve(stopped);
+  });
+  await restartOnlyVictim(victim);
+  for (const edge of [0, 1, 2]) {
+    assertError(await reduce("SELECT acosh(2)", edge), 403, /job is in quarantine/);
+  }
+  ok(await database.probe());
+  await flotilla("release", id, "--dir", cluster.dir);
+  ok(await reduce("SELECT 1", 0));
 });
 
 for (const signal of ["SIGKILL", "SIGSEGV"] as const) {

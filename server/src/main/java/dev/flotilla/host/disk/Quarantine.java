@@ -60,9 +60,20 @@ public final class Quarantine {
 
   /** Throws if the database's SQL may not run. For any thread. */
   public void check(String id) {
+    refuseIfHeld("database", id);
+  }
+
+  /** The same for the reduces of a job. */
+  public void checkJob(String id) {
+    refuseIfHeld("job", id);
+  }
+
+  private void refuseIfHeld(String kind, String id) {
     if (holds(id)) {
       throw Code.BLOCKED.because(
-          "the database is in quarantine, because its SQL crashed a host; its data is safe, and"
+          "the "
+              + kind
+              + " is in quarantine, because its SQL crashed a host; its data is safe, and"
               + " the fleet's operator can release it");
     }
   }

@@ -10,8 +10,10 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobKeys;
 import dev.flotilla.job.JobRules;
 import dev.flotilla.job.StoredJobs;
 import dev.flotilla.runtime.Failure;
@@ -67,6 +69,7 @@ public final class JobDesk {
   private final OutcomeFetcher outcomes;
   private final Rechecks rechecks;
   private final Reducer reducer;
+  private final Quarantine quarantine;
   private final IntFunction<LedgerShard> ledgers;
   private final Map<JobRef, JobDriver> drivers = new HashMap<>();
 
@@ -84,6 +87,7 @@ public final class JobDesk {
     this.outcomes = new OutcomeFetcher(context, shards);
     this.rechecks = new Rechecks(context, shards, catalog);
     this.reducer = reducer;
+    this.quarantine = services.quarantine();
     this.ledgers = ledgers;
   }
 
@@ -344,8 +348,13 @@ public final class JobDesk {
           if (job.getStatus() == JobStatus.RUNNING) {
             throw Code.CONFLICT.because("the job is still running");
           }
+          quarantine.checkJob(JobKeys.text(query.getRef().getId()));
+          quarantine.checkAccount(query.getRef().getAccount());
           return reducer.run(
-              query, () -> outcomes.allRows(jobs, job), cpuNanos -> bill(jobs, job, cpuNanos));
+              query,
+              ledgers.apply(query.getRef().getLedgerShard()).replica().members(),
+              () -> outcomes.allRows(jobs, job),
+              cpuNanos -> bill(jobs, job, cpuNanos));
         })
         .thenApply(rows -> ifKept(jobs, query.getRef(), rows));
   }

@@ -2,6 +2,7 @@ package dev.flotilla.host.job;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.job.JobKeys;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.ScratchDatabase;
@@ -11,6 +12,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StmtResult;
@@ -18,6 +20,7 @@ import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.ReduceQuery;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +34,10 @@ public final class Reducer {
   private static final int MAX_AT_ONCE = 2;
 
   private static final Duration GRACE = Duration.ofSeconds(1);
+
+  /** A crash is blamed on the job, as that of other SQL is on its database. */
+  private record Suspect(String id, String name, long account, List<String> replicas)
+      implements SqlThread.Subject {}
 
   private final NodeContext context;
   private final UsageGate gate;
@@ -60,6 +67,7 @@ public final class Reducer {
   /** Call it on the loop, where {@code bill} then gets the processor time in nanoseconds. */
   CompletableFuture<StmtResult> run(
       ReduceQuery query,
+      List<String> replicas,
       Supplier<CompletableFuture<Map<String, ByteString>>> rows,
       LongConsumer bill) {
     long account = query.getRef().getAccount();
@@ -67,10 +75,12 @@ public final class Reducer {
       throw Code.OVERLOADED.because("another reduce is running");
     }
     Duration limit = admit(query);
+    Suspect job =
+        new Suspect(JobKeys.text(query.getRef().getId()), "a job's reduce", account, replicas);
     accounts.add(account);
     return rows.get()
         .thenComposeAsync(
-            all -> new Run(account, all, query.getSql(), limit).start(bill), context.loop())
+            all -> new Run(job, all, query.getSql(), limit).start(bill), context.loop())
         .whenCompleteAsync((_, _) -> accounts.remove(account), context.loop());
   }
 
@@ -95,6 +105,7 @@ public final class Reducer {
   }
 
   private final class Run {
+    private final Suspect job;
     private final long account;
     private final Map<String, ByteString> rows;
     private final String sql;
@@ -103,8 +114,9 @@ public final class Reducer {
     private volatile Runnable abandon = () -> {};
     private volatile long cpuNanos;
 
-    Run(long account, Map<String, ByteString> rows, String sql, Duration limit) {
-      this.account = account;
+    Run(Suspect job, Map<String, ByteString> rows, String sql, Duration limit) {
+      this.job = job;
+      this.account = job.account();
       this.rows = rows;
       this.sql = sql;
       this.limit = limit;
@@ -140,11 +152,13 @@ public final class Reducer {
                 session.abandon();
                 database.discard();
               };
+          SqlThread.current().enter(job);
           ResultsTable table = new ResultsTable(session, deadlineNanos);
           table.fill(rows);
           rows.clear();
           return table.query(sql);
         } finally {
+          SqlThread.current().leave();
           cpuNanos = pace.takeCpuNanos();
         }
       }

@@ -57,6 +57,7 @@ class ReducerTest {
     JobRef job = JobRef.newBuilder().setAccount(account).build();
     return reducer.run(
         ReduceQuery.newBuilder().setRef(job).setSql("SELECT 1").build(),
+        List.of("host"),
         () -> completedFuture(new HashMap<>()),
         _ -> {});
   }
