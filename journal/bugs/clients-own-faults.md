@@ -29,3 +29,6 @@
 The three builds each traded a clear error at the first open for a wrong or a late one, and were not kept.
 
 Several rows of this table were wrong: the server could mend [what a pull replays, keys and renames](../guards-in-replicas.md), [a pull that broke its replica](sync-pull-breaks-replica.md) and [writes after a failed script](writes-after-failed-script.md).
+
+**The doubled rowid has no fix at the server.** The specification's `StepEndEntry` has a `sint64`, in which the number 2 means the rowid 1. That client reads it as 2, and the two readings agree only for 0.
+Its requests follow the specification, so the protocol gives no way to tell it from a client that reads rightly. To leave the field out would take the rowid from those too.

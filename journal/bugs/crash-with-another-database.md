@@ -2,7 +2,7 @@
 
 - **Promise:** one tenant cannot stop a node
 - **State:** partly fixed
-- **Test:** "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before
+- **Test:** "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before; for what is left, `crashes-go-on-elsewhere.mjs` and `abort-starts-no-quarantine.mjs` in `e2e/known`, expected to fail
 - **Cost:** after two such crashes, all of the organization's databases on those hosts get 403 until one is released
 
 **Found by** a review of the manual. No SQL is known that crashes SQLite, so the test plants a function that does.

@@ -29,3 +29,6 @@ An FTS4 index of only some rows also stays if it has `matchinfo=fts3`, which kee
 
 **When the work passes a limit.** A reviewer pointed out that such an index went on missing rows in silence. The upgrade and the import now list it, as they do other indexes, and later requests spell it anew.
 Until then its searches are refused. The owner's `'rebuild'` takes it off the list. The price is that a sound index is refused too, if even the scan of its table does not fit in a request.
+
+**The other old values.** The same proof holds for [words that a trigger made with a regular expression](finalize-and-regular-expressions.md), since the index does not keep their text.
+A `UNIQUE` stored column cannot be mended either if two of its rows now give one value. Both rows, the constraint and the new values cannot all stand, and to keep one old value is the only choice that drops nothing.

@@ -21,3 +21,6 @@ The function is now ours, and fails only when it would really give 0 to that cli
 **Fourth fix.** A tester of clients found that `INSERT OR IGNORE` of an existing row, and then `changes(), last_insert_rowid()`, failed its transaction. It did so in the native `libsql` client too.
 An `INSERT` that changed nothing now ends the doubt (`anInsertThatAddsNoRowCountsAsItsFirst`, which failed before). A baton does not carry that, so the two must share a request or a transaction.
 At first any `INSERT` counted, and a tester stored a lost rowid as 0 after an upsert of a counter. That can still follow an ignored `INSERT`, where a program could not rely on the rowid anyway.
+
+**Left.** A connection that never had a rowid and one that has lost it send the same request, with no baton. The first must get 0, and the third fix showed that refusing it breaks programs of 0.4.0.
+So the second gets 0 too (`aForgottenRowidIsNotGivenAsZeroAfterAnIgnoredInsert`, expected to fail).

@@ -47,3 +47,6 @@ The first is gone, and a program is now weighed before that matters. `RunawayTes
 
 **Limits.** SQLite checks a loop only every 1,000 instructions, so one more run of under that many can begin unchecked, and overrun by a few seconds. The bound is on processor time, so a starved worker ends later by the clock. A dump's statements have only the fixed bound of 17 s a run.
 An `integrity_check` is not weighed, since explaining a `PRAGMA` can apply it. Its values come from columns, so abandoning stops it.
+
+**The tests were too loose,** as a reviewer found. The statements that `RunawayTest` gives 1 s are refused within 60 ms of processor time, so its limit is now that second, and not 3 s.
+`manySlowCallsWithNoLoopCanBeStopped` is back, by processor time, and `aShortLoopOfSlowCallsLooksAtTheClock` shows the loop with no timing at all. Both are expected to fail. The one fix for the loop is the check at each turn, which was the first of the two slips.

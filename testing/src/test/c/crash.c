@@ -18,3 +18,9 @@ double asinh(double x) {
   usleep(300000);
   return x;
 }
+
+// As an allocator does when it finds its memory damaged.
+double atanh(double x) {
+  abort();
+  return x;
+}

@@ -3,6 +3,7 @@ package dev.flotilla.sql;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.hrana.StreamRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +127,17 @@ final class MisledClientsTest extends SessionFixture {
 
     client.session.reset();
     assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
+  }
+
+  @Test
+  @ExpectedToFail("the refusal")
+  void aForgottenRowidIsNotGivenAsZeroAfterAnIgnoredInsert() {
+    connect(SCHEMA);
+    Client client = connect("BEGIN; INSERT OR IGNORE INTO parent VALUES (1)");
+
+    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()"))
+        .as("the refusal")
+        .contains("is not known");
   }
 
   @Test

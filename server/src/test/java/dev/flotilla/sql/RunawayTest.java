@@ -2,10 +2,13 @@ package dev.flotilla.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.shard.Grant;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,59 @@ final class RunawayTest extends SessionFixture {
   }
 
   @Test
+  @ExpectedToFail("time to stop")
+  void manySlowCallsWithNoLoopCanBeStopped() {
+    Client client = connect("CREATE TABLE t AS SELECT printf('%.*c', 4000000, 'é') AS x");
+    Run run = client.start(Requests.execute("SELECT " + "length(x), ".repeat(500) + "0 FROM t"));
+    long thread = Thread.currentThread().threadId();
+    long startNanos = cpuNanos();
+    Runnable interruptIfDue =
+        () -> {
+          long nanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread) - startNanos;
+          if (nanos > Duration.ofMillis(100).toNanos()) {
+            run.interrupt();
+          }
+        };
+
+    try (var watch = Executors.newSingleThreadScheduledExecutor()) {
+      var _ = watch.scheduleAtFixedRate(interruptIfDue, 0, 1, TimeUnit.MILLISECONDS);
+      run.advance();
+    }
+    Duration taken = Duration.ofNanos(cpuNanos() - startNanos);
+    run.release();
+
+    assertThat(taken).as("time to stop").isLessThan(Duration.ofMillis(200));
+  }
+
+  /** By the manual's rates, a hundred such calls may take 3.2 s. */
+  @Test
+  @ExpectedToFail("readings of the clock")
+  void aShortLoopOfSlowCallsLooksAtTheClock() {
+    Client client = connect();
+    String query = "SELECT max(substr(?1, -value, 1)) FROM generate_series(1, ?2)";
+    client.execute(query, ZEROS, 2L);
+    nanosPerClockReading = 1;
+
+    client.execute(query, ZEROS, 2L);
+    long ofTwoTurns = nowNanos;
+    client.execute(query, ZEROS, 100L);
+
+    assertThat(nowNanos - ofTwoTurns).as("readings of the clock").isGreaterThan(ofTwoTurns + 2);
+  }
+
+  @Test
+  void theLongestPatternOnTheLongestValueNeedsUnderAThirdOfTheTime() {
+    Client client = connect();
+    Run run = client.start(Requests.execute("SELECT ? LIKE ?", ZEROS, "0".repeat(1023) + "%"));
+    nowNanos = REQUEST_NANOS * 2 / 3;
+
+    assertThat(run.advance()).isTrue();
+    run.release();
+
+    assertThat(run.results().getFirst().getError().getMessage()).isEmpty();
+  }
+
+  @Test
   void aCascadeMayGoDeepBesideALongValue() {
     Client client =
         connect(
@@ -144,7 +200,7 @@ final class RunawayTest extends SessionFixture {
   private void assertEndsInTime(Client client, String sql) {
     SqlError error = runInTime(client, sql, ZEROS);
 
-    assertThat(Duration.ofNanos(nowNanos)).isLessThan(TIME.plusSeconds(2));
+    assertThat(Duration.ofNanos(nowNanos)).isLessThan(TIME);
     assertThat(error.getMessage()).contains("running time");
   }
 
