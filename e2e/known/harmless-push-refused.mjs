@@ -13,12 +13,6 @@ await repro(async () => {
   const wrong = [];
   for (const [name, query, trigger, control] of [
     [
-      "upserts",
-      "SELECT owner FROM carts",
-      "INSERT INTO carts VALUES (1, ''), (2, '') ON CONFLICT DO UPDATE SET owner = 'bob'",
-      "UPDATE carts SET owner = 'bob'",
-    ],
-    [
       "put-back",
       "SELECT count(*) FROM items",
       "PRAGMA foreign_keys = ON; BEGIN; DELETE FROM carts; INSERT INTO carts VALUES (1, 'bob'); COMMIT",

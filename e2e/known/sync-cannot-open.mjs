@@ -1,5 +1,5 @@
-// Expected: @tursodatabase/sync reads a plain table beside auto_vacuum, a generated column or FTS5.
-// With --control, it has none of them.
+// Expected: @tursodatabase/sync reads a plain table beside auto_vacuum or a generated column.
+// With --control, it has neither.
 import { connect } from "@tursodatabase/sync";
 import { join } from "node:path";
 import { CONTROL, repro, up, work } from "./lib/cluster.mjs";
@@ -10,8 +10,6 @@ await repro(async () => {
   for (const [name, trigger, control] of [
     ["vacuum", "PRAGMA auto_vacuum = FULL", "PRAGMA auto_vacuum = NONE"],
     ["generated", "CREATE TABLE g(a, b AS (a + 1) STORED)", "CREATE TABLE g(a, b)"],
-    ["fts", "create virtual table f using fts5(a)", "create table f(a)"],
-    ["fts-upper", "CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE TABLE f(a)"],
   ]) {
     await app.create(name);
     await app.pipeline(name, {

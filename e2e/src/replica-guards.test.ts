@@ -14,6 +14,8 @@ const SETUP = `
   INSERT INTO tags VALUES ('x', 1), ('y', 1);
   CREATE TABLE links (a, b, PRIMARY KEY (a, b)); INSERT INTO links VALUES (1, 2), (1, 3);
   CREATE TABLE log (body)`;
+const SEARCH = "create virtual table f using fts5(a); CREATE VIRTUAL TABLE r USING rtree(id, a, b)";
+const FILL = "CREATE TRIGGER fill AFTER INSERT ON notes BEGIN INSERT INTO f VALUES (NEW.body); END";
 const BODIES = "SELECT body FROM notes ORDER BY id";
 const TAGS = "SELECT id FROM tags ORDER BY id";
 const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
@@ -56,6 +58,28 @@ async function open(database: Database, options: Options = {}) {
 }
 
 describe("a pull", () => {
+  it("seldom sends the guards again while the database grows and frees pages", async () => {
+    const tables = Array.from(
+      { length: 100 },
+      (_, at) => `CREATE TABLE t${at} (id INTEGER PRIMARY KEY)`,
+    );
+    const database = await cluster.newDatabase(`${SETUP}; ${tables.join(";")}`);
+    const replica = await open(database);
+    const received = async () => (await replica.stats()).networkReceivedBytes;
+    let large = 0;
+    for (let round = 0; round < 20; round++) {
+      await database.column(
+        round % 8 === 7 ? "DELETE FROM log" : "INSERT INTO log VALUES (zeroblob(9000))",
+      );
+      await replica.exec("INSERT INTO notes (body) VALUES (zeroblob(30000))");
+      const before = await received();
+      await replica.pull();
+      if ((await received()) - before > 150_000) large++;
+      assert.deepEqual(await replica.column("PRAGMA integrity_check"), ["ok"]);
+    }
+    assert.ok(large <= 1, `${large} pulls were large`);
+  });
+
   it("gives no unsent row the id of another client's", async () => {
     const database = await cluster.newDatabase(SETUP);
     const replica = await open(database);
@@ -326,6 +350,86 @@ describe("a replica", () => {
     assert.deepEqual(await database.column("SELECT body FROM notes, tags"), ["b", "b"]);
   });
 
+  const people = (key: string) => `
+    CREATE TABLE people (id ${key} PRIMARY KEY, name, visits DEFAULT 0); CREATE TABLE log (body);
+    CREATE UNIQUE INDEX once ON people (name COLLATE NOCASE);
+    INSERT INTO people (id, name) VALUES (1, 'ann'), (3, 'bob');
+    CREATE TABLE pets (id TEXT PRIMARY KEY, owner REFERENCES people ON DELETE CASCADE);
+    INSERT INTO pets SELECT name, id FROM people`;
+  const VISIT = "ON CONFLICT DO UPDATE SET visits = visits + 1";
+  const PEOPLE = "SELECT name || visits FROM people UNION ALL SELECT count(*) FROM pets ORDER BY 1";
+  for (const [rows, expected] of [
+    [`(name) VALUES ('BOB') ${VISIT}`, "2,ann0,bob1"],
+    [`(name) VALUES ('bob'), ('ann'), ('bob') ${VISIT}`, "2,ann1,bob2"],
+    [`(id, name) VALUES (9, 'cy'), (1, ''), (2, 'di'), (3, '') ${VISIT}`, "2,ann1,bob1,cy0,di0"],
+    [`(id) VALUES (3), (1) ${VISIT}, id = excluded.id`, "2,ann1,bob1"],
+  ] as const) {
+    for (const [key, pulls] of [
+      ["INTEGER", 0],
+      ["INTEGER", 2],
+      ["TEXT", 2],
+    ] as const) {
+      it(`upserts ${key} parents ${rows} across ${pulls} pulls`, async () => {
+        const database = await cluster.newDatabase(people(key));
+        const replica = await open(database);
+        await replica.exec(`INSERT INTO people ${rows}`);
+        for (let round = 0; round < pulls; round++) {
+          await database.column(log(""));
+          await replica.pull();
+        }
+        await replica.push();
+        assert.equal((await database.column(PEOPLE)).map(String).join(), expected);
+      });
+    }
+  }
+
+  for (const [id, change, skipped] of [
+    [4, `INSERT INTO people (name) VALUES ('ann'), ('cy'), ('cy'), ('bob') ${VISIT}`, 0],
+    [2, `INSERT INTO people (id) VALUES (1), (3) ${VISIT}; INSERT INTO people (id) VALUES (2)`, 0],
+    [2, `INSERT INTO people (id) VALUES (1), (3) ${VISIT}; INSERT INTO people (id) VALUES (2)`, 3],
+  ] as const) {
+    it(`takes no other client's id ${id} beside an upsert, with ${skipped} left out`, async () => {
+      const database = await cluster.newDatabase(people("INTEGER"));
+      const replica = await open(database, {
+        transform: (it) =>
+          it.tableName === "people" && it.id === skipped ? { operation: "skip" } : null,
+      });
+      await replica.exec(change);
+      await database.column(`INSERT INTO people (id, name) VALUES (${id}, 'zoe')`);
+      await assert.rejects(replica.push(), /would overwrite/);
+    });
+  }
+
+  it("gives no new row a deleted one's children after an ignored insert and a pull", async () => {
+    const database = await cluster.newDatabase(people("INTEGER"));
+    const replica = await open(database);
+    await replica.exec("PRAGMA foreign_keys = ON; INSERT OR IGNORE INTO people (id) VALUES (3)");
+    await database.column(log(""));
+    await replica.pull();
+    await replica.exec("DELETE FROM people WHERE id = 3; INSERT INTO people (id) VALUES (3)");
+    await assert.rejects(replica.push(), /ON DELETE/);
+  });
+
+  it("drops a column that was unique", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE UNIQUE INDEX once ON notes (body)`,
+    );
+    const replica = await open(database);
+    await replica.exec("DROP INDEX once; ALTER TABLE notes DROP body");
+    await replica.push();
+    assert.deepEqual(await database.column("SELECT name FROM pragma_table_info('notes')"), ["id"]);
+  });
+
+  it("pushes a delete whose trigger keeps a record of it", async () => {
+    const database = await cluster.newDatabase(
+      `${SETUP}; CREATE TRIGGER t AFTER DELETE ON tags BEGIN ${add("gone")}; END`,
+    );
+    const replica = await open(database);
+    await replica.exec("DELETE FROM tags WHERE id = 'x'");
+    await replica.push();
+    assert.deepEqual(await database.column(BODIES), ["a", "gone"]);
+  });
+
   it("may not overwrite a row for having ignored an insert of its id before a pull", async () => {
     const database = await cluster.newDatabase(SETUP);
     const replica = await open(database);
@@ -345,8 +449,20 @@ describe("a replica", () => {
     assert.deepEqual(await database.column(BODIES), ["a", "b"]);
   });
 
+  it("pulls and has its guards beside virtual tables, which the server fills", async () => {
+    const database = await cluster.newDatabase(`${SEARCH}; ${SETUP}; ${FILL}`);
+    const replica = await open(database);
+    await assert.rejects(replica.exec("ALTER TABLE notes RENAME TO memos"), /would not be pushed/);
+    await replica.exec(`${UPSERT}; ${add("c")}`);
+    await replica.push();
+    await database.column(add("d"));
+    await replica.pull();
+    assert.deepEqual(await replica.column(BODIES), ["b", "c", "d"]);
+    assert.deepEqual(await database.column("SELECT a FROM f"), ["c", "d"]);
+  });
+
   it("can be uploaded, and leaves its guards behind", async () => {
-    const replica = await open(await cluster.newDatabase(SETUP));
+    const replica = await open(await cluster.newDatabase(`${SETUP}; ${SEARCH}; ${FILL}`));
     await replica.exec(log("once"));
     await replica.checkpoint();
     const database = await cluster.newDatabase();
@@ -357,6 +473,8 @@ describe("a replica", () => {
     });
     assert.equal(uploaded.status, 200, await uploaded.text());
     await database.column("UPDATE tags SET id = 'z' WHERE id = 'x'");
+    const types = "SELECT type FROM sqlite_schema WHERE name IN ('f', 'fill')";
+    assert.deepEqual(await database.column(types), ["table", "trigger"]);
     const next = await open(database);
     await next.exec(log("next"));
     await next.push();

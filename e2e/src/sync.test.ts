@@ -274,18 +274,18 @@ describe("a push", () => {
     });
   }
 
-  it("upserts a parent with an integer key if transform makes that an UPDATE", async () => {
-    const database = await cluster.newDatabase(
-      `${SETUP}; ${TAGS}; INSERT INTO tags VALUES ('x', 1)`,
-    );
+  it("upserts a parent that it has never seen if transform makes that an UPDATE", async () => {
+    const database = await cluster.newDatabase(`${SETUP}; ${TAGS}`);
     const options = { path: await newFile(), url: database.url(), authToken: database.token };
     const plain = await connect(options);
-    await plain.exec(upsert(1, "A"));
+    await database.client().executeMultiple(`${add("b")}; INSERT INTO tags VALUES ('x', 2)`);
+    await plain.exec(upsert(2, "A"));
+    await assert.rejects(plain.push(), /would overwrite/);
     await plain.close();
     const client = await connect({
       ...options,
-      transform: ({ tableName, id, before, after }) =>
-        tableName === "notes" && before && after
+      transform: ({ tableName, id, after }) =>
+        tableName === "notes" && after
           ? {
               operation: "rewrite",
               stmt: {
@@ -296,7 +296,7 @@ describe("a push", () => {
           : null,
     });
     await client.push();
-    assert.deepEqual(await database.column("SELECT body FROM notes JOIN tags"), ["A"]);
+    assert.deepEqual(await database.column("SELECT body FROM notes JOIN tags"), ["a", "A"]);
   });
 
   it("does not overwrite a row that has taken the id of one which it had", async () => {
@@ -329,18 +329,13 @@ describe("a push", () => {
     assert.deepEqual(await database.column(BODIES), ["A", "b"]);
   });
 
-  it("upserts several rows with integer keys at once after a pull", async () => {
+  it("upserts several rows with integer keys at once", async () => {
     const database = await cluster.newDatabase(SETUP);
     await (await openTurso(database, await newFile())).write(add("b"));
     const replica = await openTurso(database, await newFile());
-    await assert.rejects(
-      replica.write(
-        "INSERT INTO notes VALUES (1, 'a'), (2, 'B') ON CONFLICT DO UPDATE SET body = excluded.body",
-      ),
-      /would overwrite/,
+    await replica.write(
+      "INSERT INTO notes VALUES (1, 'a'), (2, 'B') ON CONFLICT DO UPDATE SET body = excluded.body",
     );
-    await replica.sync();
-    await replica.write("SELECT 1");
     assert.deepEqual(await database.column(BODIES), ["a", "B"]);
   });
 

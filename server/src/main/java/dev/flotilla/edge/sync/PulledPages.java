@@ -6,6 +6,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.sync.PulledHeader;
 import dev.flotilla.wire.sync.PulledPage;
+import dev.flotilla.wire.sync.Puller;
 import dev.flotilla.wire.sync.SyncPlan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,9 +23,14 @@ public final class PulledPages extends PlannedPages {
 
   /** What comes before the pages, also if there are none. */
   public static byte[] header(SyncPlan plan) {
+    // A page past the content's end comes anyway once the content has grown over it.
+    Puller.Builder puller = plan.getPuller().toBuilder().clearPatched();
+    plan.getPuller().getPatchedList().stream()
+        .filter(it -> it <= plan.getPageCount())
+        .forEach(puller::addPatched);
     return delimited(
         PulledHeader.newBuilder()
-            .setRevision(new PulledRevision(plan.getContent(), plan.getPuller()).format())
+            .setRevision(new PulledRevision(plan.getContent(), puller.build()).format())
             .setPageCount(
                 plan.getPuller().getPatchedList().stream().reduce(plan.getPageCount(), Math::max))
             .setRaw(PulledHeader.Raw.getDefaultInstance())

@@ -2,16 +2,21 @@ package dev.flotilla.host.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.copy.PushMarks;
 import dev.flotilla.host.copy.RestoreSql;
 import dev.flotilla.host.sync.PageDiffer.Difference;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.Puller;
 import dev.flotilla.wire.sync.SyncPlan;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -25,7 +30,9 @@ import java.util.stream.Stream;
  */
 final class PullPlanner {
   /** The revision must fit in a small request. */
-  private static final int MAX_CHECKS = 512;
+  private static final int MAX_CHECKS = 1_024;
+
+  private static final int MAX_CHECKS_OF_NEW_PAGES = 256;
 
   private final SyncSource source;
   private final PlanSync request;
@@ -67,29 +74,39 @@ final class PullPlanner {
 
   private SyncPlan.Builder patch(SyncPlan.Builder plan, Difference difference, Sqlite library) {
     ReplicaSchema schema = new ReplicaSchema(source.route.getId(), request.getPuller());
-    return new PushMarks(library, source.fileOf(difference), () -> false)
-        .addTable(schema::addTo)
-        .map(patch -> withPatch(plan, schema.puller(), patch.pages()))
-        .orElse(plan);
+    RemoteFile content = source.fileOf(difference);
+    Optional<RoomToGrow> room = RoomToGrow.leaveIn(content);
+    int lastOld = (int) (content.size() / Page.BYTES);
+    if (new PushMarks(library, content, () -> false).addTable(schema::addTo).isEmpty()) {
+      return plan;
+    }
+    room.ifPresent(RoomToGrow::listAsFree);
+    return withPatch(plan, schema.puller(), new TreeMap<>(content.written()), lastOld);
   }
 
+  /** In a large patch, several of the pages after {@code lastOld} share a check. */
   private SyncPlan.Builder withPatch(
-      SyncPlan.Builder plan, Puller.Builder puller, Map<Integer, byte[]> patch) {
-    new TreeMap<>(patch)
-        .forEach((number, bytes) -> {
-          long check =
-              Hashing.farmHashFingerprint64()
-                  .newHasher()
-                  .putInt(number)
-                  .putBytes(bytes)
-                  .hash()
-                  .asLong();
-          boolean isThere = number != 1 && request.getPuller().getPatchChecksList().contains(check);
-          plan.addPatch(isThere ? ByteString.EMPTY : ByteString.copyFrom(bytes));
-          if (puller.addPatched(number).getPatchedCount() <= MAX_CHECKS) {
-            puller.addPatchChecks(check);
-          }
-        });
+      SyncPlan.Builder plan,
+      Puller.Builder puller,
+      NavigableMap<Integer, byte[]> patch,
+      int lastOld) {
+    Set<Long> known = Set.copyOf(request.getPuller().getPatchChecksList());
+    int sharing = 1 + patch.tailMap(lastOld, false).size() / MAX_CHECKS_OF_NEW_PAGES;
+    for (Integer first = patch.firstKey(); first != null; ) {
+      int end = first + (first > lastOld ? sharing : 1);
+      var group = patch.subMap(first, end);
+      Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+      group.forEach((number, bytes) -> hasher.putInt(number).putBytes(bytes));
+      long check = hasher.hash().asLong();
+      boolean isThere = first != 1 && known.contains(check);
+      group
+          .values()
+          .forEach(it -> plan.addPatch(isThere ? ByteString.EMPTY : ByteString.copyFrom(it)));
+      if (puller.addAllPatched(group.keySet()).getPatchChecksCount() < MAX_CHECKS) {
+        puller.addPatchChecks(check);
+      }
+      first = patch.ceilingKey(end);
+    }
     return plan.setPuller(puller);
   }
 }

@@ -1,5 +1,10 @@
 package dev.flotilla.host.sync;
 
+import static dev.flotilla.host.sync.GuardSql.IS_REPLAY;
+import static dev.flotilla.host.sync.GuardSql.noteRecord;
+import static dev.flotilla.host.sync.GuardSql.refuse;
+import static dev.flotilla.host.sync.GuardSql.setIf;
+import static dev.flotilla.host.sync.GuardSql.state;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.sql.pipeline.Push;
@@ -7,24 +12,19 @@ import dev.flotilla.sql.pipeline.PushCodes;
 import dev.flotilla.sql.schema.ReplicaGuards;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.Statement;
 import dev.flotilla.wire.sync.Puller;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What one pull adds to a content, so that the replica itself refuses what its client would get
  * wrong, and says in its pushes what the client leaves out. docs/internals/sync.md explains it.
  *
  * <p>The client puts the pulled pages in place, writes its mark, <em>replays</em> the changes that
- * the pages lack, commits, and writes its mark again. Our triggers keep their state in its table of
- * versions, since it records no change of that.
+ * the pages lack, commits, and writes its mark again.
  */
 final class ReplicaSchema {
   private static final List<String> TABLES =
       List.of("turso_cdc", "turso_cdc_version", PushCodes.NOTES);
-  private static final String IS_REPLAY = state("marks") + " = 1";
 
   /** Nothing but commits has followed it. */
   private static final String IS_TRAILING_NOTE =
@@ -57,14 +57,6 @@ final class ReplicaSchema {
   }
 
   void addTo(Connection content) {
-    // The client reads a schema only as far as its first virtual table, and would find none of
-    // ours.
-    try (Statement virtual =
-        content.prepare("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")) {
-      if (virtual.step() == Statement.Step.ROW) {
-        return;
-      }
-    }
     addTables(content);
     followMark();
     // The client passes over a view that it cannot parse, except when it renames something.
@@ -73,14 +65,10 @@ final class ReplicaSchema {
             + " AS array)");
     int layoutBytes = 0;
     for (ReplicaTable table : ReplicaTable.allOf(content, ReplicaSchema::isTheApps)) {
-      table
-          .rowidKey()
-          .ifPresentOrElse(
-              id -> {
-                noteUpserts(table, id);
-                guardRowids(table, id);
-              },
-              () -> guardKey(table));
+      if (table.rowidKey().isPresent() || table.isParent()) {
+        new UpsertNotes(table).addTo(guards);
+      }
+      table.rowidKey().ifPresentOrElse(id -> guardRowids(table, id), () -> guardKey(table));
       noteEndOfDeletes(table);
       guardColumns(table);
       layoutBytes += BYTES_FOR_TABLE + table.layout().size();
@@ -88,6 +76,7 @@ final class ReplicaSchema {
         after.putLayouts(PushCodes.nameTag(table.name()), table.layout());
       }
     }
+    ReplicaGuards.hideVirtualTables(content);
     guards.writeTo(content);
     after.setDatabase(database);
   }
@@ -108,11 +97,16 @@ final class ReplicaSchema {
         "CREATE TABLE turso_cdc (change_id INTEGER PRIMARY KEY, change_time INTEGER, change_txn_id"
             + " INTEGER, change_type INTEGER, table_name TEXT, id, before BLOB, after BLOB, updates"
             + " BLOB)");
-    content.execute("CREATE TABLE turso_cdc_version (table_name TEXT PRIMARY KEY, version)");
-    content.execute("CREATE TABLE " + PushCodes.NOTES + " (id INTEGER PRIMARY KEY, tag TEXT)");
     content.execute(
-        "INSERT INTO turso_cdc_version VALUES ('turso_cdc', 'v2'), ('marks', 0), ('let go', 0),"
-            + " ('held', ''), ('pushed', '')");
+        "CREATE TABLE turso_cdc_version (table_name TEXT PRIMARY KEY, version, %s)"
+            .formatted(UpsertNotes.STATE_COLUMNS));
+    content.execute(
+        "CREATE TABLE "
+            + PushCodes.NOTES
+            + " (id INTEGER PRIMARY KEY, inserts, highest, tag TEXT)");
+    content.execute(
+        "INSERT INTO turso_cdc_version (table_name, version) VALUES ('turso_cdc', 'v2'), ('marks',"
+            + " 0), ('let go', 0), ('held', ''), ('pushed', '')");
     content.execute(numberChanges(wasOfAnotherDatabase() ? PushCodes.NO_DATABASE : database, "1"));
   }
 
@@ -131,7 +125,7 @@ final class ReplicaSchema {
     String heedsMark =
         before.getDatabase() == 0 ? "1" : "OLD.pull_gen + 1 = NEW.pull_gen AND OLD.change_id > 0";
     String letGo =
-        set(
+        setIf(
                 "let go",
                 "(SELECT ifnull(max(pull_gen), 0) " + applied + ")",
                 IS_REPLAY + " AND " + heedsMark)
@@ -149,7 +143,9 @@ final class ReplicaSchema {
     String needsEnd =
         "NOT %s AND %s != '' AND NOT EXISTS (SELECT 1 FROM turso_cdc WHERE %s AND id < -1)"
             .formatted(IS_REPLAY, state("held"), IS_TRAILING_NOTE);
-    String count = set("marks", state("marks") + " + 1", "1");
+    String count = setIf("marks", state("marks") + " + 1", "1");
+    // A client before 0.7 replays the blanks of UpsertNotes.
+    guards.addTrigger("BEFORE INSERT", Push.MARKS, "NEW.client_id ISNULL", "SELECT RAISE(IGNORE);");
     guards.addTrigger("AFTER INSERT", Push.MARKS, "1", count);
     guards.addTrigger(
         "AFTER UPDATE OF change_id",
@@ -158,13 +154,13 @@ final class ReplicaSchema {
         count
             + "INSERT INTO turso_cdc SELECT %s WHERE %s;"
                 .formatted(note("-NEW.pull_gen", PushCodes.END_OF_REPLAY), needsEnd)
-            + set(
+            + setIf(
                 "pushed",
                 "(SELECT ifnull(group_concat(change_id), '') %s AND pull_gen > NEW.pull_gen >> %s)"
                     .formatted(applied, PushCodes.PULL_BITS),
                 IS_REPLAY)
             + letGo
-            + set("held", held, IS_REPLAY)
+            + setIf("held", held, IS_REPLAY)
             + (wasOfAnotherDatabase() ? adoptIfClean() : ""));
   }
 
@@ -193,53 +189,6 @@ final class ReplicaSchema {
         refuse("a new primary key would not be pushed; insert a row, and delete the old one", "1"));
   }
 
-  /**
-   * Puts a note before an insert whose row the replica has. An earlier note goes if no change has
-   * followed it, so that ignored inserts leave no heap of them.
-   */
-  private void noteUpserts(ReplicaTable table, String id) {
-    String met =
-        "coalesce(%s, NULL)"
-            .formatted(
-                Stream.concat(
-                        Stream.of(List.of(table.key().getFirst().name())),
-                        table.uniqueColumns().stream())
-                    .map(columns ->
-                        "(SELECT t.%s FROM %s t WHERE %s)"
-                            .formatted(
-                                id,
-                                Quote.name(table.name()),
-                                columns.stream()
-                                    .map(it -> "t.%1$s = NEW.%1$s".formatted(Quote.name(it)))
-                                    .collect(joining(" AND "))))
-                    .collect(joining(", ")));
-    int tag = PushCodes.nameTag(table.name());
-    String lastNote = "note " + tag;
-    guards.addTrigger(
-        "BEFORE INSERT",
-        table.name(),
-        met + " NOTNULL AND NOT " + IS_REPLAY,
-        "DELETE FROM turso_cdc WHERE %s AND id >= 0;".formatted(IS_TRAILING_NOTE)
-            + addNote(met, tag)
-            // The app's statement would take the REPLACE out of a set().
-            + "DELETE FROM turso_cdc_version WHERE table_name = '%s';".formatted(lastNote)
-            + "INSERT INTO turso_cdc_version VALUES ('%s', (SELECT change_id FROM turso_cdc ORDER BY change_id DESC LIMIT 1));"
-                .formatted(lastNote));
-    // It was no upsert, but a REPLACE or an ignored insert, unless an update has followed the note.
-    String noted =
-        "FROM turso_cdc WHERE change_id = %s AND table_name = '%s' AND id = NEW.%s"
-            .formatted(state(lastNote), PushCodes.NOTES, id);
-    guards.addTrigger(
-        "AFTER INSERT",
-        table.name(),
-        "EXISTS (SELECT 1 " + noted + ")",
-        """
-        DELETE %s AND 0 IS NOT (SELECT change_type FROM turso_cdc
-        WHERE change_id > %s AND change_type != 2 ORDER BY change_id LIMIT 1);
-        """
-            .formatted(noted, state(lastNote)));
-  }
-
   /** The client runs its newest trigger first, so this note comes before that of an upsert. */
   private void noteEndOfDeletes(ReplicaTable table) {
     if (table.hasDeleteTrigger()) {
@@ -260,9 +209,8 @@ final class ReplicaSchema {
     String isAnothers =
         "%s AND NOT instr(%2$s, '*') AND NOT instr(%2$s, '%3$s' || OLD.%4$s || ' ')"
             .formatted(IS_REPLAY, state("held"), PushCodes.beforeRowid(table.name()), id);
-    String isUpsert =
-        "%s OR (SELECT table_name IS '%s' AND id IS OLD.%s FROM turso_cdc ORDER BY change_id DESC LIMIT 1)"
-            .formatted(IS_REPLAY, PushCodes.NOTES, id);
+    UpsertNotes notes = new UpsertNotes(table);
+    String isUpsert = IS_REPLAY + " OR " + notes.isUpsert();
     guards.addTrigger(
         "BEFORE UPDATE OF " + id,
         table.name(),
@@ -273,7 +221,8 @@ final class ReplicaSchema {
                 isAnothers)
             + refuse(
                 "setting an INTEGER PRIMARY KEY would not be pushed; leave that column out",
-                "OLD.%1$s IS NOT NEW.%1$s OR NOT (%2$s)".formatted(id, isUpsert)));
+                "OLD.%1$s IS NOT NEW.%1$s OR NOT (%2$s)".formatted(id, isUpsert))
+            + notes.onRowidSet());
   }
 
   private void guardColumns(ReplicaTable table) {
@@ -295,27 +244,12 @@ final class ReplicaSchema {
     }
   }
 
-  /** The blob is SQLite's record of a NULL and the tag. */
   private static String note(String id, int tag) {
-    return "NULL, unixepoch(), 0, 1, '%s', %s, NULL, x'030004%s', NULL"
-        .formatted(PushCodes.NOTES, id, HexFormat.of().toHexDigits(tag));
+    return "NULL, unixepoch(), 0, 1, '%s', %s, NULL, %s, NULL"
+        .formatted(PushCodes.NOTES, id, noteRecord(id, "0", "0", tag));
   }
 
   private static String addNote(String id, int tag) {
     return "INSERT INTO turso_cdc VALUES (" + note(id, tag) + ");";
-  }
-
-  private static String state(String name) {
-    return "(SELECT version FROM turso_cdc_version WHERE table_name = '%s')".formatted(name);
-  }
-
-  /** An UPDATE of that table would abort the client's process. */
-  private static String set(String name, String value, String condition) {
-    return "REPLACE INTO turso_cdc_version SELECT '%s', %s WHERE %s;"
-        .formatted(name, value, condition);
-  }
-
-  private static String refuse(String message, String condition) {
-    return "SELECT RAISE(ABORT, %s) WHERE %s;".formatted(Quote.text(message), condition);
   }
 }

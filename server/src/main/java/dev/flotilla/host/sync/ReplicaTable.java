@@ -1,14 +1,12 @@
 package dev.flotilla.host.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.flotilla.sql.pipeline.PushCodes;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TriggerText;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
@@ -18,26 +16,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
  * One of the app's tables in a content that is pulled.
  *
  * @param key its primary key, which is empty if it has none
- * @param uniqueColumns those of each unique index that a plain comparison of them can use
+ * @param isParent whether an {@code ON DELETE} action refers to it
  */
 record ReplicaTable(
     String name,
     List<String> columns,
     List<KeyColumn> key,
-    List<List<String>> uniqueColumns,
-    boolean hasDeleteTrigger) {
+    boolean isParent,
+    boolean hasDeleteTrigger,
+    boolean isNamedByDeleteTrigger) {
   /** A name for the rowid has no collation. */
   record KeyColumn(String name, String collation) {}
 
+  /** The tables that deletes concern, in lower case. */
+  private record Deletes(Set<String> parents, Set<String> watched, Set<String> named) {}
+
   static List<ReplicaTable> allOf(Connection content, Predicate<String> isTheApps) {
-    Set<String> watched = withDeleteTriggers(content);
+    Deletes deletes = deletesIn(content);
     return rows(
             "SELECT name FROM temp.pragma_table_list WHERE schema = 'main' AND type = 'table'",
             content)
@@ -45,7 +46,7 @@ record ReplicaTable(
         .map(List::getFirst)
         .filter(isTheApps)
         .sorted()
-        .map(name -> read(name, watched.contains(Ascii.toLowerCase(name)), content))
+        .map(name -> read(name, deletes, content))
         .toList();
   }
 
@@ -68,22 +69,31 @@ record ReplicaTable(
     return ByteString.copyFrom(tags.array());
   }
 
-  private static Set<String> withDeleteTriggers(Connection content) {
-    Set<String> tables = new HashSet<>();
+  private static Deletes deletesIn(Connection content) {
+    Deletes deletes = new Deletes(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    String parents =
+        """
+        SELECT lower(f.[table]) FROM sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
+        WHERE s.type = 'table' AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT')
+        """;
+    rows(parents, content).forEach(it -> deletes.parents().add(it.getFirst()));
     try (Statement triggers =
         content.prepare(
             "SELECT lower(tbl_name), substr(sql, 1, 1000) FROM sqlite_schema WHERE type ="
                 + " 'trigger'")) {
       while (triggers.step() == Statement.Step.ROW) {
-        if (TriggerText.of(new String(triggers.getText(1), UTF_8)).event().equals("DELETE")) {
-          tables.add(new String(triggers.getText(0), UTF_8));
+        TriggerText text = TriggerText.of(new String(triggers.getText(1), UTF_8));
+        if (text.event().equals("DELETE")) {
+          deletes.watched().add(new String(triggers.getText(0), UTF_8));
+          text.statements().forEach(it -> deletes.named().addAll(SqlTokens.words(it)));
         }
       }
     }
-    return tables;
+    return deletes;
   }
 
-  private static ReplicaTable read(String name, boolean hasDeleteTrigger, Connection content) {
+  private static ReplicaTable read(String name, Deletes deletes, Connection content) {
+    String lowerName = Ascii.toLowerCase(name);
     String info = " FROM temp.pragma_table_info(%s, 'main')".formatted(Quote.text(name));
     List<List<String>> key =
         rows(
@@ -99,24 +109,9 @@ record ReplicaTable(
         rows("SELECT name" + info, content).stream().map(List::getFirst).toList(),
         (key.isEmpty() ? rows("SELECT name, ''" + info + " WHERE pk", content) : key)
             .stream().map(it -> new KeyColumn(it.getFirst(), it.getLast())).toList(),
-        uniqueColumns(name, content),
-        hasDeleteTrigger);
-  }
-
-  private static List<List<String>> uniqueColumns(String table, Connection content) {
-    String query =
-        """
-        SELECT i.name, c.name
-        FROM temp.pragma_index_list(%s, 'main') i, temp.pragma_index_info(i.name, 'main') c
-        WHERE i.[unique] AND NOT i.partial AND NOT EXISTS (
-          SELECT 1 FROM temp.pragma_index_xinfo(i.name, 'main')
-          WHERE key AND (cid < 0 OR coll != 'BINARY' AND i.origin = 'c'))
-        """
-            .formatted(Quote.text(table));
-    return List.copyOf(
-        rows(query, content).stream()
-            .collect(groupingBy(List::getFirst, TreeMap::new, mapping(List::getLast, toList())))
-            .values());
+        deletes.parents().contains(lowerName),
+        deletes.watched().contains(lowerName),
+        deletes.named().contains(lowerName));
   }
 
   private static List<List<String>> rows(String query, Connection content) {

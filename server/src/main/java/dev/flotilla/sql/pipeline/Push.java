@@ -93,12 +93,10 @@ public final class Push {
     Stmt sent = PushedChange.statementIn(step);
     boolean followsDeletes = change.isNoteOf(PushCodes.END_OF_DELETES);
     change = PushedChange.of(sent);
-    if (change.isNote()) {
-      // A pull may have taken the row away.
-      if (change.kind() == Kind.INSERT && !change.isReplayedNote()) {
-        rowids.allowOverwrite(change);
-      }
-    } else if (followsDeletes && change.kind() == Kind.INSERT) {
+    if (steps.mayOverwrite(index)) {
+      rowids.allowOverwrite(change);
+    }
+    if (followsDeletes && !change.isNote() && change.kind() == Kind.INSERT) {
       replaced.onEndOfDeletes(table());
     }
     if (steps.isLeftOut(index)) {

@@ -134,6 +134,11 @@ record PushedChange(
     return Maps.filterKeys(valuesOf(columns, 0), names::contains);
   }
 
+  /** It is 0 if the insert gives that column no integer. */
+  long insertedInteger(String column) {
+    return valuesOf(columns, 0).getOrDefault(column, Value.getDefaultInstance()).getInteger();
+  }
+
   /** See {@link PushCodes#NOTES}. */
   boolean isNote() {
     return table.equals(PushCodes.NOTES);

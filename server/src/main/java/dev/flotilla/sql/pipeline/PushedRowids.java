@@ -29,17 +29,13 @@ final class PushedRowids {
     Rowid row = change.newRowid().orElse(null);
     if (row != null && table.hasRowidAsKey() && written.add(row) && exists(change, row.id())) {
       hasRefusedOverwrite = true;
-      String remedy =
-          DeleteActions.childOf(table.name(), sql).isEmpty() && table.triggers().isEmpty()
-              ? "pull and push again"
-              : "have the client's transform send an UPDATE before you pull";
       throw SQLITE_CONSTRAINT.because(
-          "the replica's row %s of %s would overwrite one that it may never have seen; if it is an upsert, %s, and else have transform give it another key"
-              .formatted(row.id(), change.table(), remedy));
+          "the replica's row %s of %s would overwrite one that it may never have seen; have the client's transform give it another key, or send an UPDATE"
+              .formatted(row.id(), change.table()));
     }
   }
 
-  /** The replica had the row that this note or change is about. */
+  /** The replica had the row that this change is about. */
   void allowOverwrite(PushedChange change) {
     change.rowid().ifPresent(written::add);
   }

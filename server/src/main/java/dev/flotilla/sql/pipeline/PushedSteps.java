@@ -5,19 +5,22 @@ import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.wire.hrana.Stmt;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /** A look through a whole {@link Push} before it runs, for the steps that must not. */
 final class PushedSteps {
   private final List<AppliedChanges.Entry> changes = new ArrayList<>();
   private final BitSet leftOut = new BitSet();
-  private final BitSet makingRoom = new BitSet();
+  private final Map<Integer, Integer> putBackBy = new HashMap<>();
+  private final NotedUpserts upserts = new NotedUpserts();
   private int repeats;
 
   PushedSteps(Iterator<WireReader> steps) {
     PushedChange last = PushedChange.NONE;
-    PushedChange beforeLast = PushedChange.NONE;
+    int lastIndex = 0;
     for (int index = 0; steps.hasNext(); index++) {
       Stmt step = PushedChange.statementIn(steps.next());
       PushedChange change = PushedChange.of(step);
@@ -25,11 +28,14 @@ final class PushedSteps {
       if (index >= PushMark.OPENING_STEPS && isReplayedAlike(change)) {
         changes.add(AppliedChanges.Entry.of(index, change, step));
       }
-      if (isSplitUpsert(beforeLast, last, change)) {
-        makingRoom.set(index - 1);
+      if (putsBack(last, change)) {
+        putBackBy.put(lastIndex, index);
       }
-      beforeLast = last;
-      last = change;
+      upserts.add(index, change);
+      if (!change.isNote()) {
+        last = change;
+        lastIndex = index;
+      }
     }
   }
 
@@ -44,7 +50,11 @@ final class PushedSteps {
 
   /** Whether it is the first half of an upsert. */
   boolean onlyMakesRoom(int index) {
-    return makingRoom.get(index);
+    return putBackBy.containsKey(index) && upserts.has(putBackBy.get(index));
+  }
+
+  boolean mayOverwrite(int index) {
+    return upserts.mayOverwrite(index);
   }
 
   List<AppliedChanges.Entry> newChanges() {
@@ -58,14 +68,10 @@ final class PushedSteps {
   }
 
   /** A pull turns an unsent upsert into a delete and an insert. */
-  private static boolean isSplitUpsert(PushedChange note, PushedChange first, PushedChange second) {
-    return note.isNote()
-        && !first.isNote()
-        && !second.isNote()
-        && first.kind() == Kind.DELETE
+  private static boolean putsBack(PushedChange first, PushedChange second) {
+    return first.kind() == Kind.DELETE
         && second.kind() == Kind.INSERT
-        && note.rowid().isPresent()
-        && note.rowid().equals(first.rowid())
-        && note.rowid().equals(second.rowid());
+        && first.table().equals(second.table())
+        && first.keyValues().equals(second.keyValues());
   }
 }

@@ -16,15 +16,37 @@ public final class ReplicaGuards {
   private final List<String> rows = new ArrayList<>();
 
   public static void removeFrom(Connection content) {
-    String ours =
-        " FROM sqlite_schema WHERE type IN ('trigger', 'view') AND name GLOB '%s*'"
-            .formatted(PREFIX);
-    try (Statement any = content.prepare("SELECT 1" + ours)) {
+    removeGuards(content);
+    changeIfAny("UPDATE sqlite_schema SET type = lower(type)", "type != lower(type)", content);
+  }
+
+  /**
+   * The client fails at a virtual table, and reads the schema no further. It passes over a type in
+   * capitals, which is all the same to SQLite. A later trigger may need that table.
+   */
+  public static void hideVirtualTables(Connection content) {
+    String isVirtual = "lower(type) = 'table' AND rootpage = 0";
+    changeIfAny(
+        "UPDATE sqlite_schema SET type = upper(type)",
+        "%1$s OR type = 'trigger' AND rowid > (SELECT min(rowid) FROM sqlite_schema WHERE %1$s)"
+            .formatted(isVirtual),
+        content);
+  }
+
+  private static void removeGuards(Connection content) {
+    changeIfAny(
+        "DELETE FROM sqlite_schema",
+        "type IN ('trigger', 'view') AND name GLOB '%s*'".formatted(PREFIX),
+        content);
+  }
+
+  private static void changeIfAny(String change, String condition, Connection content) {
+    try (Statement any = content.prepare("SELECT 1 FROM sqlite_schema WHERE " + condition)) {
       if (any.step() != Statement.Step.ROW) {
         return;
       }
     }
-    content.executeUnchecked("DELETE" + ours);
+    content.executeUnchecked(change + " WHERE " + condition);
   }
 
   public void addTrigger(String event, String table, String condition, String statements) {
@@ -42,7 +64,7 @@ public final class ReplicaGuards {
 
   /** A CREATE for each would look through the whole schema. */
   public void writeTo(Connection content) {
-    removeFrom(content);
+    removeGuards(content);
     rows.forEach(it -> content.updateUnchecked("INSERT INTO sqlite_schema VALUES " + it));
   }
 
