@@ -10,7 +10,7 @@ Found by an independent test of clients. `ON DELETE SET NULL` filled a stored co
 **Cause.** [The allowance for deletes](usage-delete-blocked.md) was given anew to each transaction.
 
 **Fix.** The first delete that takes a page from a restricted database sets its ceiling: twice its pages in use, and 64 (`sql/sandbox/DeleteCeilings`). A commit that is not restricted lifts it.
-The shard's leader keeps it, so it outlasts the database's sleep. It is not stored, so a failover or a move sets it anew, from the size then. A tenant can cause neither.
+The shard's leader keeps it, so it outlasts the database's sleep. It is not stored, so a failover or a move sets it anew, from the size then. That is [an open bug](delete-allowance-starts-again.md).
 
 **Considered, and not built.** Giving no allowance to schemas that can amplify. The list has no end: stored columns, indexes on expressions, partial indexes, `SET DEFAULT`,
 the default of an added column, a full-text index over a view. And ordinary tables that have one of those would lose deletes again.

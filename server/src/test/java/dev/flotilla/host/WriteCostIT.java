@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.flotilla.wire.catalog.Database;
 import io.micrometer.core.instrument.FunctionCounter;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What a read, a write and a database's life cost all three replicas, in the counts that do not
@@ -22,6 +29,22 @@ class WriteCostIT extends OneDatabase {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private long messages;
+
+  /**
+   * Compiled code allocates less, so the counts must not depend on when the compiler gets a core.
+   */
+  @BeforeAll
+  static void waitForEachCompilation(@TempDir Path folder) throws IOException, JMException {
+    Path directives =
+        Files.writeString(
+            folder.resolve("directives"), "{match: \"*.*\", BackgroundCompilation: false}");
+    ManagementFactory.getPlatformMBeanServer()
+        .invoke(
+            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+            "compilerDirectivesAdd",
+            new Object[] {new String[] {directives.toString()}},
+            new String[] {String[].class.getName()});
+  }
 
   @Test
   void aLoneWriteMakesOneSyncOnEachReplica() {

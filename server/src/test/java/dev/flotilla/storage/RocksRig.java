@@ -14,9 +14,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A real loop, and one real store at a time. */
-final class RocksRig implements AutoCloseable {
+public final class RocksRig implements AutoCloseable {
   /** Makes a temporary folder in shared memory. */
-  static final class SharedMemory implements TempDirFactory {
+  public static final class SharedMemory implements TempDirFactory {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
         throws IOException {

@@ -3,6 +3,7 @@ package dev.flotilla.control.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.storage.RocksRig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +22,21 @@ class SqliteCatalogStoreTest extends JdbcCatalogStoreContract {
   @Override
   String url() {
     return "jdbc:sqlite:" + folder.resolve("catalog.db");
+  }
+
+  /** The wait for the lock takes 2 s. In memory, other programs' syncs cannot take the third. */
+  @Test
+  void aStandbysClaimEndsBeforeTheSequencerGivesItUp(
+      @TempDir(factory = RocksRig.SharedMemory.class) Path memory) throws SQLException {
+    String url = "jdbc:sqlite:" + memory.resolve("catalog.db");
+    try (JdbcCatalogStore standby = new JdbcCatalogStore(url, "ours");
+        Connection paused = DriverManager.getConnection(url);
+        Statement write = paused.createStatement()) {
+      await(standby.claim(1));
+      write.execute("BEGIN IMMEDIATE");
+
+      assertThat(standby.claim(2)).succeedsWithin(Duration.ofSeconds(3));
+    }
   }
 
   @Test

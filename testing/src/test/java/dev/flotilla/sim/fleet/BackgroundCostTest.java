@@ -39,7 +39,7 @@ class BackgroundCostTest {
     shard.world.network().observe(it -> witnessMessages += isOfRoutingWitness(it) ? 1 : 0);
     shard.runSeconds(RUNS);
 
-    assertThat((messages - witnessMessages) / RUNS).isLessThanOrEqualTo(925);
+    assertThat((messages - witnessMessages) / RUNS).isLessThanOrEqualTo(900);
     assertThat(witnessMessages / RUNS).as("four that poll seven hosts").isLessThanOrEqualTo(56);
     assertThat((syncs() - syncsBefore) / RUNS).isLessThanOrEqualTo(10);
   }

@@ -65,6 +65,27 @@ class HotReadsTest extends ReadRig {
   }
 
   @Test
+  void noCopyStaysInARegionThatItsDatabaseHasLeft() {
+    heat();
+    int shard =
+        fleet.edge(home).shards().directory().known().stream()
+            .filter(
+                it -> !Shards.isLedger(it.getShard()) && Shards.holders(it).contains(far.name()))
+            .findFirst()
+            .orElseThrow()
+            .getShard();
+    world.await(fleet.edge(home).management().databases().move(account, "app", shard, deadline()));
+    world.runFor(ofSeconds(2));
+
+    List<String> newRegion = List.of("site-4-a", "site-5-a", "site-6-a");
+    assertThat(Stream.generate(() -> ask(near, COUNT).value().servedBy()).limit(20))
+        .isSubsetOf(newRegion);
+    world.runFor(ofSeconds(8));
+    assertThat(copies()).isNotEmpty().isSubsetOf(newRegion);
+    assertThat(background).allMatch(Reply::ok);
+  }
+
+  @Test
   void aSurgeIsSpreadWithinATenthOfASecondAndOnlyWhereItComesFrom() {
     surge();
 
