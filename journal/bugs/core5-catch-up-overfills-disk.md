@@ -54,3 +54,15 @@ A leader that has restarted since the other voter failed has heard nothing of th
 **Why it was undone.** The next tester lost a whole shard again, in two runs of two on real processes. One member had only a log, and stopped. The leader restarted, and so forgot that.
 The third member returned with a full disk, and deleted its state for a snapshot. The leader's disk was lost during that copy. This was the fifth loss, and the old bug is only an outage, so all of it was taken out.
 Too many rules assume that a voter's log comes with a state. A new try should put "has no state" into the replicated membership. The code is in 0cefb303, aaa6e61a and 0092601c.
+
+**Why the outage stays.** Some of those losses did not need that member: [any snapshot opened the same window](both-followers-drop-their-states.md), and one rule now closes it.
+But a delete can be confirmed only once two disks hold it, and with one member down, the second disk is the full one. It has four ways to hold the delete, and none is plainly safe. They were weighed, and not built again.
+
+| Way | Why not |
+|---|---|
+| It takes the backlog | That does not fit, and stopped a real host. |
+| It takes a snapshot | That does not fit before the delete, and the delete is not applied before it is committed. |
+| It keeps only the log's end | That is the design that was undone. Unlike a follower that waits for a snapshot, it would vote for entries that it never had. |
+| It stores the delete out of order, beside its old state | Elections, recoveries and overrides all compare logs by their ends, and assume that they have no holes. |
+
+The shard goes on once the absent member returns, or the full host gets a quarter of its reserve free.

@@ -2,7 +2,6 @@ package dev.flotilla.raft.core;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.raft.log.Memberships;
-import dev.flotilla.storage.DiskUse;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Membership;
 import java.time.Duration;
@@ -160,16 +159,12 @@ public final class Handover {
     if (Memberships.isDueToLeave(membership, self)) {
       return best(it -> staying.contains(it.follower()), 1);
     }
-    if (raft.isCramped() && best(Progress::hasRoom, 1).isPresent()) {
-      return best(Progress::hasRoom, 1);
+    if (raft.isCramped() && best(Progress::hasMuchMoreRoom, 1).isPresent()) {
+      return best(Progress::hasMuchMoreRoom, 1);
     }
     String preferred = membership.getPreferredLeader();
-    return best(it -> it.follower().equals(preferred) && hasAsMuchRoom(it), returnTicks())
+    return best(it -> it.follower().equals(preferred) && it.hasAboutAsMuchRoom(), returnTicks())
         .or(() -> best(this::isRelief, 1));
-  }
-
-  private boolean hasAsMuchRoom(Progress follower) {
-    return follower.hasRoom() || !raft.log.room().allows(DiskUse.OPTIONAL);
   }
 
   /**

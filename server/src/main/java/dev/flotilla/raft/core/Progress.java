@@ -3,6 +3,7 @@ package dev.flotilla.raft.core;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.Log;
 import dev.flotilla.storage.DiskUse;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.Condition;
@@ -485,7 +486,17 @@ public final class Progress {
     raft.send(follower, raft.message().setAppend(append));
   }
 
-  boolean hasRoom() {
-    return room == null;
+  /** Whether a leader that is in its reserve should make way for it. */
+  boolean hasMuchMoreRoom() {
+    Store.Room own = log.room();
+    return room == null || room.getFreeBytes() - own.freeBytes() >= own.reserveBytes() / 2;
+  }
+
+  /** The margin is half of that at which it makes way, so a shard does not go back and forth. */
+  boolean hasAboutAsMuchRoom() {
+    Store.Room own = log.room();
+    return room == null
+        || (!own.allows(DiskUse.OPTIONAL)
+            && own.freeBytes() - room.getFreeBytes() <= room.getReserveBytes() / 4);
   }
 }
