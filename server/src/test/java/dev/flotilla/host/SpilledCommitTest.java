@@ -3,7 +3,6 @@ package dev.flotilla.host;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Answer;
@@ -98,13 +97,11 @@ class SpilledCommitTest extends OneDatabase {
 
   @Test
   void itIsDroppedOnceItHasFilledAFollowersDisk() {
-    // With no distance, it could end before the next heartbeat tells of that disk.
     world.network().setLatency((_, _) -> Duration.ofMillis(5).toNanos());
     assertDroppedForAFollowersDisk();
   }
 
   @Test
-  @ExpectedToFail("the large commit")
   void evenIfItEndsBeforeTheNextHeartbeat() {
     assertDroppedForAFollowersDisk();
   }

@@ -129,10 +129,11 @@ public final class Follower implements RaftRole {
   /**
    * Nobody waits for a follower to apply, and an entry costs less while the processor's caches hold
    * the code that applied the last. So entries gather, until the next heartbeat at most, which also
-   * bounds what a new leader has to apply before it serves.
+   * bounds what a new leader has to apply before it serves. No more than a segment gathers, since a
+   * host watches its disk by the bytes that it applies.
    */
   public boolean isGatheringEntries() {
-    return log.applied() >= earlierCommit && !log.isMemoryTight();
+    return log.applied() >= earlierCommit && !log.isMemoryTight() && !log.hasUnappliedSegment();
   }
 
   /**

@@ -158,6 +158,11 @@ public final class Log {
     return segmentEnds.tailSet(index, false).size();
   }
 
+  /** Whether a segment ends among the entries that are still to be applied. */
+  public boolean hasUnappliedSegment() {
+    return !segmentEnds.isEmpty() && segmentEnds.last() > applied();
+  }
+
   /** At least one entry, unless {@code first} is past {@code last}. */
   public List<Entry> read(long first, long last, int maxBytes) {
     return entries.read(first, last, maxBytes);
