@@ -8,6 +8,7 @@ import dev.flotilla.wire.job.JobMark;
 import dev.flotilla.wire.pages.Volume;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,9 @@ public final class JobMarks {
   public static final int LASTING_UNDO_LEVEL = 5;
 
   private static final long UNKNOWN_MAKING = Long.MAX_VALUE;
+
+  /** Below every job's. It is not 0, which a job's own run has below level 5. */
+  private static final long INHERITED_MAKING = 1;
 
   private JobMarks() {}
 
@@ -106,8 +110,9 @@ public final class JobMarks {
   }
 
   /** The marks of a database that is born with these jobs. */
-  static List<JobMark> inherited(List<Long> jobs) {
-    return jobs.stream().map(job -> mark(job, 0, /* making= */ 0)).toList();
+  static List<JobMark> inherited(List<Long> jobs, int level) {
+    long making = level < LASTING_UNDO_LEVEL ? 0 : INHERITED_MAKING;
+    return jobs.stream().map(job -> mark(job, 0, making)).toList();
   }
 
   /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
@@ -115,7 +120,8 @@ public final class JobMarks {
     Set<Long> tooOld = Set.of();
     if (record.getJobsCount() >= KEPT) {
       List<Long> jobs = at(record, Long.MAX_VALUE);
-      tooOld = Set.copyOf(jobs.subList(0, Math.max(0, jobs.size() + 1 - KEPT)));
+      tooOld = new HashSet<>(jobs.subList(0, Math.max(0, jobs.size() + 1 - KEPT)));
+      latestVisitors(record).forEach(tooOld::remove);
     }
     ObjectRecord.Builder after = record.toBuilder().clearJobs();
     for (JobMark mark : worthKeeping(record, volume, level)) {
@@ -124,6 +130,16 @@ public final class JobMarks {
       }
     }
     return after.addJobs(mark(job, volume.getHead().getVersion(), making)).build();
+  }
+
+  /** These jobs may still ask for their marks, wherever a restore has put those in the order. */
+  private static Stream<Long> latestVisitors(ObjectRecord record) {
+    return record.getJobsList().stream()
+        .filter(it -> it.getMaking() > INHERITED_MAKING && it.getMaking() != UNKNOWN_MAKING)
+        .sorted(Comparator.comparingLong(JobMark::getMaking).reversed())
+        .map(JobMark::getJob)
+        .distinct()
+        .limit(JobRules.LIVE_MIGRATIONS);
   }
 
   /** The record once its head is a restore of data that has had these jobs. */

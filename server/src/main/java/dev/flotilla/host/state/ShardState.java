@@ -402,7 +402,8 @@ public final class ShardState {
     if (source.hasVolume() && Volumes.keeps(source.getVolume(), start)) {
       record
           .setVolume(volumes.branch(layer, seed.getLayer(), source.getVolume(), start, now, batch))
-          .addAllJobs(JobMarks.inherited(JobMarks.at(source, start.getVersion())));
+          .addAllJobs(
+              JobMarks.inherited(JobMarks.at(source, start.getVersion()), summary().getFormat()));
     }
   }
 
@@ -442,7 +443,7 @@ public final class ShardState {
   private void addTemplate(long layer, List<Long> jobs, Batch batch) {
     ObjectRecord.Builder copy = ObjectRecord.newBuilder().setVolume(Volumes.empty(0));
     copy.getDatabaseBuilder().getRouteBuilder().setSequence(layer);
-    records.update(copy.addAllJobs(JobMarks.inherited(jobs)).build(), batch);
+    records.update(copy.addAllJobs(JobMarks.inherited(jobs, summary().getFormat())).build(), batch);
   }
 
   private void drop(long index, ObjectRecord record, Batch batch) {

@@ -4,8 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.job.JobCalls;
+import dev.flotilla.job.JobRules;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
@@ -105,14 +108,59 @@ class JobRepeatsTest extends JobsRig {
       run("SELECT 1", PLAIN);
     }
 
-    Route route = databases.getFirst().getRoute();
+    assertThat(recheck(databases.getFirst(), again, /* making= */ 0)).isEqualTo(TargetState.DONE);
+    assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void alsoIfARestoreInPlaceBringsTheOlderMarkBack() {
+    boot(1);
+    await(call(JobCalls.CREATE, keyedForApps()));
+    for (int i = 0; i < 105; i++) {
+      run("SELECT 1", i < 80 ? READ_ONLY : PLAIN);
+    }
+    world.await(NewDatabases.create(edge(), account, NewDatabases.branch("copy", "", name(0))));
+    JobRecord again = await(call(JobCalls.CREATE, keyedForApps()));
+    world.await(restore(0, "copy", Optional.empty()));
+    for (int i = 0; i < 8; i++) {
+      run("SELECT 1", PLAIN);
+    }
+
+    assertThat(recheck(databases.getFirst(), again, JobRules.makingOf(again)))
+        .isEqualTo(TargetState.DONE);
+    assertThat(counters()).containsOnly(1L);
+  }
+
+  @Test
+  void aMarkThatABranchWasBornWithAndHasUndoneHidesNoLossOfALaterRun() {
+    boot(1);
+    Instant before = pause();
+    JobRecord first = await(call(JobCalls.CREATE, keyed("once")));
+    Database branch =
+        world.await(
+            NewDatabases.create(
+                edge(), account, NewDatabases.branch(name(DATABASES), "", name(0))));
+    world.await(restore(DATABASES, name(0), Optional.of(before)));
+
+    long lostMaking = JobRules.makingOf(first) + 1;
+    assertThat(recheck(branch, first, lostMaking)).isEqualTo(TargetState.FAILED);
+  }
+
+  private NewJob keyedForApps() {
+    NewJob.Builder job = keyed("once").toBuilder();
+    job.getSelectionBuilder().setPrefix("app-");
+    return job.build();
+  }
+
+  /** What the ledger asks after a shard's restore. */
+  private TargetState recheck(Database database, JobRecord job, long making) {
+    Route route = database.getRoute();
     MarksQuery.Builder check =
-        MarksQuery.newBuilder().setRef(again.getRef()).setShard(route.getShard());
+        MarksQuery.newBuilder().setRef(job.getRef()).setMaking(making).setShard(route.getShard());
     check.addTargetsBuilder().setRoute(route);
     var found =
         edge().shards().call(route.getShard(), JobCalls.MARKS, check.build(), Fleet.PATIENCE);
-    assertThat(world.await(found).getTargets(0).getState()).isEqualTo(TargetState.DONE);
-    assertThat(counters()).containsOnly(1L);
+    return world.await(found).getTargets(0).getState();
   }
 
   @Test
