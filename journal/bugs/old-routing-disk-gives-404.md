@@ -2,7 +2,7 @@
 
 - **Promise:** C2, C8, K4, S10
 - **State:** partly fixed
-- **Test:** `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled`, and `soAreThoseWhoseMachinesHaveRebooted`, expected to fail
+- **Test:** `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled` and `andEmptyOnesThatCopyAnOldOne`; for what is left, `soAreThoseWhoseMachinesHaveRebooted`, expected to fail
 - **Cost:** Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both.
 
 The tester of the core found it in its record. During a central outage, a fleet's only routing replica started on an old disk. A live database got 404, and a revoked API token minted a token that wrote. Three old disks of three did the same.
@@ -14,4 +14,5 @@ The tester of the core found it in its record. During a central outage, a fleet'
 **Left.** A reboot removes the mark. The replicas then hold the very bytes that they would hold after a power cut at the time of the copy, and in that case they must serve without the centre.
 Only the central store has seen a revocation, so nothing in reach tells the two apart. The shards could show a missing create, and asking them all was not tried.
 
-The tester of this fix found another gap, which is open. Two empty replicas copy the log of an old one, and then vouch for it (`andEmptyOnesThatCopyAnOldOne`). They could inherit its note. That was not tried.
+**A second fix.** The tester of the first found that two empty replicas copied the log of an old one, and then vouched for it. A replica that has never counted now takes the note itself if any peer that it recovers from has one.
+Its first complete round clears the note, so it costs nothing beside a read quorum of good replicas. The test failed before. Replicas that have only rebooted do not take it, or one old disk would stop two good ones until the centre was back.

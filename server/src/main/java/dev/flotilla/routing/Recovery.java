@@ -103,12 +103,12 @@ final class Recovery {
 
   private void fence(QuorumPoll first) {
     if (!log.map().fleet().mayVote(context.name())) {
-      voter.recover(first.highestPromise(), first.best());
+      voter.recover(first.highestPromise(), first);
       return;
     }
     long epoch = Math.max(first.highestPromise(), voter.status().getPromised()) + 1;
     Consumer<QuorumPoll> recover =
-        second -> voter.recover(Math.max(epoch, second.highestPromise()), second.best());
+        second -> voter.recover(Math.max(epoch, second.highestPromise()), second);
     Futures.on(context.loop(), warnSequencers(first, epoch), _ -> new Poll(epoch, recover).ask());
   }
 

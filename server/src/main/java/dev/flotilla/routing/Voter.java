@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
+import dev.flotilla.catalog.feed.QuorumPoll;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ClockReading;
 import dev.flotilla.storage.Batch;
@@ -17,7 +18,6 @@ import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
-import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Promise;
 import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.Placements;
@@ -82,9 +82,16 @@ final class Voter {
     return isRecent(acceptedNanos);
   }
 
-  /** The replica promised nothing above {@code epoch}, and is to count again from {@code floor}. */
-  void recover(long epoch, Position floor) {
-    log.raiseFloor(floor);
+  /**
+   * The replica promised nothing above {@code epoch}, and is to count again from the best log of
+   * its peers. One that began empty has only their word for that log, and so shares their doubt.
+   */
+  void recover(long epoch, QuorumPoll peers) {
+    if (promise.getIncarnation() == 0 && peers.hasOldDisk()) {
+      context.store().write(KnownOld.notingCatalog(context.store().incarnation()));
+      knownOld = KnownOld.ofCatalog(context.store());
+    }
+    log.raiseFloor(peers.best());
     save(
         Promise.newBuilder()
             .setEpoch(Math.max(epoch, promised()))

@@ -28,9 +28,7 @@ public final class KnownOld {
   private KnownOld() {}
 
   static void note(Tables tables, long incarnation) {
-    tables.write(
-        new Batch()
-            .put(Space.STORE, key(CATALOG_PREFIX, incarnation), Ints.toByteArray(EVERY_SHARD)));
+    tables.write(notingCatalog(incarnation));
     note(tables, incarnation, Set.of(EVERY_SHARD));
   }
 
@@ -39,6 +37,12 @@ public final class KnownOld {
     shards.forEach(value::putInt);
     tables.write(new Batch().put(Space.STORE, key(PREFIX, incarnation), value.array()));
     tables.flush();
+  }
+
+  /** A batch that notes the catalog alone as old. */
+  public static Batch notingCatalog(long incarnation) {
+    return new Batch()
+        .put(Space.STORE, key(CATALOG_PREFIX, incarnation), Ints.toByteArray(EVERY_SHARD));
   }
 
   private static byte[] key(byte[] prefix, long incarnation) {

@@ -214,7 +214,6 @@ class RoutingTest {
   }
 
   @Test
-  @ExpectedToFail("sure of a missing name")
   void andEmptyOnesThatCopyAnOldOne() {
     Disk old = world.machine("site-1-a").disk();
     assertUnsureUntilRefilled((disk, copy) -> {

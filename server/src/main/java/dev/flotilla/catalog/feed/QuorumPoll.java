@@ -74,6 +74,10 @@ public record QuorumPoll(Map<String, FeedStatus> statuses) {
     return status.getCounts() && status.getPublished() >= sequence;
   }
 
+  public boolean hasOldDisk() {
+    return statuses.values().stream().anyMatch(FeedStatus::getKnownOld);
+  }
+
   /** The end of the best log that can be read. */
   public Position best() {
     return statuses.values().stream()
