@@ -13,7 +13,10 @@ A review of the manual found it.
 
 **A second fix.** The news came only from the ledger. A region that had lost its link to the ledger's region, but not to the centre, went on serving though its own routing replicas held the suspension.
 A relay that has not heard from a ledger shard for 1.5 s now passes on what the catalog has said since (`SuspensionNotices`). A notice only ever adds a suspension, or ends one that a notice had added, and the ledger's word replaces it.
-Notices are kept in memory, so they are lost if a node and all the relays that it reaches restart during the partition.
+
+**A third fix.** Notices are kept in memory, and the tester of the operator's tools showed that the organization wrote again once the region's nodes had restarted together.
+A routing replica now reads all accounts once after its start, off the loop, and tells its relay of the suspended ones. It waits until it has been current, or it could revive a suspension that ended while it was down.
+`andHearsOfItAgainAfterAllItsNodesHaveRestarted` failed before. Storing notices at the host was set aside, since a restarted relay would not pass their end on.
 
 **The limit.** A host may get no message that was sent after the suspension, from the ledger, the centre or anyone who has heard of them. All that it sees is then the same as if they were down and nobody had been suspended.
 In that case it must serve, since no query may depend on the centre or on another region. So it serves in both.

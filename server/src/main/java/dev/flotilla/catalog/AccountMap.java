@@ -28,6 +28,12 @@ public final class AccountMap {
         || account.getState() == AccountState.DELETED;
   }
 
+  /** Whether hosts are to refuse an account's requests. */
+  public static boolean isSuspended(Account account) {
+    return account.getState() == AccountState.SUSPENDED
+        || account.getState() == AccountState.DELETING;
+  }
+
   /** The last entry about an account, which may have been deleted. */
   public @Nullable Entry account(long id) {
     return subjects.latest(CatalogKeys.account(id));

@@ -14,7 +14,9 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.search.AccountSearch;
 import dev.flotilla.wire.search.DatabaseSearch;
 import dev.flotilla.wire.search.Found;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +42,24 @@ public final class PrefixSearch {
 
   public CompletableFuture<Found> databases(DatabaseSearch search) {
     return context.offload(() -> findDatabases(search));
+  }
+
+  /** The ids of the suspended accounts. It reads every account. */
+  public CompletableFuture<List<Long>> suspendedAccounts() {
+    return context.offload(this::findSuspended);
+  }
+
+  private List<Long> findSuspended() {
+    List<Long> found = new ArrayList<>();
+    try (View.Scan scan = resume(CatalogKeys.slug(""), ByteString.EMPTY)) {
+      while (scan.next()) {
+        Account account = Records.parse(Entry.parser(), scan.value()).getAccount();
+        if (AccountMap.isSuspended(account)) {
+          found.add(account.getId());
+        }
+      }
+    }
+    return found;
   }
 
   private Found findAccounts(AccountSearch search) {

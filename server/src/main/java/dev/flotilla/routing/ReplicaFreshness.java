@@ -38,6 +38,7 @@ final class ReplicaFreshness {
   private final Voter voter;
   private final CatchUpRounds rounds;
   private final SharedRun<Boolean> settling;
+  private final CompletableFuture<Void> firstCurrent = new CompletableFuture<>();
   private long currentAtNanos;
 
   /** A voucher that the log has yet to reach. */
@@ -73,6 +74,11 @@ final class ReplicaFreshness {
   Duration age() {
     redeem();
     return Duration.ofNanos(clock.nanos() - currentAtNanos);
+  }
+
+  /** Completes once the replica shows every change that was acknowledged before it started. */
+  CompletableFuture<Void> firstCurrent() {
+    return firstCurrent;
   }
 
   /** Gives a replica that is fed again, after a start or a pause, a moment to become current. */
@@ -116,5 +122,6 @@ final class ReplicaFreshness {
   private void wasCurrentAt(long nanos) {
     currentAtNanos += Math.max(0, nanos - currentAtNanos);
     voter.onCurrent();
+    firstCurrent.complete(null);
   }
 }

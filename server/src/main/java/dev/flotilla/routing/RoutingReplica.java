@@ -16,6 +16,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
 import dev.flotilla.transport.Method;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
@@ -72,9 +74,20 @@ public final class RoutingReplica {
     isDiskHung = isHung;
   }
 
-  /** The listener hears of each published entry about an account. */
+  /**
+   * The listener hears of each published entry about an account. It hears of the suspensions from
+   * before this start too, once the replica is sure that they have not ended.
+   */
   public void onAccountEntry(Consumer<Entry> listener) {
     log.map().publishedAccounts().onAccountEntry(listener);
+    PrefixSearch search = new PrefixSearch(context, Space.ROUTING);
+    Futures.on(
+        context.loop(),
+        freshness.firstCurrent().thenCompose(_ -> search.suspendedAccounts()),
+        ids ->
+            ids.stream()
+                .flatMap(id -> Stream.ofNullable(log.map().publishedAccounts().account(id)))
+                .forEach(listener));
   }
 
   public void start() {

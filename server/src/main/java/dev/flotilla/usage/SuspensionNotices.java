@@ -1,8 +1,8 @@
 package dev.flotilla.usage;
 
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Account;
-import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.usage.SuspensionNotice;
 import java.util.List;
@@ -30,9 +30,7 @@ final class SuspensionNotices {
             .setAccount(account.getId())
             .setLedgerShard(account.getLedgerShard())
             .setSequence(entry.getSequence())
-            .setSuspended(
-                account.getState() == AccountState.SUSPENDED
-                    || account.getState() == AccountState.DELETING)
+            .setSuspended(AccountMap.isSuspended(account))
             .build());
   }
 

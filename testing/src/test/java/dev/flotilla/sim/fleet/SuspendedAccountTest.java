@@ -106,6 +106,39 @@ class SuspendedAccountTest extends JobsRig {
 
   @Test
   void aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd() {
+    Route route = cutOffFromLedger();
+
+    setSuspended(true);
+    assertForbidden(export(route));
+    setSuspended(false);
+    world.await(export(route));
+    setSuspended(true);
+    assertForbidden(export(route));
+
+    world.network().heal();
+    for (int i = 0; i < 100; i++) {
+      world.runFor(ofMillis(100));
+      assertForbidden(export(route));
+    }
+    setSuspended(false);
+    world.await(export(route));
+  }
+
+  @Test
+  void andHearsOfItAgainAfterAllItsNodesHaveRestarted() {
+    Route route = cutOffFromLedger();
+    setSuspended(true);
+
+    membersOf(route.getShard()).forEach(Machine::restart);
+    world.runFor(ofSeconds(10));
+
+    assertForbidden(export(route));
+    setSuspended(false);
+    world.await(export(route));
+  }
+
+  /** Gives the route of a database in the region that is cut off. */
+  private Route cutOffFromLedger() {
     fleet.close();
     databases.clear();
     boot(new Globe(2, 3, 1), 1);
@@ -124,21 +157,7 @@ class SuspendedAccountTest extends JobsRig {
         world.network().cut(other.name(), one.name());
       }
     }
-
-    setSuspended(true);
-    assertForbidden(export(route));
-    setSuspended(false);
-    world.await(export(route));
-    setSuspended(true);
-    assertForbidden(export(route));
-
-    world.network().heal();
-    for (int i = 0; i < 100; i++) {
-      world.runFor(ofMillis(100));
-      assertForbidden(export(route));
-    }
-    setSuspended(false);
-    world.await(export(route));
+    return route;
   }
 
   @Test
