@@ -16,6 +16,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.LastEntries;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Opening;
+import dev.flotilla.wire.catalog.Refusal;
 import dev.flotilla.wire.feed.Horizon;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ public final class CatalogRestore {
    * made in the lost seconds must not open a later account of the same number.
    */
   private static final long SKIPPED = Generations.SKIPPED_SEQUENCES;
+
+  /** With no request key, it answers no call either. */
+  private static final Refusal CHANGES_NOTHING = Refusal.getDefaultInstance();
 
   private final CatalogHistory history;
   private final Chain chain;
@@ -135,6 +139,18 @@ public final class CatalogRestore {
               .setDatabaseChanged(undo.database()));
       lasts.put(shard, trimmed + added.size());
     }
+    // No entry has that number, so such a shard needs a later one to count as up to date.
+    lasts.replaceAll((shard, previous) -> {
+      if (previous != trimmed) {
+        return previous;
+      }
+      added.add(
+          Entry.newBuilder()
+              .setShard(shard)
+              .setPreviousInShard(previous)
+              .setRefusal(CHANGES_NOTHING));
+      return trimmed + added.size();
+    });
     Tallies.inBlocks(lasts).forEach(block -> added.add(Entry.newBuilder().setLastEntries(block)));
     for (NodeRecord node : newFleet) {
       NodeRecord known = nodes.get(node.getName());

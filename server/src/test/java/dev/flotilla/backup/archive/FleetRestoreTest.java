@@ -183,6 +183,11 @@ class FleetRestoreTest {
               return central.read(0).join();
             });
     String where = "the catalog ends at %d, and the shards at %s".formatted(entries, ends);
+    assertThat(restored)
+        .as("each shard's last entry, which must be one that can be delivered, where " + where)
+        .flatMap(it -> it.getLastEntries().getLastInShardList())
+        .filteredOn(last -> last > entries)
+        .isSubsetOf(Lists.transform(restored, Entry::getSequence));
     List<Database> serving = new ArrayList<>();
     List<Route> withData = new ArrayList<>();
     ends.forEach((shard, end) -> {
