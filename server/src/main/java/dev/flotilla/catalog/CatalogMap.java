@@ -42,6 +42,7 @@ public final class CatalogMap {
   private long placementsVersion;
   private long delivered;
   private long trimmable;
+  private long backedUp;
 
   CatalogMap(NodeContext context, Space space, Tail tail) {
     this.context = context;
@@ -220,6 +221,11 @@ public final class CatalogMap {
     return trimmable;
   }
 
+  /** By the same checkpoint, the backup has come this far. 0 if that is unknown. */
+  long backedUp() {
+    return backedUp;
+  }
+
   /** Folds in a published entry. One behind the horizon leaves what sweeping it would have. */
   void apply(Tail.Item item, Horizon horizon, Batch batch) {
     Entry entry = item.entry();
@@ -290,6 +296,7 @@ public final class CatalogMap {
     fleet.clear();
     delivered = 0;
     trimmable = 0;
+    backedUp = 0;
   }
 
   private void remember(Entry entry) {
@@ -300,6 +307,7 @@ public final class CatalogMap {
     } else if (entry.hasCheckpoint()) {
       delivered = entry.getCheckpoint().getDelivered();
       trimmable = Math.max(delivered, entry.getCheckpoint().getTrimmable());
+      backedUp = entry.getCheckpoint().getBackedUp();
     }
   }
 }

@@ -30,7 +30,8 @@ public final class Trimmer {
   private final Loop loop;
   private final CatalogLog log;
   private long heldUntilNanos;
-  private LongSupplier backedUp = () -> Long.MAX_VALUE;
+  private boolean hasBackup;
+  private LongSupplier uploaded = () -> 0;
 
   public Trimmer(Loop loop, CatalogLog log) {
     this.loop = loop;
@@ -51,10 +52,21 @@ public final class Trimmer {
 
   /**
    * Keeps an entry and what follows it in this node's log, since the backup would get a gap without
-   * it.
+   * it. The supplier gives 0 once this node no longer uploads.
    */
   public void keepFrom(LongSupplier lastBackedUp) {
-    backedUp = lastBackedUp;
+    uploaded = lastBackedUp;
+  }
+
+  /** This node may be the next to upload, so until then it goes by the checkpoints. */
+  public void keepForBackup() {
+    hasBackup = true;
+  }
+
+  /** The backup's last entry as far as this node knows, or 0. */
+  public long backedUp() {
+    long own = uploaded.getAsLong();
+    return own == 0 && hasBackup ? log.map().backedUp() : own;
   }
 
   /**
@@ -91,8 +103,9 @@ public final class Trimmer {
     Horizon horizon = log.horizon();
     long cursor = sweep.cursor(horizon);
     long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);
-    if (log.published().getSequence() - backedUp.getAsLong() <= MOST_FOR_BACKUP) {
-      through = Math.min(through, backedUp.getAsLong() - 1);
+    long backedUp = backedUp();
+    if (backedUp != 0 && log.published().getSequence() - backedUp <= MOST_FOR_BACKUP) {
+      through = Math.min(through, backedUp - 1);
     }
     Duration pause = IDLE_PAUSE;
     if (through > cursor && log.isWhole() && loop.nanoTime() - heldUntilNanos >= 0) {

@@ -180,6 +180,7 @@ public final class Control {
   public void backUpRevocationsWith(Function<Duration, CompletableFuture<Boolean>> backUp) {
     revocations = new Revocations(context.loop(), backUp);
     hasBackup = true;
+    trimmer.keepForBackup();
     if (active != null) {
       active.databases.awaitBackupOfBranches();
     }

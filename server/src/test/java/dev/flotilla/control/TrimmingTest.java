@@ -1,6 +1,7 @@
 package dev.flotilla.control;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -11,8 +12,10 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
@@ -114,6 +117,55 @@ class TrimmingTest {
     epoch.onBackedUp(epoch.log.published().getSequence());
     rig.runSeconds(15);
     assertThat(epoch.log.horizon().getTrimmed()).isGreaterThan(uploaded);
+  }
+
+  @Test
+  void soDoesTheNextSequencer() {
+    assertKeptByTheNextSequencer(/* wasAway= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("the next sequencer's horizon")
+  void evenIfItWasAwayAndHasHadToCopyTheCatalog() {
+    assertKeptByTheNextSequencer(/* wasAway= */ true);
+  }
+
+  private static void assertKeptByTheNextSequencer(boolean wasAway) {
+    CatalogRig rig = CatalogRig.started();
+    rig.controls.forEach(it -> rig.control(it).backUpRevocationsWith(_ -> completedFuture(true)));
+    Epoch first = rig.control(rig.sequencer()).activeEpoch().orElseThrow();
+    long uploaded = first.log.published().getSequence();
+    first.onBackedUp(uploaded);
+    var standbys =
+        rig.controls.stream()
+            .filter(it -> !it.equals(rig.sequencer()))
+            .map(rig.world::machine)
+            .toList();
+    if (wasAway) {
+      standbys.forEach(Machine::crash);
+    }
+    for (int i = 0; i < 3; i++) {
+      rig.churn(50);
+      rig.runSeconds(45);
+    }
+    for (Machine standby : standbys) {
+      standby.restart();
+      rig.control(standby.name()).backUpRevocationsWith(_ -> completedFuture(true));
+    }
+    rig.runSeconds(10);
+
+    rig.world.machine(rig.sequencer()).crash();
+    rig.runSeconds(5);
+    rig.churn(50);
+    rig.runSeconds(90);
+
+    Epoch next = rig.control(rig.sequencer()).activeEpoch().orElseThrow();
+    assertThat(next.log.horizon().getTrimmed())
+        .as("the next sequencer's horizon")
+        .isLessThan(uploaded);
+    next.onBackedUp(next.log.published().getSequence());
+    rig.runSeconds(15);
+    assertThat(next.log.horizon().getTrimmed()).isGreaterThan(uploaded);
   }
 
   @Test

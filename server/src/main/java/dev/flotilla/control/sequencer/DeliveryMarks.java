@@ -81,6 +81,7 @@ public final class DeliveryMarks {
                 Checkpoint.newBuilder()
                     .setDelivered(delivered)
                     .setTrimmable(trimmable)
+                    .setBackedUp(epoch.trimmer.backedUp())
                     .setPublished(log.published().getSequence())));
   }
 

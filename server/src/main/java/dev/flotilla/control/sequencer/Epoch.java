@@ -47,7 +47,7 @@ public final class Epoch {
 
   /** Until the epoch ends, the log keeps the entries from this one on. */
   public void onBackedUp(long sequence) {
-    trimmer.keepFrom(() -> isOver() ? Long.MAX_VALUE : sequence);
+    trimmer.keepFrom(() -> isOver() ? 0 : sequence);
   }
 
   public boolean isOver() {
