@@ -2,7 +2,7 @@
 
 - **Promise:** O33
 - **State:** fixed, but for a limit
-- **Test:** `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts`
+- **Test:** `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts`; for the limit, `RestoredCopyTest.itsSourceCannotBeDeletedWhileTheBackupLacksIt`, expected to fail
 - **Cost:** With a backup, an import or a restore from another database waits for an upload, for at most 10 s.
 
 The tester of the operator's tools found it beside [the fix for branches](restore-loses-renamed.md).
@@ -19,5 +19,7 @@ That fix also waited for only 3 s, which a large copy can outlast with nothing b
 | Refuse the copy | Imports and restores would depend on the backup's store. The copy has committed by then, so this is no clean refusal either. |
 | Refuse the source's delete | An imported file may come from any database of any organization, so one shard's stopped backup would bar every delete. |
 | Confirm both, as now | A restore can lack the copy. The source is still in the backup for the whole retention, so its data is not lost. |
+
+A restore in place does name its source, so that one delete could be refused for a while, as a branch's is. That was not built.
 
 An app's own writes are [the backup's last seconds](backup-last-seconds.md). A host of 0.4.0 has no call that makes it upload.

@@ -2,7 +2,7 @@
 
 - **Promise:** O33
 - **State:** fixed
-- **Test:** RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts`
+- **Test:** RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts`; for the cost, `RevocationsTest.aSourceIsDeletedThoughItsBranchTakesOneAndAHalfSecondsToUpload`, expected to fail
 - **Cost:** With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload.
 
 An independent test of [the fix for undone deletes](fleet-restore-undoes-deletes.md) branched a database, deleted the source, and lost the fleet within 4 s.
@@ -18,3 +18,6 @@ A new sequencer finds such branches in the catalog's last 10,000 entries. The fi
 | Make the branch again at the restore | It cannot for a branch on another shard, and needs more rules for a source that was written since, and for a branch of a branch. The test that was expected to fail assumed this design, and was replaced. |
 | Let only the delete's answer wait for the shard | A delete that got 504 could still leave neither name. |
 | Wait for a branch of any age | A shard whose backup has stopped would bar such deletes for good. |
+
+**The 503 after 1.2 s stays.** A delete must answer within 3 s, and needs two uploads in turn: the branch's, and then its own entry's. An upload can take any time, so at some length the choice is a refusal, a late answer, or the loss above.
+A longer wait would take time from the second upload, and turn clean refusals into 504s. The upload goes on, so a repeat succeeds.

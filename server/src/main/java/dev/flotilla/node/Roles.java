@@ -92,7 +92,7 @@ public final class Roles {
     return Optional.ofNullable(edge);
   }
 
-  Optional<Control> control() {
+  public Optional<Control> control() {
     return Optional.ofNullable(control);
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.Role;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -87,6 +88,19 @@ class RevocationsTest {
 
     rig.shards.isBackupBehind = false;
     rig.delete("old");
+  }
+
+  @Test
+  @ExpectedToFail("the backup lacks a new branch")
+  void aSourceIsDeletedThoughItsBranchTakesOneAndAHalfSecondsToUpload() {
+    isStoreUp = true;
+    branched("old", "new");
+    rig.shards.uploadTime = Duration.ofMillis(1_500);
+
+    CompletableFuture<?> delete = rig.send(rig.deleting("old"));
+
+    Throwable refusal = rig.world.await(delete.handle((_, thrown) -> thrown));
+    assertThat(refusal).doesNotThrowAnyException();
   }
 
   @Test

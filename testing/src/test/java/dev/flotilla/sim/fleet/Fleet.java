@@ -3,6 +3,7 @@ package dev.flotilla.sim.fleet;
 import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
+import dev.flotilla.control.Control;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.edge.Edge;
@@ -116,6 +117,10 @@ final class Fleet implements AutoCloseable {
 
   Edge edge(Machine machine) {
     return roles.get(machine.name()).edge().orElseThrow();
+  }
+
+  Control control(Machine machine) {
+    return roles.get(machine.name()).control().orElseThrow();
   }
 
   Machine sequencer() {
