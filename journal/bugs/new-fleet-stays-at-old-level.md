@@ -18,3 +18,6 @@ In the next, four tests of `sync.test.ts` failed, and three repeats passed. All 
 If a node of an older release answers, it replaces the entry with a plain one, so that the later upgrade of that node finalizes nothing. A fleet that 0.4.0 founded has no such entry.
 
 The first fix had `flotilla up` finalize a new cluster, which helped no other fleet. Now `up` only waits for the level.
+
+**That fix made a bug,** which its tester found. Only a sequencer that itself met an older node withdrew the entry. So a fleet that had since gone back to 0.4.0 finalized by itself at its upgrade, and so did its restore.
+Each epoch's opening now names its release's newest level, and any older one withdraws the entry. A restore does too. `andOneThatHasHadASequencerOfTheOlderRelease` and `FleetRestoreTest.aRestoredFleetIsNotANewOne` failed before.

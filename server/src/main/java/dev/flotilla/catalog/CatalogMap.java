@@ -65,6 +65,13 @@ public final class CatalogMap {
     }
   }
 
+  /** Whether the fleet has had a sequencer whose release cannot run a level. */
+  public boolean hasHadSequencerBelow(int level) {
+    return !subjects
+        .range(CatalogKeys.OPENINGS, it -> it.getOpening().getNewestLevel() < level, 1)
+        .isEmpty();
+  }
+
   public FleetMap fleet() {
     return fleet;
   }

@@ -168,7 +168,7 @@ public final class CatalogRestore {
           .setClockMillis(last.getClockMillis());
     }
     Stream.of(
-            history.entries(chain).map(CatalogRestore::skipSerials),
+            history.entries(chain).map(CatalogRestore::skipSerials).map(CatalogRestore::keepLevel),
             added.stream().map(Entry.Builder::build))
         .flatMap(entries -> entries)
         .filter(entry -> !obsolete.contains(entry.getSequence()))
@@ -177,6 +177,11 @@ public final class CatalogRestore {
           store.append(writer, written, entries).join();
           written = entries.getLast().getSequence();
         });
+  }
+
+  /** A restored fleet stays at its backup's level, even if the lost one was still new. */
+  private static Entry keepLevel(Entry entry) {
+    return entry.hasLevel() ? entry.toBuilder().clearFoundingLevel().build() : entry;
   }
 
   private static Entry skipSerials(Entry entry) {

@@ -92,11 +92,12 @@ public final class Finalizer {
       if (!founding.equals(map.level())) {
         return;
       }
-      if (releases.anyCannotRun(founding.getFoundingLevel())) {
+      int wanted = founding.getFoundingLevel();
+      if (releases.anyCannotRun(wanted) || epoch.log.map().hasHadSequencerBelow(wanted)) {
         // The fleet has a release to go back to after all, so the finalize is its operator's.
         sequencer.append(Sequencer.replacing(founding).setLevel(founding.getLevel()));
       } else if (releases.areAllRunning()) {
-        append(founding.getFoundingLevel());
+        append(wanted);
       } else {
         epoch.after(RETRY, this::finalizeOnceAllAnswer);
       }

@@ -59,7 +59,8 @@ public final class Sequencer {
         Opening.newBuilder()
             .setNode(epoch.context.name())
             .setId(Ids.random(epoch.context.random()))
-            .setPermanent(true);
+            .setPermanent(true)
+            .setNewestLevel(epoch.context.level().release().newestLevel());
     epoch.after(
         settling(append(Entry.newBuilder().setOpening(opening))),
         _ -> {

@@ -156,6 +156,18 @@ class FleetRestoreTest {
         .containsExactly(new UndoneMove(database.getRoute().getId(), 2, A, 3));
   }
 
+  @Test
+  void aRestoredFleetIsNotANewOne() {
+    append(0, Entry.newBuilder().setLevel(4).setFoundingLevel(5));
+
+    new CatalogRestore(backUp(catalog.size(), Map.of(A, 1), false)).writeTo(central, List.of());
+
+    assertThat(central.read(0).join())
+        .filteredOn(Entry::hasLevel)
+        .map(Entry::getFoundingLevel)
+        .containsExactly(0);
+  }
+
   private void checkEveryEnd(boolean endsInSnapshots) {
     List<Integer> shards = List.copyOf(logs.keySet());
     List<List<Integer>> lengths =

@@ -81,6 +81,15 @@ class NewFleetTest {
     assertAllAt(OLDEST);
   }
 
+  @Test
+  void andOneThatHasHadASequencerOfTheOlderRelease() {
+    startWithoutLatecomer();
+    world.machines().forEach(machine -> machine.restartAs(OLD));
+    assertAllAt(OLDEST);
+    world.machines().forEach(machine -> machine.restartAs(Release.THIS));
+    assertAllAt(OLDEST);
+  }
+
   private void startWithoutLatecomer() {
     latecomer.crash();
     assertAllAt(OLDEST);
