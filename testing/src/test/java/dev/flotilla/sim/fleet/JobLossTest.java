@@ -84,6 +84,8 @@ class JobLossTest extends JobsRig {
             asked.getTargetsList().forEach(target -> checked.add(target.getName()));
           }
         });
+    // The last override's era closes after its answer, and that starts a check of its own.
+    pause();
     await(lost);
 
     assertThat(checked)

@@ -84,8 +84,11 @@ class NewFleetTest {
   @Test
   void andOneThatHasHadASequencerOfTheOlderRelease() {
     startWithoutLatecomer();
+    // Both releases are this code, but the real older one does not poll the nodes.
+    world.network().dropIf(it -> it.body() instanceof NodeStatus);
     world.machines().forEach(machine -> machine.restartAs(OLD));
     assertAllAt(OLDEST);
+    world.network().dropIf(_ -> false);
     world.machines().forEach(machine -> machine.restartAs(Release.THIS));
     assertAllAt(OLDEST);
   }
