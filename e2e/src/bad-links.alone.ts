@@ -65,15 +65,11 @@ it("a follower with a narrow link keeps up with writers that could outrun it", a
   });
 });
 
-it(
-  "changes are in time beside large writes, though all of the leader's links are narrow",
-  { todo: "a known issue, which shows only in some runs" },
-  async () => {
-    for (const far of followers) links.narrow(leader, far, LOSSY_RATE);
+it("changes are in time beside large writes, though all of the leader's links are narrow", async () => {
+  for (const far of followers) links.narrow(leader, far, LOSSY_RATE);
 
-    await underLargeWrites(16, 200_000, async () => {
-      await sleep(8_000);
-      for (let turn = 0; turn < 3; turn++) await createAndDelete();
-    });
-  },
-);
+  await underLargeWrites(16, 200_000, async () => {
+    await sleep(8_000);
+    for (let turn = 0; turn < 3; turn++) await createAndDelete();
+  });
+});

@@ -18,4 +18,4 @@ Both of the outside checker's programs now pass under loss, with their large wri
 
 **The limit.** Clients that offer more than a link can carry, whatever is answered, still leave its follower behind. And where a narrow link's own queue overflows, TCP can stall for long enough to give a change 504.
 
-The test with all of the leader's links narrow, in `e2e/src/bad-links.alone.ts`, passed one run of CI and got a 504 in the next, both on a busy machine. It is marked as expected to fail, with its body unchanged.
+The test with all of the leader's links narrow then failed now and then, for [another cause](narrow-link-seems-wide.md).

@@ -9,8 +9,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * a slow disk is not taken for a narrow link.
  */
 final class LinkQueue {
-  /** One message's place: the bytes sent up to its end, and how many of them were under way. */
-  record Place(long end, long queuedBytes, long sentNanos) {}
+  /**
+   * One message's place: the bytes sent up to its end, how many of them were under way, and since
+   * when. That is not the message's own time, since those ahead of it may have nearly arrived.
+   */
+  record Place(long end, long queuedBytes, long sinceNanos) {}
 
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(250);
   private static final long LEAST_WINDOW_BYTES = 128 << 10;
@@ -39,13 +42,13 @@ final class LinkQueue {
     }
     sentBytes += bytes;
     comingBytes = Math.max(0, comingBytes - bytes);
-    return new Place(sentBytes, sentBytes - receivedBytes, now);
+    return new Place(sentBytes, sentBytes - receivedBytes, movedNanos);
   }
 
   /** All messages before it have arrived too. A heartbeat lately took {@code tripNanos}. */
   void onReceived(Place place, long now, long tripNanos) {
     if (place.end > receivedBytes && place.queuedBytes >= TELLING_BYTES) {
-      double ease = (TARGET_NANOS + 2.0 * tripNanos) / Math.max(1, now - place.sentNanos);
+      double ease = (TARGET_NANOS + 2.0 * tripNanos) / Math.max(1, now - place.sinceNanos);
       long fitting = (long) (place.queuedBytes * Math.min(ease, MAX_GROWTH));
       windowBytes = Math.max(fitting, ease >= 1 ? windowBytes : LEAST_WINDOW_BYTES);
     }
