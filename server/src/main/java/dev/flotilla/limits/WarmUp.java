@@ -3,14 +3,13 @@ package dev.flotilla.limits;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * A node's first minute, in which its code is slow and its databases asleep. If it cannot keep up
- * then, it puts off an account's flood of new databases, since each costs as much as some thirty
- * queries. Lasting overload must not starve creates, so this ends with the minute. See
- * journal/cold-start.md.
+ * then, it puts off most new databases, since each costs as much as some thirty queries. Lasting
+ * overload must not starve creates, so this ends with the minute. See journal/cold-start.md.
  */
 final class WarmUp {
   private static final long LENGTH_NANOS = SECONDS.toNanos(60);
@@ -21,10 +20,13 @@ final class WarmUp {
   /** A crowd of fewer accounts is their own flood, for which the others must not pay. */
   private static final int MANY_ACCOUNTS = 16;
 
-  /** So many creates of each account are served in each second all the same. */
+  /**
+   * So many accounts get one create in each second all the same. A share for every account would
+   * add up to all that a fleet of many accounts asks for.
+   */
   private static final int ASSURED_CREATES = 5;
 
-  private final Multiset<Long> createsInSecond = HashMultiset.create();
+  private final Set<Long> servedInSecond = new HashSet<>();
   private long second;
 
   private final long endNanos;
@@ -47,8 +49,8 @@ final class WarmUp {
     }
     if (NANOSECONDS.toSeconds(nowNanos) != second) {
       second = NANOSECONDS.toSeconds(nowNanos);
-      createsInSecond.clear();
+      servedInSecond.clear();
     }
-    return createsInSecond.add(account, 1) < ASSURED_CREATES;
+    return servedInSecond.size() < ASSURED_CREATES && servedInSecond.add(account);
   }
 }

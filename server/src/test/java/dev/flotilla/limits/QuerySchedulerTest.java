@@ -276,11 +276,17 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
-  void butStillServesEachAccountsFirstFew() {
+  void butStillServesFiveAccountsInEachSecond() {
     crowd(100);
     assertThatThrownBy(this::floodWithCreates).hasMessageContaining("has just started");
 
-    assertThatCode(() -> LongStream.range(2, 100).forEach(scheduler::checkRoomForCreate))
+    assertThatCode(() -> LongStream.rangeClosed(2, 5).forEach(scheduler::checkRoomForCreate))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> scheduler.checkRoomForCreate(/* account= */ 6))
+        .hasMessageContaining("has just started");
+
+    now += Duration.ofSeconds(1).toNanos();
+    assertThatCode(() -> LongStream.rangeClosed(6, 10).forEach(scheduler::checkRoomForCreate))
         .doesNotThrowAnyException();
   }
 
