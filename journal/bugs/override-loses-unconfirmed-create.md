@@ -14,6 +14,9 @@ The simulator again creates databases during overrides, overrides shards that la
 
 One of the six creates had got 200 with no 504 before it. That run was before the edge [asked whether the database was lost](create-confirmed-though-lost.md), and a first call that outlasts the override would explain it. It was not reproduced.
 
+**No confirmed create is lost unless a disk is.** A create gets 200 only once its shard has committed it, so two disks have it. An override does without one node at most, and goes on from the latest log among the others.
+Its leader applies that whole log before it looks for creates that it lacks. `aConfirmedCreateOutlastsAnOverrideThatCannotProveItButGivesUpNoDisk` tests the tightest case: the two that have the create lose power at once, and only one returns.
+
 **The second fix.** Three of 7,396 seeds still marked a create as lost. In 711317 and 716609, the override came just after a power cut, before the members had recovered, so none trusted its disk.
 But a recovery would have accepted the very answers that the survey had. They now count as proof too (`andSoDoesOneThatComesBeforeRebootedMembersHaveRecovered`).
 In 717385 the override did without one member while another was in doubt, which is the case below. So is 721143 at 5110ac7f. No judge excuses it, so such seeds fail.
@@ -21,3 +24,6 @@ In 717385 the override did without one member while another was in doubt, which 
 **Left, with proof.** Without either proof, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
 The sequencer's own knowledge is no help. It used to have the creates made that nobody could have confirmed, and that [served a written database empty](unconfirmed-create-served-empty.md).
 An edge that reports its 504 to the sequencer would only widen that hole.
+
+**A failed try.** To spare the creates of such seeds, we let a majority of rebooted members count as proof. The order was then carried out as a healing, and in both cases of the test above the shard had no leader by the order's deadline. We did not trace why.
+The proof is also unsound on paper: a reboot may bring an old disk, and the absent member may be the only one that knows. `ifThatRebootBroughtAnOldDiskTheDatabaseIsNotMadeAgainEmpty` holds that case, though it passed with the try too. The try was taken out.

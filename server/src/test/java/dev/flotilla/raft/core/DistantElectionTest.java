@@ -2,6 +2,7 @@ package dev.flotilla.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,38 @@ final class DistantElectionTest {
       millis.add((rig.world.nanos() - start) / 1_000_000);
     }
     assertThat(Collections.max(millis)).isLessThan(mostMillis);
+  }
+
+  /** One survivor's packet is lost three times, and the other's next one twice. */
+  @Test
+  @ExpectedToFail("the failover's time")
+  void aFailoverEndsWithinFourSecondsThoughPacketsAreLostRepeatedly() {
+    Rig rig = distant(1, 150, 0);
+    Duration oneWay = Duration.ofMillis(75);
+    long resendNanos = Duration.ofMillis(150 + RESEND_MILLIS).toNanos();
+    long start = rig.world.nanos();
+    long firstEnd = start + 3 * Timing.TICK.toNanos() + (1 + 2 + 4) * resendNanos;
+    long secondEnd = firstEnd + oneWay.toNanos() + (1 + 2) * resendNanos;
+    rig.world
+        .network()
+        .setLatency((from, to) -> {
+          long now = rig.world.nanos();
+          long leaves =
+              switch (from.name() + to.name()) {
+                case "bc" -> Math.max(now, firstEnd);
+                case "cb" -> now < firstEnd ? now : Math.max(now, secondEnd);
+                default -> now;
+              };
+          return from.equals(to) ? 5_000 : withMean(oneWay.plusNanos(leaves - now));
+        });
+
+    rig.machine("a").crash();
+    rig.awaitLeaderOtherThan("a");
+    rig.write(1);
+
+    assertThat(Duration.ofNanos(rig.world.nanos() - start))
+        .as("the failover's time")
+        .isLessThan(Duration.ofSeconds(4));
   }
 
   @ParameterizedTest
@@ -109,8 +142,12 @@ final class DistantElectionTest {
               wait *= 2) {
             millis += wait;
           }
-          // The network adds up to half to each delay, so this gives the mean.
-          return Duration.ofMillis(millis).toNanos() * 4 / 5;
+          return withMean(Duration.ofMillis(millis));
         });
+  }
+
+  /** The network adds up to half to each delay. */
+  private static long withMean(Duration delay) {
+    return delay.toNanos() * 4 / 5;
   }
 }

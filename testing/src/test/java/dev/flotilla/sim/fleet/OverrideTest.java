@@ -11,6 +11,7 @@ import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Disk;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
@@ -31,6 +32,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shards of the third region lose committed entries. Clients are in the first, which is sound. */
 class OverrideTest {
@@ -191,6 +194,51 @@ class OverrideTest {
   void andSoDoesOneThatCannotProveIt() {
     assertACreateOutlastsAnOverrideAfter(
         () -> AHEAD.forEach(node -> OneShard.restartEmpty(world.machine(node))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site-7-a, site-8-a", "site-8-a, site-7-a"})
+  void aConfirmedCreateOutlastsAnOverrideThatCannotProveItButGivesUpNoDisk(
+      String absent, String rebooted) {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    stopOneMember();
+    Database made = create("site-7-a", account, "app");
+    AHEAD.forEach(node -> world.machine(node).powerLoss());
+
+    overrideWith(rebooted, made);
+
+    write(made, 1);
+    world.machine(absent).restart();
+    world.runFor(ofSeconds(10));
+    write(made, 1);
+  }
+
+  /** To the sequencer, this looks like a reboot with a create that the shard has never had. */
+  @Test
+  void ifThatRebootBroughtAnOldDiskTheDatabaseIsNotMadeAgainEmpty() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    stopOneMember();
+    Disk disk = world.machine("site-8-a").disk();
+    var old = disk.copy();
+    Database made = create("site-7-a", account, "app");
+    write(made, 1);
+    AHEAD.forEach(node -> world.machine(node).powerLoss());
+    disk.restore(old);
+
+    overrideWith("site-8-a", made);
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), made))).hasMessageContaining("lost");
+  }
+
+  private void overrideWith(String rebooted, Database database) {
+    List.of(rebooted, BEHIND).forEach(node -> world.machine(node).restart());
+    world.runFor(ofSeconds(10));
+    int shard = database.getRoute().getShard();
+    world.await(home().fleet().override(shard, now()));
+    world.runFor(ofSeconds(3));
+    assertThat(fleet.reports().get(rebooted).getReplicasList())
+        .as("in a new era")
+        .anyMatch(it -> it.getShard() == shard && it.getTerm() >>> Integer.SIZE > 0);
   }
 
   /** The shard has the create from a routing replica, and the sequencer never hears of that. */
