@@ -159,8 +159,8 @@ public final class Handover {
     if (Memberships.isDueToLeave(membership, self)) {
       return best(it -> staying.contains(it.follower()), 1);
     }
-    if (raft.isCramped() && best(Progress::hasMuchMoreRoom, 1).isPresent()) {
-      return best(Progress::hasMuchMoreRoom, 1);
+    if (raft.isCramped() && best(Progress::hasRoom, 1).isPresent()) {
+      return best(Progress::hasRoom, 1);
     }
     String preferred = membership.getPreferredLeader();
     return best(it -> it.follower().equals(preferred) && it.hasAboutAsMuchRoom(), returnTicks())

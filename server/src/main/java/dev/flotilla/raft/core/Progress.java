@@ -486,13 +486,11 @@ public final class Progress {
     raft.send(follower, raft.message().setAppend(append));
   }
 
-  /** Whether a leader that is in its reserve should make way for it. */
-  boolean hasMuchMoreRoom() {
-    Store.Room own = log.room();
-    return room == null || room.getFreeBytes() - own.freeBytes() >= own.reserveBytes() / 2;
+  /** Being less full is not enough, since the leader's spills would follow the lead. */
+  boolean hasRoom() {
+    return room == null;
   }
 
-  /** The margin is half of that at which it makes way, so a shard does not go back and forth. */
   boolean hasAboutAsMuchRoom() {
     Store.Room own = log.room();
     return room == null

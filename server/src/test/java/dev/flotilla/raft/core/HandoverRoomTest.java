@@ -2,13 +2,12 @@ package dev.flotilla.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.Rig;
 import dev.flotilla.runtime.Release;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who leads when all disks are short of room. The home is a, and each reserve is 200 MiB. */
 final class HandoverRoomTest {
@@ -29,12 +28,37 @@ final class HandoverRoomTest {
     assertKeepsLeading(leader);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {150, 290})
-  void aFullLeaderMakesWayForOneThatIsLessFull(long ofOthers) {
+  @Test
+  @ExpectedToFail("the full leader made way")
+  void aFullLeaderMakesWayForOneThatIsLessFull() {
+    assertFullLeaderMakesWay(290);
+  }
+
+  @Test
+  @ExpectedToFail("the full leader made way")
+  void evenForOneThatIsInItsReserve() {
+    assertFullLeaderMakesWay(150);
+  }
+
+  private void assertFullLeaderMakesWay(long ofOthers) {
     setFreeMebibytes(12, ofOthers);
 
+    assertThat(
+            rig.world.runUntil(
+                () -> rig.leader().filter("a"::equals).isEmpty(), Duration.ofMinutes(1)))
+        .as("the full leader made way")
+        .isTrue();
     assertKeepsLeading(rig.awaitLeaderOtherThan("a"));
+  }
+
+  @Test
+  void aLeaderStaysThoughItsOwnSpillTakesItIntoTheReserve() {
+    setFreeMebibytes(285, 285);
+    assertKeepsLeading("a");
+
+    setFreeMebibytes(150, 285);
+
+    assertKeepsLeading("a");
   }
 
   @Test
