@@ -51,7 +51,7 @@ Two leads on healing had been fixed, and their tests pass: [the wait for the cen
 | Lead | Check | Verdict |
 |---|---|---|
 | Base64 with a final line feed | Read | No bug. `decode` refuses it with an error, and by their source neither sqlean nor Turso's own extension decodes it. |
-| The right that `ON CONFLICT (u) DO NOTHING` needs | Unit test | partly fixed, [ignored-conflict-needs-read](bugs/ignored-conflict-needs-read.md) |
+| The right that `ON CONFLICT (u) DO NOTHING` needs | Unit test | open, [ignored-conflict-needs-read](bugs/ignored-conflict-needs-read.md) |
 | An `UPDATE` after the stream took a schema past 16 MiB | Unit test | fixed, [own-large-schema-fails-update](bugs/own-large-schema-fails-update.md) |
 | A job's reduce and the quarantine | Real processes | fixed, [reduce-crashes-every-host](bugs/reduce-crashes-every-host.md) |
 | `LIKE` is refused on busy cores | Read, and `RunawayTest` | No bug. Its worst case goes by the two lengths and not by the load, and the longest pattern on 8 MB runs with 10 s left. Only lengths whose product is over 10^9 can be refused early, as the limits say. |

@@ -1,8 +1,8 @@
 # ON CONFLICT (u) DO NOTHING needed the right to read
 
 - **Promise:** an `INSERT` needs `data_add`
-- **State:** partly fixed
-- **Test:** `TableTokensTest.namingTheColumnsOfAConflictToIgnoreReadsNothing`, which failed before
+- **State:** open
+- **Test:** `TableTokensTest.namingTheColumnsOfAConflictToIgnoreReadsNothing`, expected to fail
 - **Cost:** none
 
 **Found by** a tester of tokens for tables. Without the column's name, the same insert ran.
@@ -11,6 +11,7 @@
 
 **A wrong try.** We passed over one report for each named column. But our reports have no column, and repeats are merged, so it matched none.
 
-**Fix.** If the insert has no query and sets off no other write, reports of reads of its own table are passed over. A real read still shows in its program, and `RETURNING` is judged apart.
+**Built, and taken out.** If the insert had no query and set off no other write, we passed over all reports of reads of its own table, and relied on its program to show real ones.
+A tester then had a trigger's `RAISE` show the new row's default to a token that only adds, since a use of `NEW` opens no table. A needless refusal is better than that.
 
-**Left.** With a query or a writing trigger, the report may stand for a real use, so the right is still needed. The manual says so.
+**Left.** The manual names the right. `ON CONFLICT DO NOTHING`, with no column, needs none.

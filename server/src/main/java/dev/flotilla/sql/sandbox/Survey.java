@@ -17,7 +17,6 @@ import dev.flotilla.sqlite.Statement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a statement's {@link Needs} from one compilation of it. The authorizer's reports give
@@ -144,11 +143,10 @@ public final class Survey {
   }
 
   private void addUses(Statement statement) {
-    String onlyNamed = tableOfIgnoredConflict();
     for (Guard.Report report : reports) {
       if (report.changesRows()) {
         addWrite(report.action(), report.subject());
-      } else if (report.action() == Action.READ && !report.subject().equals(onlyNamed)) {
+      } else if (report.action() == Action.READ) {
         addRead(report.subject());
       } else if (report.action() == Action.FUNCTION
           && REFUSED_FUNCTIONS.contains(report.detail())) {
@@ -156,27 +154,6 @@ public final class Survey {
       }
     }
     addFootprint(Footprint.of(statement));
-  }
-
-  /**
-   * SQLite reports a read for the columns in {@code ON CONFLICT (u) DO NOTHING}. If the insert has
-   * no query and sets off no other write, any real read of its table shows in the footprint.
-   */
-  private @Nullable String tableOfIgnoredConflict() {
-    List<Guard.Report> writes = writes();
-    boolean onlyInserts = writes.size() == 1 && writes.getFirst().action() == Action.INSERT;
-    return onlyInserts && sql.contains("nothing") && !hasQuery(sql) && saysDoNothing()
-        ? writes.getFirst().subject()
-        : null;
-  }
-
-  private boolean saysDoNothing() {
-    for (SqlTokens tokens = new SqlTokens(sql); !tokens.isAt(""); ) {
-      if (tokens.next().equals("do") && tokens.isAt("nothing")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void addWrite(Action action, String table) {

@@ -2,6 +2,7 @@ package dev.flotilla.sql.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sql.Requests;
 import dev.flotilla.sql.Run;
 import dev.flotilla.wire.move.StreamState;
@@ -145,6 +146,7 @@ class TableTokensTest extends TableTokenFixture {
   }
 
   @Test
+  @ExpectedToFail("lacks data_read on mail")
   void namingTheColumnsOfAConflictToIgnoreReadsNothing() {
     owner.run(
         "CREATE TABLE mail (id INTEGER PRIMARY KEY, U UNIQUE, a, b, UNIQUE (a, b))",
