@@ -58,6 +58,7 @@ We compared it with `integrity_check` on the plain 3.54.1 library, for 20,000 ra
 
 **Other subtypes.** A tester found that a value from `jsonb_array` or `fts5_insttoken` still stayed out of an index on `subtype(j)`. The plain 3.54.1 library misses the row from `jsonb_array(1)` too.
 `WrittenJson` now follows those in a second pass, and the write is refused only where the index or its table calls `subtype` (`anotherSubtypeIsRefusedOnlyUnderAnIndexThatShowsIt`, which failed before).
+Its tester found that a `CAST` to text makes such a value JSON for any index, and that a table named `subtype` passed for the call. Both are mended.
 
 **Left.** A row that 0.4.0 wrote so stays out of its index until a `REINDEX`, as it does in plain SQLite.
 The check goes by what a statement may do. So it refuses a `json_extract` that gives a number (`aNumberFromJsonExtractCanBeWritten`, expected to fail), JSON in a branch that is not taken, and JSON for any parameter of a trigger that is called from two places.

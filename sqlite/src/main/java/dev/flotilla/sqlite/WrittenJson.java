@@ -30,6 +30,8 @@ public final class WrittenJson {
   /** The column {@code value} of {@code json_each} and {@code json_tree}. */
   private static final int VALUE_COLUMN = 1;
 
+  private static final int TEXT = 'B';
+
   /** The affinities from this one on are those of numbers. */
   private static final int NUMERIC = 'C';
 
@@ -53,6 +55,7 @@ public final class WrittenJson {
   private final boolean readsJsonTable;
   private final boolean followsText;
   private boolean metOtherSubtype;
+  private boolean castsToText;
   private final Set<Row> rows = new LinkedHashSet<>();
 
   /** For each call of a trigger or a foreign key's action, the JSON among its parameters. */
@@ -147,7 +150,10 @@ public final class WrittenJson {
       case "AggValue" -> registers.write(op.p3(), registers.holdsJson(op.p1()));
       case "VColumn" -> registers.write(op.p3(), readsJsonTable && op.p2() == VALUE_COLUMN);
       case "Param" -> registers.write(op.p2(), parameters.get(op.p1()));
-      case "Cast" -> registers.write(op.p1(), op.p2() < NUMERIC && registers.holdsJson(op.p1()));
+      case "Cast" -> {
+        castsToText |= op.p2() == TEXT && registers.holdsJson(op.p1());
+        registers.write(op.p1(), op.p2() < NUMERIC && registers.holdsJson(op.p1()));
+      }
       case "Copy", "SCopy" -> copy(op, op.p3() + 1);
       case "Move" -> copy(op, op.p3());
       case "Column",
@@ -247,7 +253,7 @@ public final class WrittenJson {
               cursor.rootPage,
               insert.opcode().equals("Insert"),
               fields,
-              followsText));
+              followsText || castsToText));
     }
   }
 }

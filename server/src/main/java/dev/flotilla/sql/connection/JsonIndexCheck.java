@@ -5,10 +5,10 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.TableColumns;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.WrittenJson;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Refuses a write that would leave its row out of an index. If {@code j} is written as {@code
@@ -16,10 +16,6 @@ import java.util.regex.Pattern;
  * is stored, {@code j} is plain text, and SQLite looks for it under {@code ["[1]"]}.
  */
 final class JsonIndexCheck {
-  /** A quote or a comment may come before the bracket. */
-  private static final Pattern CALLS_SUBTYPE =
-      Pattern.compile("(?i)\\bsubtype[\\]\"`]?\\s*+(\\(|--|/\\*)");
-
   private static final String OF_TEXT =
       "this statement may write %1$s.%2$s as JSON, which the index %3$s would embed now"
           + " and take for a string later, and so miss the row. Write the value as plain"
@@ -47,7 +43,7 @@ final class JsonIndexCheck {
     for (Definition index : schema) {
       if (index.isIndex()
           && Ascii.equalsIgnoreCase(index.table(), table.name())
-          && (row.isText() || CALLS_SUBTYPE.matcher(table.sql() + index.sql()).find())) {
+          && (row.isText() || callsSubtype(table) || callsSubtype(index))) {
         BitSet embedded = columns.embeddedBy(index);
         embedded.and(columns.inFields(row.fields(), row.hasRowid()));
         if (!embedded.isEmpty()) {
@@ -57,5 +53,16 @@ final class JsonIndexCheck {
         }
       }
     }
+  }
+
+  private static boolean callsSubtype(Definition definition) {
+    for (SqlTokens tokens = new SqlTokens(definition.sql()); !tokens.isAt(""); ) {
+      if (tokens.skip("TABLE") || tokens.skip("REFERENCES") || tokens.skip("ON")) {
+        tokens.next();
+      } else if (tokens.nextName().equals("subtype") && tokens.isAt("(")) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -44,6 +44,7 @@ class JsonIndexCheckTest extends SessionFixture {
         "INSERT INTO t (j) VALUES (max('', json_array()))",
         "INSERT INTO t (j) VALUES (iif(random(), json_array(), CAST(json(random()) AS INTEGER)))",
         "INSERT INTO t (j) VALUES (CAST(json_array() AS TEXT))",
+        "INSERT INTO t (j) VALUES (CAST(jsonb_array(1) AS TEXT))",
         "INSERT INTO inbox VALUES (json('[1]'))",
         "UPDATE t SET j = (SELECT json('[1]') UNION ALL SELECT other)",
         "INSERT INTO t (j) SELECT max(json('[1]'))",
@@ -128,6 +129,11 @@ class JsonIndexCheckTest extends SessionFixture {
         CREATE INDEX u ON w (json_array(n));
         INSERT INTO w VALUES (1, json('1'), 2, 3) ON CONFLICT DO UPDATE
           SET n = max(n, excluded.n), meta = json_patch(meta, json(excluded.meta))
+        """,
+        """
+        CREATE TABLE subtype (id PRIMARY KEY, up REFERENCES subtype (id), j);
+        CREATE INDEX u ON subtype (json_array(j));
+        INSERT INTO subtype (j) VALUES (jsonb_array(1))
         """,
         "UPDATE doc SET id = id + 10, body = json('1')",
         "INSERT INTO t VALUES (CAST(json_extract('[1]', '$[0]') AS INTEGER), 2)",
