@@ -52,7 +52,10 @@ A new `PRAGMA` starts afresh, or a reset script that never turns the keys on wou
 With that in place, `TableCopies` asks more of a table of another width: a narrow one must match in full, and a wider one in more than an id. It also takes a table that has each row's values under other names, or a child that has whole rows.
 The new cases of `DroppedParentsTest` failed before.
 
-**Left.** The note is in the leader's memory, and any client's `PRAGMA` can clear it. A copy that differs much is missed then, or if it is older than the `PRAGMA`. An unrelated table with the same columns and ids is still taken for a copy, and the error gives the way out.
+**That refused too much,** as its tester showed. A script that had used its `PRAGMA` for a `DELETE`, or had failed after its `BEGIN`, left the note behind, and so did a read-only token.
+Now any write or `BEGIN` with the keys off clears it, and only tokens with full access touch it. We kept one refusal: Kysely's `Migrator` fills its lock table at its first run, so a teardown in that run is refused after a lost `PRAGMA`.
+
+**Left.** The note is in the leader's memory, and another writer can clear it. A `PRAGMA` that comes in a transaction, or with other writes, leaves none. A copy that differs much is missed then, or if it is older than the `PRAGMA`. An unrelated table with the same columns and ids is still taken for a copy, and the error gives the way out.
 
 A migration's own `DELETE` or `REPLACE` still cascades. `PRAGMA foreign_keys = OFF` and then `DELETE FROM parent` is also how `reset()` begins, so a server that refuses the one breaks the other.
 To run it with the keys off would leave orphans for another client of the app, whose `DELETE` is the same request and must cascade. SQLite does the same with two connections.

@@ -95,6 +95,9 @@ final class DroppedParentsTest extends SessionFixture {
         "| INSERT INTO child VALUES (2) | PRAGMA foreign_keys = ON",
         "| INSERT INTO child VALUES (2) | PRAGMA foreign_keys = OFF",
         "; INSERT INTO child VALUES (2) | INSERT INTO child VALUES (2)",
+        "; DELETE FROM child WHERE parent = 2 | INSERT INTO child VALUES (2)",
+        "; UPDATE child SET parent = 2 | INSERT INTO child VALUES (2)",
+        "; BEGIN; ROLLBACK | INSERT INTO child VALUES (2)",
         "| DROP VIEW older | CREATE TABLE t (id) | DELETE FROM t | CREATE VIEW v AS SELECT 1"
       })
   void aPragmaWithNoRowsStoredUnderItStopsNoDrop(String rest) {
@@ -148,6 +151,27 @@ final class DroppedParentsTest extends SessionFixture {
             + "INSERT INTO next SELECT *, NULL FROM users");
 
     assertThat(connect().error("DROP TABLE users")).contains("rows of posts");
+  }
+
+  @Test
+  void aReadersPragmaStopsNoDrop() {
+    Client reader = connect();
+    reader.readOnly = true;
+    reader.run("PRAGMA foreign_keys = OFF");
+    connect("INSERT INTO child VALUES (2)");
+
+    assertThat(connect("DROP TABLE parent").query("SELECT * FROM child")).isEmpty();
+  }
+
+  @Test
+  void norDoesItLetOneThrough() {
+    connect("PRAGMA foreign_keys = OFF");
+    connect("CREATE TABLE next AS SELECT hex(id) AS name FROM parent");
+    Client reader = connect();
+    reader.readOnly = true;
+    reader.run("PRAGMA foreign_keys = ON");
+
+    assertThat(connect().error("DROP TABLE parent")).contains("another stream");
   }
 
   @Test

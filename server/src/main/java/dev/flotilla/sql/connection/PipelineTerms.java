@@ -127,7 +127,7 @@ public final class PipelineTerms {
     return backing.account();
   }
 
-  boolean isReadOnly() {
+  public boolean isReadOnly() {
     return grant.getReadOnly();
   }
 

@@ -147,7 +147,7 @@ public final class Prepared {
   }
 
   /** Whether it needs a write lock, as BEGIN IMMEDIATE also does. */
-  boolean writes() {
+  public boolean writes() {
     return !readOnly && !explain;
   }
 

@@ -64,7 +64,9 @@ final class DroppedParents {
     if (started.isExplain()) {
       return;
     }
-    followPragma(runner, started);
+    if (!terms.isReadOnly() && terms.tableRules() == null) {
+      followPragma(runner, started);
+    }
     if (started.kind() == Kind.DROP) {
       sign = signOfRebuild(runner, startAgain);
       writtenByDrop = runner.started().traits().writtenTables();
@@ -89,7 +91,7 @@ final class DroppedParents {
         if (storesRows(started)) {
           pragma.onRowsStored();
         }
-      } else if (kind == Kind.INSERT || kind == Kind.DEFINE || kind == Kind.DROP) {
+      } else if (started.writes() || kind == Kind.BEGIN) {
         // The setting has reached the work that it was meant for.
         pragma.forget();
       }
