@@ -30,7 +30,12 @@ The doubt was not stored, since two wrong clocks elsewhere would then put a righ
 **A fifth fix stores it only for the side that was wrong.** When the dispute ends, the monotonic clock shows which side has come round to the other. If it was the members, each host keeps the span on its disk (`WrongSpells`), and goes on refusing times in it that are near a commit.
 A dispute of under 4 s leaves nothing, since a host that has just started or woken has one by itself. The tests are `BirthTimeTest.norOnceTheyHaveBeenPutRight`, which failed without it, and `butClocksElsewhereThatWereWrongLeaveNoDoubt`.
 
-The span is not noted if a reboot puts the clocks right, since the monotonic clock then shows nothing, and it does not follow a database to other hosts. Usage still lands in the wrong hour.
+**A reboot that puts the clocks right loses the doubt,** since the monotonic clock then shows nothing (`BirthTimeTest.norIfARebootHasPutThemRight`, expected to fail).
+We tried storing a dispute while it lasts, and making a span of one that a restart cuts short. That passed the test, the other tests of clocks and 300 seeds, but came too late for a tester, and is not in the product.
+Its cost is that a right host which restarts while the sequencer and a far host are wrong alike refuses times in that span too.
+
+**Left, and not tried.** The span does not follow a database to other hosts. Nor does it reach the backup: the tester of the operator's tools saw `backup export --at` give another moment's state where a branch got 400.
+Both need the span in the shard's log, and the export would have to read past the time asked for, since the span is known only later. Usage still lands in the wrong hour.
 
 **What cannot be told.** While every host's clock agrees on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
 also those from while one clock disagreed, and a restore from the backup goes by the dates alone. Only a clock outside the fleet could show it.

@@ -12,6 +12,7 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -177,9 +178,38 @@ class BirthTimeTest {
   }
 
   @Test
+  @ExpectedToFail("expected a failure")
+  void norIfARebootHasPutThemRight() {
+    int stepMillis = 400;
+    List<String> region = List.of("site-1-a", "site-2-a", "site-3-a");
+    Spell spell = driftAndWrite(region, stepMillis);
+    for (String node : region) {
+      world.machine(node).crash();
+      world.machine(node).jumpWallClock(ofMillis(-30L * stepMillis));
+    }
+    region.forEach(it -> world.machine(it).restart());
+    world.runFor(ofSeconds(90));
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+
+    assertThat(world.awaitFailure(spell.branch(edge, ofMillis(5L * stepMillis))))
+        .hasMessageContaining("it is not known which writes");
+    world.await(spell.branch(edge, ofSeconds(60)));
+  }
+
+  @Test
   void butClocksElsewhereThatWereWrongLeaveNoDoubt() {
     Spell spell =
         writeWhileWrong(List.of("control-1", "control-2", "site-4-a", "site-5-a", "site-6-a"), 400);
+
+    world.await(spell.branch(fleet.edge(world.machine("site-1-a")), ofSeconds(2)));
+  }
+
+  @Test
+  void norDoesARestartAfterThat() {
+    Spell spell =
+        writeWhileWrong(List.of("control-1", "control-2", "site-4-a", "site-5-a", "site-6-a"), 400);
+    world.machines().forEach(it -> it.restart());
+    world.runFor(ofSeconds(20));
 
     world.await(spell.branch(fleet.edge(world.machine("site-1-a")), ofSeconds(2)));
   }
@@ -193,6 +223,13 @@ class BirthTimeTest {
 
   /** The clocks drift 12 s off, and back. */
   private Spell writeWhileWrong(List<String> nodes, int stepMillis) {
+    Spell spell = driftAndWrite(nodes, stepMillis);
+    drift(nodes, -stepMillis);
+    world.runFor(ofSeconds(30));
+    return spell;
+  }
+
+  private Spell driftAndWrite(List<String> nodes, int stepMillis) {
     fleet.close();
     fleet = new Globe(2, 3, 1).boot(1);
     world = fleet.world();
@@ -201,10 +238,7 @@ class BirthTimeTest {
     Database app = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
     drift(nodes, stepMillis);
     world.await(Demand.write(edge, app));
-    Instant written = World.wallTime(world.nanos());
-    drift(nodes, -stepMillis);
-    world.runFor(ofSeconds(30));
-    return new Spell(account, written);
+    return new Spell(account, World.wallTime(world.nanos()));
   }
 
   private void drift(List<String> nodes, int stepMillis) {
