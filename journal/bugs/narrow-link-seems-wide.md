@@ -12,7 +12,7 @@ The window then jumped from about 300 KiB to 3,146. All sixteen writers were let
 
 **Fix.** That time now counts from when the link was last known to have delivered something, or was last empty. All of those bytes have crossed it since then.
 
-With the fix, four of four runs passed. A create, a query and a delete together took under 1 s. The whole test took 12 to 13 s, against 19 s when it passed before.
+With the fix, eight of eight runs passed. A create, a query and a delete together took under 1 s. The whole test took 12 to 13 s, against 19 s when it passed before.
 
 **A test that failed to show it.** A hundred deletes beside large writes in the simulator's `NarrowLinkTest` passed without the fix, so that test was not kept.
 

@@ -2,6 +2,7 @@ package dev.flotilla.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
@@ -27,6 +28,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * -Draft.seed}.
  */
 final class RandomFaultsTest {
+  /** It has tests of its own. See journal/bugs/left-disk-revives-removed-member.md. */
+  private static final long LEFT_DISK_SEED = 34;
+
+  static LongStream healingSeeds() {
+    return seeds().filter(seed -> seed != LEFT_DISK_SEED);
+  }
+
   static LongStream seeds() {
     long first = Long.getLong("raft.seed", 0);
     return LongStream.range(first, first + Long.getLong("raft.seeds", 40));
@@ -61,7 +69,7 @@ final class RandomFaultsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("healingSeeds")
   @ValueSource(longs = 1_493) // A damaged leader once took the vote of the only sound copy.
   void staysSafeWhileASequencerHealsSecondFaults(long seed) {
     // Only odd seeds have the nodes for a catalog outside the shard.
@@ -71,7 +79,7 @@ final class RandomFaultsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("healingSeeds")
   void staysSafeWhileHealingsServeBeforeTheyAreClosed(long seed) {
     Run run = new Run(2 * seed + 1, /* movesNodes= */ true);
     run.hasHealer = true;
@@ -85,6 +93,18 @@ final class RandomFaultsTest {
     Run run = new Run(seed, /* movesNodes= */ false);
     run.fillsDisks = true;
     play(run);
+  }
+
+  @Test
+  @ExpectedToFail("two lead term")
+  void aDiskThatWasLeftWinsNoVoteFromARemovedMember() {
+    staysSafeWhileASequencerHealsSecondFaults(LEFT_DISK_SEED);
+  }
+
+  @Test
+  @ExpectedToFail("two lead term")
+  void norDoesItWhereHealingsNameTheirHeirs() {
+    staysSafeWhileHealingsServeBeforeTheyAreClosed(LEFT_DISK_SEED);
   }
 
   private static void play(Run run) {
