@@ -28,11 +28,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * -Draft.seed}.
  */
 final class RandomFaultsTest {
-  /** It has tests of its own. See journal/bugs/left-disk-revives-removed-member.md. */
-  private static final long LEFT_DISK_SEED = 34;
+  /** It has tests of its own. See journal/bugs/old-disk-revives-removed-member.md. */
+  private static final long OLD_DISK_SEED = 34;
 
   static LongStream healingSeeds() {
-    return seeds().filter(seed -> seed != LEFT_DISK_SEED);
+    return seeds().filter(seed -> seed != OLD_DISK_SEED);
   }
 
   static LongStream seeds() {
@@ -97,14 +97,14 @@ final class RandomFaultsTest {
 
   @Test
   @ExpectedToFail("two lead term")
-  void aDiskThatWasLeftWinsNoVoteFromARemovedMember() {
-    staysSafeWhileASequencerHealsSecondFaults(LEFT_DISK_SEED);
+  void anOldDiskWinsNoVoteFromARemovedMember() {
+    staysSafeWhileASequencerHealsSecondFaults(OLD_DISK_SEED);
   }
 
   @Test
   @ExpectedToFail("two lead term")
   void norDoesItWhereHealingsNameTheirHeirs() {
-    staysSafeWhileHealingsServeBeforeTheyAreClosed(LEFT_DISK_SEED);
+    staysSafeWhileHealingsServeBeforeTheyAreClosed(OLD_DISK_SEED);
   }
 
   private static void play(Run run) {
