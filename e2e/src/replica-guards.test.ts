@@ -19,7 +19,7 @@ const FILL = "CREATE TRIGGER fill AFTER INSERT ON notes BEGIN INSERT INTO f VALU
 const BODIES = "SELECT body FROM notes ORDER BY id";
 const TAGS = "SELECT id FROM tags ORDER BY id";
 const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
-const log = (body: string) => `INSERT INTO log VALUES ('${body}')`;
+const log = (body: string) => `INSERT INTO log (body) VALUES ('${body}')`;
 
 const cluster = await Cluster.start("replica-guards", ["--sites", "1"]);
 const folder = await mkdtemp(join(tmpdir(), "flotilla-guards-"));
@@ -367,7 +367,6 @@ describe("a replica", () => {
     for (const [key, pulls] of [
       ["INTEGER", 0],
       ["INTEGER", 2],
-      ["TEXT", 2],
     ] as const) {
       it(`upserts ${key} parents ${rows} across ${pulls} pulls`, async () => {
         const database = await cluster.newDatabase(people(key));
@@ -384,11 +383,13 @@ describe("a replica", () => {
   }
 
   for (const [id, change, skipped] of [
+    [2, `INSERT INTO people (id) VALUES (2), (1) ${VISIT}`, 0],
+    [2, `INSERT INTO people (id) VALUES (3), (2), (2) ${VISIT}, id = excluded.id`, 0],
     [4, `INSERT INTO people (name) VALUES ('ann'), ('cy'), ('cy'), ('bob') ${VISIT}`, 0],
     [2, `INSERT INTO people (id) VALUES (1), (3) ${VISIT}; INSERT INTO people (id) VALUES (2)`, 0],
     [2, `INSERT INTO people (id) VALUES (1), (3) ${VISIT}; INSERT INTO people (id) VALUES (2)`, 3],
   ] as const) {
-    it(`takes no other client's id ${id} beside an upsert, with ${skipped} left out`, async () => {
+    it(`takes no other client's id by ${change}, with ${skipped} left out`, async () => {
       const database = await cluster.newDatabase(people("INTEGER"));
       const replica = await open(database, {
         transform: (it) =>
@@ -408,6 +409,24 @@ describe("a replica", () => {
     await replica.pull();
     await replica.exec("DELETE FROM people WHERE id = 3; INSERT INTO people (id) VALUES (3)");
     await assert.rejects(replica.push(), /ON DELETE/);
+  });
+
+  it("gives no new row a deleted one's children in an upsert of several", async () => {
+    const replica = await open(await cluster.newDatabase(people("INTEGER")));
+    await replica.exec("PRAGMA foreign_keys = ON; DELETE FROM people WHERE id = 3");
+    await replica.exec(`INSERT INTO people (id) VALUES (3), (1) ${VISIT}`);
+    await assert.rejects(replica.push(), /ON DELETE/);
+  });
+
+  it("upserts a row that it has pushed, after an ignored insert and an update", async () => {
+    const database = await cluster.newDatabase(people("INTEGER"));
+    const replica = await open(database);
+    await replica.exec("INSERT OR IGNORE INTO people (name) VALUES ('cy'), ('ann')");
+    await replica.exec("UPDATE people SET visits = 5");
+    await replica.push();
+    await replica.exec(`INSERT INTO people (name) VALUES ('cy'), ('ann') ${VISIT}`);
+    await replica.push();
+    assert.deepEqual(await database.column(PEOPLE), [2, "ann6", "bob5", "cy6"]);
   });
 
   it("drops a column that was unique", async () => {

@@ -37,10 +37,14 @@ final class GuardSql {
     return "(SELECT %s FROM turso_cdc ORDER BY change_id DESC LIMIT 1)".formatted(expression);
   }
 
-  /** SQLite's record of a note's four integers. */
-  static String noteRecord(String id, String inserts, String highest, int tag) {
-    return "unhex(printf('0506060606%s', %s, %s, %s, %s))"
-        .formatted("%016x".repeat(4), id, inserts, highest, tag);
+  /** SQLite's record of a note. The type of its text is a varint of four bytes. */
+  static String noteRecord(String id, String inserts, String added, int tag) {
+    String type = "(13 + 2 * length(%s))".formatted(added);
+    String varint =
+        "0x80808000 + (%1$s >> 21 << 24) + ((%1$s >> 14 & 127) << 16) + ((%1$s >> 7 & 127) << 8) + (%1$s & 127)"
+            .formatted(type);
+    return "unhex(printf('080606%%08x06%%016x%%016x%%s%%016x', %s, %s, %s, hex(%s), %s))"
+        .formatted(varint, id, inserts, added, tag);
   }
 
   static String refuse(String message, String condition) {

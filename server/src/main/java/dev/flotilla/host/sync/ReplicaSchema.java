@@ -65,7 +65,7 @@ final class ReplicaSchema {
             + " AS array)");
     int layoutBytes = 0;
     for (ReplicaTable table : ReplicaTable.allOf(content, ReplicaSchema::isTheApps)) {
-      if (table.rowidKey().isPresent() || table.isParent()) {
+      if (table.rowidKey().isPresent()) {
         new UpsertNotes(table).addTo(guards);
       }
       table.rowidKey().ifPresentOrElse(id -> guardRowids(table, id), () -> guardKey(table));
@@ -101,9 +101,7 @@ final class ReplicaSchema {
         "CREATE TABLE turso_cdc_version (table_name TEXT PRIMARY KEY, version, %s)"
             .formatted(UpsertNotes.STATE_COLUMNS));
     content.execute(
-        "CREATE TABLE "
-            + PushCodes.NOTES
-            + " (id INTEGER PRIMARY KEY, inserts, highest, tag TEXT)");
+        "CREATE TABLE " + PushCodes.NOTES + " (id INTEGER PRIMARY KEY, inserts, added, tag TEXT)");
     content.execute(
         "INSERT INTO turso_cdc_version (table_name, version) VALUES ('turso_cdc', 'v2'), ('marks',"
             + " 0), ('let go', 0), ('held', ''), ('pushed', '')");
@@ -246,7 +244,7 @@ final class ReplicaSchema {
 
   private static String note(String id, int tag) {
     return "NULL, unixepoch(), 0, 1, '%s', %s, NULL, %s, NULL"
-        .formatted(PushCodes.NOTES, id, noteRecord(id, "0", "0", tag));
+        .formatted(PushCodes.NOTES, id, noteRecord(id, "0", "''", tag));
   }
 
   private static String addNote(String id, int tag) {

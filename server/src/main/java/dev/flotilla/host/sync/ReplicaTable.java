@@ -22,20 +22,18 @@ import java.util.function.Predicate;
  * One of the app's tables in a content that is pulled.
  *
  * @param key its primary key, which is empty if it has none
- * @param isParent whether an {@code ON DELETE} action refers to it
  */
 record ReplicaTable(
     String name,
     List<String> columns,
     List<KeyColumn> key,
-    boolean isParent,
     boolean hasDeleteTrigger,
     boolean isNamedByDeleteTrigger) {
   /** A name for the rowid has no collation. */
   record KeyColumn(String name, String collation) {}
 
   /** The tables that deletes concern, in lower case. */
-  private record Deletes(Set<String> parents, Set<String> watched, Set<String> named) {}
+  private record Deletes(Set<String> watched, Set<String> named) {}
 
   static List<ReplicaTable> allOf(Connection content, Predicate<String> isTheApps) {
     Deletes deletes = deletesIn(content);
@@ -70,13 +68,7 @@ record ReplicaTable(
   }
 
   private static Deletes deletesIn(Connection content) {
-    Deletes deletes = new Deletes(new HashSet<>(), new HashSet<>(), new HashSet<>());
-    String parents =
-        """
-        SELECT lower(f.[table]) FROM sqlite_schema s, temp.pragma_foreign_key_list(s.name, 'main') f
-        WHERE s.type = 'table' AND f.on_delete NOT IN ('NO ACTION', 'RESTRICT')
-        """;
-    rows(parents, content).forEach(it -> deletes.parents().add(it.getFirst()));
+    Deletes deletes = new Deletes(new HashSet<>(), new HashSet<>());
     try (Statement triggers =
         content.prepare(
             "SELECT lower(tbl_name), substr(sql, 1, 1000) FROM sqlite_schema WHERE type ="
@@ -109,7 +101,6 @@ record ReplicaTable(
         rows("SELECT name" + info, content).stream().map(List::getFirst).toList(),
         (key.isEmpty() ? rows("SELECT name, ''" + info + " WHERE pk", content) : key)
             .stream().map(it -> new KeyColumn(it.getFirst(), it.getLast())).toList(),
-        deletes.parents().contains(lowerName),
         deletes.watched().contains(lowerName),
         deletes.named().contains(lowerName));
   }

@@ -12,7 +12,7 @@ import dev.flotilla.sql.schema.ReplicaGuards;
 import dev.flotilla.sqlite.Quote;
 
 /**
- * The triggers that put a note before each statement that upserts rows of one table.
+ * The triggers that put a note before each statement that upserts rows of one table, whose key is a rowid.
  *
  * <p>The client numbers a statement's changes without a gap, over whatever a trigger has put
  * between them. So each insert first leaves a <em>blank</em>, a change that is never pushed, and
@@ -21,9 +21,10 @@ import dev.flotilla.sqlite.Quote;
 final class UpsertNotes {
   /**
    * More of a table's state: the numbers of the upsert's change, of the last change that has been
-   * looked at and of the last note, and how many inserts that note covers.
+   * looked at and of the last note, how many inserts that note covers, and which of them added a
+   * row.
    */
-  static final String STATE_COLUMNS = "found, seen DEFAULT 0, note, inserts";
+  static final String STATE_COLUMNS = "found, seen DEFAULT 0, note, inserts, added";
 
   /** The client's types of change. */
   private static final String UPDATE = "0";
@@ -57,50 +58,30 @@ final class UpsertNotes {
 
   void addTo(ReplicaGuards guards) {
     String isExpected = state(expected) + " NOTNULL";
-    guards.addTrigger("BEFORE INSERT", table.name(), isWatching(), set(expected, UPDATE));
+    guards.addTrigger("BEFORE INSERT", table.name(), "1", set(expected, UPDATE));
     guards.addTrigger("BEFORE INSERT", table.name(), needsBlank(), addBlank());
     guards.addTrigger("AFTER INSERT", table.name(), isExpected, set(expected, "NULL"));
     guards.addTrigger("AFTER UPDATE", table.name(), isExpected, findChange() + fillIn());
-  }
-
-  /**
-   * A new note would cut a replayed one off from its rows. Where the key is a rowid, a replayed
-   * insert sets that, and {@link #onRowidSet} keeps it from being noted.
-   */
-  private String isWatching() {
-    return table.rowidKey().isPresent()
-        ? "1"
-        : "NOT (%s AND EXISTS (SELECT 1 FROM %s))".formatted(IS_REPLAY, PushCodes.NOTES);
   }
 
   private String isBlank() {
     return "table_name IS '%s' AND change_txn_id = %s".formatted(Push.MARKS, tag);
   }
 
-  private String highestRowid() {
-    return table
-        .rowidKey()
-        .map(id ->
-            "ifnull((SELECT t.%1$s FROM %2$s t ORDER BY t.%1$s DESC LIMIT 1), 0)"
-                .formatted(id, Quote.name(table.name())))
-        .orElse(Long.toString(PushCodes.ANY_ROWID));
-  }
-
   private String needsBlank() {
-    String isNeedless = isBlank() + " AND change_time = " + highestRowid();
+    String isNeedless = isBlank();
     if (table.isNamedByDeleteTrigger()) {
       // The client writes over that trigger's row, which the server's trigger then writes once.
       isNeedless +=
           " OR change_type = -1 AND table_name != %s COLLATE NOCASE"
               .formatted(Quote.text(table.name()));
     }
-    return "%s AND NOT %s".formatted(isWatching(), ofLastChange(isNeedless));
+    return "NOT %s".formatted(ofLastChange(isNeedless));
   }
 
-  /** It keeps the highest rowid in place of its time. */
   private String addBlank() {
-    return "INSERT INTO turso_cdc VALUES (NULL, %s, %s, 1, '%s', 0, NULL, x'0200', NULL);"
-        .formatted(highestRowid(), tag, Push.MARKS);
+    return "INSERT INTO turso_cdc VALUES (NULL, 0, %s, 1, '%s', 0, NULL, x'0200', NULL);"
+        .formatted(tag, Push.MARKS);
   }
 
   /** It finds no change if the insert was ignored, and the update is a later statement's. */
@@ -110,29 +91,46 @@ final class UpsertNotes {
     String isOwn =
         "table_name = %s COLLATE NOCASE AND updates ISNULL".formatted(Quote.text(table.name()));
     String change = last.formatted(unseen, isOwn + " AND change_type = " + state(expected));
-    String blank = last.formatted(unseen, isBlank() + " AND change_id < " + change);
+    // The blank also comes before the delete that sets a rowid.
+    String blank =
+        last.formatted(
+            unseen, "%s AND change_id < %s - %s".formatted(isBlank(), change, state(expected)));
+    String uncounted =
+        "FROM turso_cdc WHERE change_id > ifnull(%s, %s)".formatted(blank, state(expected, "seen"));
+    String added =
+        "(SELECT ifnull(group_concat(id) || ',', '') %s AND %s AND change_type = 1 AND change_id < %s)"
+            .formatted(uncounted, isOwn, change);
     return """
     INSERT INTO turso_cdc_version VALUES ('%s', NULL, %s, %s, %s,
-    (SELECT count(*) %s AND %s AND change_type >= 0))
+    (SELECT count(*) %s AND %s AND change_type >= 0), %s)
     ON CONFLICT DO UPDATE SET version = NULL, found = excluded.found,
     seen = ifnull(excluded.found, excluded.seen), note = ifnull(excluded.note, note),
-    inserts = iif(excluded.note, 0, inserts) + excluded.inserts;
+    inserts = iif(excluded.note, 0, inserts) + excluded.inserts,
+    added = iif(excluded.note, '', added) || excluded.added;
     """
-        .formatted(expected, change, ofLastChange("change_id - 1"), blank, unseen, isOwn);
+        .formatted(
+            expected,
+            change,
+            ofLastChange("change_id - 1"),
+            blank,
+            uncounted,
+            isOwn,
+            added);
   }
 
   /** With no change or no blank, it writes an empty commit before all changes. */
   private String fillIn() {
-    String rowid = table.rowidKey().map(id -> "NEW." + id).orElse("0");
+    String rowid = table.rowidKey().map(id -> "NEW." + id).orElseThrow();
     return """
-    INSERT INTO turso_cdc VALUES (%s, 0, 0, 2, NULL, %s, NULL, NULL, NULL)
+    INSERT INTO turso_cdc VALUES (%s, 0, 0, 2, NULL, %s, %s, NULL, NULL)
     ON CONFLICT DO UPDATE SET table_name = '%s', id = %s, after = %s WHERE change_id;
     """
         .formatted(
             state(expected, "iif(found AND note, note, 0)"),
             state(expected, "inserts"),
+            state(expected, "CAST(added AS BLOB)"),
             PushCodes.NOTES,
             rowid,
-            noteRecord(rowid, "excluded.id", "change_time", tag));
+            noteRecord(rowid, "excluded.id", "excluded.before", tag));
   }
 }

@@ -1,17 +1,20 @@
 package dev.flotilla.sql.pipeline;
 
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.sql.pipeline.PushedChange.Rowid;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * Finds the inserts of a {@link Push} that the app made by an upsert. A note before them has their
- * number, the rowid of the last, and the highest rowid that the table had. A row above that may
- * have been numbered by the replica.
+ * Finds the inserts of a {@link Push} that updated a row of the replica. A note before a
+ * statement's inserts has their number, the rowid of the last, and those of the rows that were new.
  */
 final class NotedUpserts {
   private static final class Run {
@@ -20,11 +23,21 @@ final class NotedUpserts {
     /** They count once the last row has come, which the app's transform may have left out. */
     private final List<Integer> steps = new ArrayList<>();
 
+    private final long[] added;
     private long left;
 
     Run(PushedChange note) {
       this.note = note;
-      this.left = note.insertedInteger("inserts");
+      this.left = note.inserted("inserts").getInteger();
+      String list = note.inserted("added").getText().toStringUtf8();
+      this.added =
+          Splitter.on(',')
+              .splitToStream(list)
+              .map(Longs::tryParse)
+              .filter(Objects::nonNull)
+              .mapToLong(Long::longValue)
+              .sorted()
+              .toArray();
     }
   }
 
@@ -55,10 +68,9 @@ final class NotedUpserts {
   }
 
   private void addTo(Run run, int step, PushedChange insert) {
-    long highest = run.note.insertedInteger("highest");
-    long last = run.note.insertedInteger("id");
-    long id = highest == PushCodes.ANY_ROWID ? last : insert.rowid().map(Rowid::id).orElse(last);
-    if (id <= highest) {
+    long last = run.note.inserted("id").getInteger();
+    long id = insert.rowid().map(Rowid::id).orElse(last);
+    if (Arrays.binarySearch(run.added, id) < 0) {
       run.steps.add(step);
     }
     if (id == last) {

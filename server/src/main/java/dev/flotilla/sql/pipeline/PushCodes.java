@@ -19,9 +19,6 @@ public final class PushCodes {
   /** Only replicas have this table. A row with a table's tag tells of {@link NotedUpserts}. */
   public static final String NOTES = "turso_sync_note";
 
-  /** A note has this as the highest rowid of a table whose key is no rowid. */
-  public static final long ANY_ROWID = Long.MAX_VALUE;
-
   /** The tag of a note that parts replayed changes from later ones, which may be just like them. */
   public static final int END_OF_REPLAY = 0;
 

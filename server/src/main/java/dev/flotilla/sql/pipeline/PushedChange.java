@@ -134,9 +134,9 @@ record PushedChange(
     return Maps.filterKeys(valuesOf(columns, 0), names::contains);
   }
 
-  /** It is 0 if the insert gives that column no integer. */
-  long insertedInteger(String column) {
-    return valuesOf(columns, 0).getOrDefault(column, Value.getDefaultInstance()).getInteger();
+  /** It is empty if the insert does not name that column. */
+  Value inserted(String column) {
+    return valuesOf(columns, 0).getOrDefault(column, Value.getDefaultInstance());
   }
 
   /** See {@link PushCodes#NOTES}. */

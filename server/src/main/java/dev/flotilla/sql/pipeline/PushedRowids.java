@@ -30,7 +30,7 @@ final class PushedRowids {
     if (row != null && table.hasRowidAsKey() && written.add(row) && exists(change, row.id())) {
       hasRefusedOverwrite = true;
       throw SQLITE_CONSTRAINT.because(
-          "the replica's row %s of %s would overwrite one that it may never have seen; have the client's transform give it another key, or send an UPDATE"
+          "the replica's row %s of %s would overwrite one that it may never have seen; pull and push again, or have the client's transform give it another key or send an UPDATE"
               .formatted(row.id(), change.table()));
     }
   }

@@ -5,22 +5,19 @@ import dev.flotilla.sql.pipeline.PushedChange.Kind;
 import dev.flotilla.wire.hrana.Stmt;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 
 /** A look through a whole {@link Push} before it runs, for the steps that must not. */
 final class PushedSteps {
   private final List<AppliedChanges.Entry> changes = new ArrayList<>();
   private final BitSet leftOut = new BitSet();
-  private final Map<Integer, Integer> putBackBy = new HashMap<>();
+  private final BitSet makingRoom = new BitSet();
   private final NotedUpserts upserts = new NotedUpserts();
   private int repeats;
 
   PushedSteps(Iterator<WireReader> steps) {
     PushedChange last = PushedChange.NONE;
-    int lastIndex = 0;
     for (int index = 0; steps.hasNext(); index++) {
       Stmt step = PushedChange.statementIn(steps.next());
       PushedChange change = PushedChange.of(step);
@@ -29,13 +26,10 @@ final class PushedSteps {
         changes.add(AppliedChanges.Entry.of(index, change, step));
       }
       if (putsBack(last, change)) {
-        putBackBy.put(lastIndex, index);
+        makingRoom.set(index - 1);
       }
       upserts.add(index, change);
-      if (!change.isNote()) {
-        last = change;
-        lastIndex = index;
-      }
+      last = change;
     }
   }
 
@@ -50,7 +44,7 @@ final class PushedSteps {
 
   /** Whether it is the first half of an upsert. */
   boolean onlyMakesRoom(int index) {
-    return putBackBy.containsKey(index) && upserts.has(putBackBy.get(index));
+    return makingRoom.get(index) && upserts.has(index + 1);
   }
 
   boolean mayOverwrite(int index) {

@@ -1,0 +1,26 @@
+# The guards broke programs that worked on 0.4.0
+
+- **Promise:** a program that follows the manual of 0.4.0 keeps working
+- **State:** partly fixed
+- **Test:** `e2e/src/replica-guards.test.ts`; `old-sync-client` and `replica-without-guards` in `e2e/known`, expected to fail
+- **Cost:** with a rowid as the key, a local `UPDATE` takes 0.3 to 0.55 ms in place of 0.01, and an upserted row 0.6 to 1.2 ms. Guards took about 6 kB a table before the last mend, which made them longer. These are single runs on a busy machine.
+
+**Found by** testers of [the guards](../guards-in-replicas.md).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An upsert of several rows was refused. | Client 0.7 numbers a statement's changes over all notes but the first. | One note covers the statement. |
+| An ignored insert hid a delete, and a unique column could not be dropped. | A look-up before the insert guessed at an upsert. | A trigger after the update writes the note. |
+| Beside a virtual table, no pull worked, and upserts were refused. | The client reads the schema no further. | The patch hides such tables and later triggers. |
+| Each pull after growth sent all guards. | They lay at the file's end. | `RoomToGrow`. With 100 tables such a pull took 23 to 27 kB, and 12 to 20 kB on 0.4.0. |
+
+**Tries that failed.**
+
+- A note covered every id up to the table's highest. A tester overwrote another client's row in a gap, and hid a delete. The note now lists the new rows.
+- Parents with text keys were noted too. A tester's `transform` skipped the upsert, and the note then hid a later delete. That was taken out.
+- Client 0.4.4 opens no file with a trigger, and its pull is the same request as that of 0.7.1. Triggers that were hidden from it were hidden from 0.7.1 too. With no guards it overwrote another client's row. It stays refused. An existing replica still reads and pushes after its pull has failed.
+- Client 0.6 does not mark the end of a replay. `conn_txn_id()` would tell, but SQL may not call it.
+
+**What is left.** A `transform` that skips an upsert's last row has the others refused. A replica that has never pulled sends nothing for a rename, and its push has the same steps and mark as one for an earlier database.
+
+**Other tries.** libSQL read none of eight spellings of an infinity. Keeping the hashes of a whole large push made a pull take 9 s for 10,000 rows, and 69 s for 30,000.
