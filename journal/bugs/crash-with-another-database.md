@@ -13,3 +13,5 @@
 
 **Left.** Only a shard's members hear of a crash, so each other group of hosts can be crashed twice too. An `abort()` still passes the JVM's crash handler.
 Noting each running database beforehand was [set aside on paper](../runaway-statements.md#a-request-that-crashes-its-leader), since a kill leaves the same notes.
+
+A tester also saw a crash start no quarantine on starved cores, in six rounds of six. The likely cause is that `-XX:ErrorLogTimeout=2` ends the process before it has told anybody. No fix was tried, and no test shows it.
