@@ -181,3 +181,5 @@ Each file gives the state of things when it was written, under the names that th
 - [A thousand nodes, and the last run of forty sites](thousand-nodes.md)
 - [The slowest 1% of a fleet](slowest-percent-of-a-fleet.md)
 - [The scale of earlier releases](scale-of-earlier-releases.md)
+- [When a follower may give up its state](whole-quorum.md)
+- [What became of the doubts about the promises](promises.md)

@@ -439,3 +439,16 @@ It also read these older changes, made after 839cf090.
 
 The same reader saw the next five commits. The old timing of `SpilledCommitTest` is back as an expected failure. The `todo` in `bad-links.alone.ts` is **weaker**, since that test may now fail for any reason.
 `WriteCostIT` is slightly easier, and the two planted bugs are the same. `CatchUpRoomTest` then returned to its earlier form, when its fix was undone.
+
+## Tests changed after 4622afb6
+
+These are their authors' accounts. No second reader has checked them.
+
+| Test | Change |
+|---|---|
+| `RandomFaultsTest` | **Weaker.** One seed of the two healing tests shows [a second leader](bugs/old-disk-revives-removed-member.md), and is now expected to fail. It passed on 4622afb6, and nobody has found which change exposed it. All variants gained a check of redundancy. |
+| `QuerySchedulerTest` | **Weaker.** A crowded young node assures creates to 5 accounts a second, and not 98, since that had delayed the return of queries. |
+| `JobLossTest` | One case waits 6 s for its overrides to close. Its assertions are the same. |
+| `WriteCostIT` | The same bounds, with the compiler in the foreground. |
+| `RunawayTest`, `SqliteCatalogStoreTest`, `BackgroundCostTest`, `SpilledCommitTest`, `bad-links.alone.ts` | Stricter again. |
+| `HandoverRoomTest`, `TableTokensTest` | New cases became expected failures when their fixes were undone. |

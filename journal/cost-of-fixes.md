@@ -25,3 +25,4 @@ Later fixes are not in these figures, such as the pacing of large writes and the
 
 The test that bounds this at 300 KiB failed two of three runs of CI after the later fixes, and passed alone. It takes the least of 25 passes, and only one or two of them are under the bound.
 Its last pass allocated about 10 kB more after other tests than alone, which is probably the compiler's doing. Reusing one buffer saved 2 kB, and the test now has a JVM of its own, as `WriteCostIT`. Its bound and workload are the same.
+It now also [waits for the compiler](promises.md#three-tests-that-had-become-weaker).

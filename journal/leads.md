@@ -66,6 +66,4 @@ Two leads on healing had been fixed, and their tests pass: [the wait for the cen
 | A second chain of ticks in `FarReads` | Read | It cannot start, since only the tick empties the map. |
 | One unrestorable shard stops the rest | Read | It no longer does. |
 
-## With no verdict
-
-- Hot reads outside the leader's region
+The leads on hot reads and on upgrades have [their verdicts](promises.md#the-last-leads) on another page.

@@ -8,10 +8,24 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 608 files: 528 fixed, 30 that leave only a limit which the manual states, 33 partly fixed and 17 open. Some share a cause.
+There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or leave only a limit. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
+| [Open transactions took a disk's whole reserve, and stopped one host after another](open-transactions-fill-disk.md) | O20, F20, S15 | fixed | `DiskRoomTest.noOpenTransactionSpillsIntoTheLastOfTheDisk` | In the last quarter of the reserve, a delete that outgrows memory fails if all spills together would hold more than they leave free. |
+| [A quick, large commit went on after it had filled a follower's disk](quick-commit-fills-follower.md) | O20 | fixed | `SpilledCommitTest.evenIfItEndsBeforeTheNextHeartbeat` | a follower applies its entries early once in each 4 MiB of log. Not timed |
+| [ON CONFLICT (u) DO NOTHING needed the right to read](ignored-conflict-needs-read.md) | an `INSERT` needs `data_add` | open | `TableTokensTest.namingTheColumnsOfAConflictToIgnoreReadsNothing`, expected to fail | none |
+| [A shard is handed back to its full home, and reads that worked are refused](handed-back-to-full-home.md) | B17, F20 | partly fixed | `HandoverRoomTest`; for what is left, its `aFullLeaderMakesWayForOneThatIsLessFull`, expected to fail | When all of a shard's disks are short of room, it is more often led from another site than its home. |
+| [An UPDATE got SQLITE_IOERR on the stream that had taken a schema past 16 MiB](own-large-schema-fails-update.md) | P1 | fixed | `StoredColumnCheckTest.aStreamThatHasMadeItsSchemaTooLargeToReadIsStillChecked`, which failed before | a stream that needs its definitions after changing them reads the schema once more; not measured |
+| [The guards broke programs that worked on 0.4.0](sync-guards-broke-programs.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/src/replica-guards.test.ts`; `old-sync-client` and `replica-without-guards` in `e2e/known`, expected to fail | with a rowid as the key, a local `UPDATE` takes 0.3 to 0.55 ms in place of 0.01, and an upserted row 0.6 to 1.2 ms. Guards took about 6 kB a table before the last mend, which made them longer. These are single runs on a busy machine. |
+| [After a fleet's restore took a move back, lists got 503 without end](undone-move-stalls-delivery.md) | C8, D9 | fixed | `FleetRestoreTest`, which now checks each shard's last entry | One more entry for each shard that such a move had reached. |
+| [A job's reduce that crashed SQLite could crash each host of its ledger](reduce-crashes-every-host.md) | one tenant cannot stop a node | fixed | "a job's reduce that crashes its host" in `e2e/src/crash.test.ts`, which failed before | none |
+| [A new leader lets deletes double a blocked database again](delete-allowance-starts-again.md) | B15 | open | `DeleteAllowanceTest.norUnderANewLeader`, expected to fail | none |
+| [A small entry made a narrow link seem wide, and changes got 504](narrow-link-seems-wide.md) | C5 | fixed | `LinkQueueTest`, and the last test of `e2e/src/bad-links.alone.ts` | a link's window grows a little more slowly. Not timed |
+| [One lost disk loses a whole shard, since both followers have deleted their states for snapshots](both-followers-drop-their-states.md) | B8, D1, F3, F10 | fixed | `SecondStateTest`. `RandomFaultsTest` checks `Redundancy` after every event, unless a disk has already been lost and not yet refilled. | While one member has no sound state and another is away, the leader cuts no log, and the absentee keeps its vote. A second full member waits for the first one's snapshot. No format changes. |
+| [A node on an old disk led a shard beside its true leader](old-disk-revives-removed-member.md) | B9 | open | `RandomFaultsTest.anOldDiskWinsNoVoteFromARemovedMember` and `norDoesItWhereHealingsNameTheirHeirs`, expected to fail | none |
+| [Writes that a fleet's restore brings back are not counted, if their database had just moved](restored-writes-uncounted.md) | B11 | open | None | None |
+| [On lossy links, a change can get 504 though nothing is down](change-times-out-on-lossy-links.md) | D9 | open | None shows it each time. `bin/soak --seed 151603 --site-delay 30 --loss 2 --minutes 5` showed it. | none |
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
@@ -26,12 +40,12 @@ There are 608 files: 528 fixed, 30 that leave only a limit which the manual stat
 | [A keyed transaction that is run again shows rowids that are rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | open | `e2e/known/rerun-shows-other-rowid.mjs`, expected to fail | none |
 | [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | open | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
-| [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | none in the project, since it takes real packet loss | none |
+| [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | `DistantElectionTest.aFailoverEndsWithinFourSecondsThoughPacketsAreLostRepeatedly`, expected to fail | none |
 | [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | open | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
-| [A repeated keyed job misreports a database that was restored in place](restore-undoes-renewed-mark.md) | A migration is applied exactly once. | open | None | None |
+| [A repeated keyed job misreported a database that was restored in place](restore-undoes-renewed-mark.md) | A migration is applied exactly once. | fixed, but for a limit | `JobRepeatsTest.alsoIfARestoreInPlaceBringsTheOlderMarkBack` and `aMarkThatABranchWasBornWithAndHasUndoneHidesNoLossOfALaterRun` | After a restore, a database can keep up to 16 more marks. The fix needs level 5. |
 | [A push did not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | partly fixed | `e2e/src/replica-guards.test.ts`; for what is left, `push-during-pull-repeats` and `push-lands-in-another-column` in `e2e/known`, expected to fail | see [the design](../guards-in-replicas.md) |
 | [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `e2e/src/replica-guards.test.ts`, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | see [the guards](../guards-in-replicas.md) |
-| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `StarvedCheckpointTest` and `QuerySchedulerTest.butStillServesEachAccountsFirstFew` for creates; for what is left, `e2e/known/cold-start-serves-less.mjs`, expected to fail | the creates that are now served take CPU from queries. In the runs below, those came back about 10 s later than on 0.4.0 |
+| [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `StarvedCheckpointTest` and `QuerySchedulerTest.butStillServesFiveAccountsInEachSecond` for creates; for what is left, `e2e/known/cold-start-serves-less.mjs`, expected to fail | while a young node is crowded, most creates get 429, as all did on 0.4.0 |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
 | [A second fault stops a shard while a member has no vote](history-second-fault-no-vote.md) | B7 | partly fixed | `HealingTest`, `RandomFaultsTest.staysSafeWhileASequencerHealsSecondFaults`; for a fleet of three nodes, `e2e/known/history-second-fault-no-vote.mjs`, expected to fail | one of two voters that reboots also needs the third member, or a quorum of routing replicas |
@@ -53,14 +67,14 @@ There are 608 files: 528 fixed, 30 that leave only a limit which the manual stat
 | [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed, but for words that a trigger computes | `EditionUpgradeTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
 | [A node deleted confirmed writes that no other node had](fork-loser-deleted.md) | Never lose data that was confirmed as saved | partly fixed | `raft.SetAsideTest`, `e2e/src/set-aside.test.ts` | A member whose copy is given up after an override or a restore first writes the whole shard to a file. That takes time and room, and with no room it does not rejoin. |
 | [An override marked creates that were under way as lost, though no disk was lost](override-loses-unconfirmed-create.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail | If the proof fails only after the fence, the override takes a second attempt. |
-| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | partly fixed | `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table. |
+| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | partly fixed | `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream`, `aCopyThatDiffersMuchMayComeBeforeThePragma` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table. After a lost `PRAGMA` and any insert or update, a `DROP` that cascades is refused until a client turns foreign keys on. |
 | [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
 | [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | partly fixed | `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail | one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too. |
-| [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | partly fixed | `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled`, and `soAreThoseWhoseMachinesHaveRebooted`, expected to fail | Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both. |
-| [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
+| [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | partly fixed | `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled` and `andEmptyOnesThatCopyAnOldOne`; for what is left, `soAreThoseWhoseMachinesHaveRebooted`, expected to fail | Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both. |
+| [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before; for what is left, `crashes-go-on-elsewhere.mjs` and `abort-starts-no-quarantine.mjs` in `e2e/known`, expected to fail | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
 | [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | partly fixed | `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail | Each call of a region's restore takes about a second longer. |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues` | a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
-| [A new fleet can stay at its release's oldest level](new-fleet-stays-at-old-level.md) | A new fleet reaches its newest level with no operator. | partly fixed | None | The audit list of a new local cluster may show one finalize. |
+| [A new fleet could stay at its release's oldest level](new-fleet-stays-at-old-level.md) | A new fleet reaches its newest level with no operator. | fixed | `NewFleetTest` | A new fleet's catalog has one more entry, with a field that release 0.4.0 ignores. |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`, with cases that are expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, it commits nothing. Protocol 3 has four more fields. |
 | [On a lossy link, large writes left a follower behind, and changes got 504](lossy-link-starves-follower.md) | C5 | fixed, but for a limit | `NarrowLinkTest`, `CongestionControlTest.aConnectionHasBbrOnlyWhileLossHoldsItBack`, `e2e/src/bad-links.alone.ts` | while any follower's link is full, a database that keeps making commits of 8 KiB or more is slowed, by up to 5 s a request. Each connection between nodes makes one more system call for each 64 KiB that it sends |
 | [One clock that was under a second off gave a wrong past](core-skewed-clock-wrong-past.md) | A branch from a past time has every write that was acknowledged before that time, and none that was sent after it | fixed, but for a limit | `WrongClocksTest.oneClockThatIsUnderASecondOffIsCorrectedByTheOthers` and `andOneThatHasJustBeenSetByALittle` | A commit waits for a round trip to a member if its leader's two clocks have parted by over 10 ms since the last comparison. |
@@ -86,12 +100,12 @@ There are 608 files: 528 fixed, 30 that leave only a limit which the manual stat
 | [A keyed migration ran twice once its ledger had lost it](keyed-job-after-lost-ledger.md) | A repeat with the same key gives the same job | fixed, but for a limit | `JobRepeatsTest.aKeyedOneRunsOnceThoughItsLedgerShardIsLost`; the two tests after it guard rival and leftover drafts | The same key and body no longer run a migration anew once its job has been dropped. |
 | [A node that was cut off from the ledger served a suspended organization](suspension-at-cut-off-edge.md) | Q9 | fixed, but for a limit | `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` and `aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd`; for the limit, `aLeaderThatIsCutOffFromTheLedgerRefusesToo`, expected to fail | A grant and a relay's news each have one more field, which release 0.4.0 ignores. |
 | [One node's fault excused nearly every failed call](one-fault-excuses-too-much.md) | B7. The checker was too lax. | fixed, but for a limit | `ExcusesTest` | None |
-| [A fleet's restore kept a delete and lost the copy that a restore in place or an import had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts` | With a backup, an import or a restore from another database waits for an upload, for at most 10 s. |
+| [A fleet's restore kept a delete and lost the copy that a restore in place or an import had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts`; for the limit, `RestoredCopyTest.itsSourceCannotBeDeletedWhileTheBackupLacksIt`, expected to fail | With a backup, an import or a restore from another database waits for an upload, for at most 10 s. |
 | [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
 | [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 3 s. |
 | [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
 | [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
-| [The catalog's backup got a gap after 30 s without its store](catalog-gap-despite-room.md) | The backup gets a gap only once there is no room for the log that it lacks | fixed, but for a limit | `TrimmingTest.theSequencerKeepsWhatTheBackupLacksUntilThatHasIt` | While the store is away, the sequencer's disk holds up to a million more entries. |
+| [The catalog's backup got a gap after 30 s without its store](catalog-gap-despite-room.md) | The backup gets a gap only once there is no room for the log that it lacks | partly fixed | `TrimmingTest.theSequencerKeepsWhatTheBackupLacksUntilThatHasIt` and `soDoesTheNextSequencer`; for what is left, `evenIfItWasAwayAndHasHadToCopyTheCatalog`, expected to fail | While the store is away, each control node's disk holds up to a million more entries. A checkpoint has one more field, which release 0.4.0 ignores. |
 | [With the embedded store, a control process that was paused in a write blocked its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | fixed | `SqliteCatalogStoreTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, `e2e/src/paused-control.test.ts` | such a takeover takes 2 s longer than another, and the time to copy the store. `catalog.db` is a link afterward. Each operation on an embedded store looks at that name twice |
 | [The operator's job failed in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | fixed | `SuspendedAccountTest.theOperatorsJobStillRuns` and `theOperatorCanRetryWhatTheSuspensionFailed` | The fix needs level 5. |
 | [A delete that waits for a silent read region holds up its shard's other changes](silent-read-region-holds-feed.md) | C5 | fixed | `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete` | a delete or a change of a database with read regions takes one more round trip between the centre and its leader. While a region is silent it gets 503 and must be repeated, where it got 504 and took effect later. A new call at level 5 |
@@ -103,7 +117,7 @@ There are 608 files: 528 fixed, 30 that leave only a limit which the manual stat
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
 | [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | `e2e/src/overload.alone.ts` checks the one arena, and the peak under a short overload. `bin/load full 20000 memory` measures the whole | none |
 | [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | fixed | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep`. `e2e/src/overload.alone.ts` holds the promise on three real hosts, which are too few to show the bug | a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings |
-| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | fixed | RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts` | With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload. |
+| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | fixed | RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts`; for the cost, `RevocationsTest.aSourceIsDeletedThoughItsBranchTakesOneAndAHalfSecondsToUpload`, expected to fail | With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload. |
 | [Some fixes refuse more than they need to](needless-refusals.md) | With nothing broken, every call is served | fixed | `LimitsTest.norIsOneOfComputedRows`, `butOneWhoseRowsAllWorkOnOneLongArgumentIs` | none |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`, `FullDisksTest.andOfItsLedgersToo` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
 | [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | fixed | `e2e/src/starved-host.alone.ts`, `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
