@@ -12,7 +12,8 @@ import dev.flotilla.sql.schema.ReplicaGuards;
 import dev.flotilla.sqlite.Quote;
 
 /**
- * The triggers that put a note before each statement that upserts rows of one table, whose key is a rowid.
+ * The triggers that put a note before each statement that upserts rows of one table, whose key is a
+ * rowid.
  *
  * <p>The client numbers a statement's changes without a gap, over whatever a trigger has put
  * between them. So each insert first leaves a <em>blank</em>, a change that is never pushed, and
@@ -108,14 +109,7 @@ final class UpsertNotes {
     inserts = iif(excluded.note, 0, inserts) + excluded.inserts,
     added = iif(excluded.note, '', added) || excluded.added;
     """
-        .formatted(
-            expected,
-            change,
-            ofLastChange("change_id - 1"),
-            blank,
-            uncounted,
-            isOwn,
-            added);
+        .formatted(expected, change, ofLastChange("change_id - 1"), blank, uncounted, isOwn, added);
   }
 
   /** With no change or no blank, it writes an empty commit before all changes. */
