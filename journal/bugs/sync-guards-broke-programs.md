@@ -2,7 +2,7 @@
 
 - **Promise:** a program that follows the manual of 0.4.0 keeps working
 - **State:** partly fixed
-- **Test:** `e2e/src/replica-guards.test.ts`; `old-sync-client` and `replica-without-guards` in `e2e/known`, expected to fail
+- **Test:** `e2e/src/replica-guards.test.ts`; `replica-without-guards` in `e2e/known`, expected to fail
 - **Cost:** with a rowid as the key, a local `UPDATE` takes 0.3 to 0.55 ms in place of 0.01, and an upserted row 0.6 to 1.2 ms. Guards took about 6 kB a table before the last mend, which made them longer. These are single runs on a busy machine.
 
 **Found by** testers of [the guards](../guards-in-replicas.md).
