@@ -36,3 +36,5 @@ So creates are again as late as on 0.4.0, but for those few. These hosts lack th
 
 **Queries.** While their code is compiled, these hosts serve 65 to 85% of a load that is half of their peak, and refuse or hold the rest. No order of admission can serve more than that, so only speed would help.
 [Cold starts](../cold-start.md#a-restart-of-everything-under-load) has the tries at it.
+
+The tester of the bound on all accounts' creates found that the busiest accounts take them. A quiet account got 429 for 19 of 20 creates, and for none before that change. No fix was tried, and it has no test.
