@@ -176,11 +176,11 @@ public final class Queries {
   }
 
   /**
-   * Where a query can go with no waiting: the last route, unless the token may have been revoked
-   * with its group's. Any thread may ask.
+   * Where a query can go with no waiting: the last route, unless its account is refused or the
+   * token may have been revoked with its group's. Any thread may ask.
    */
   public @Nullable Route readyRoute(Access access) {
-    if (accounts.isDeleted(access.grant().getAccount())) {
+    if (refusalOfAccount(access) != null) {
       return null;
     }
     if (!access.grant().hasGroup()) {
@@ -258,14 +258,11 @@ public final class Queries {
     } catch (Failure expired) {
       return failedFuture(expired);
     }
+    Failure refusal = refusalOfAccount(access);
+    if (refusal != null) {
+      return failedFuture(refusal);
+    }
     Grant grant = access.grant();
-    Failure suspension = quotas.suspension(grant.getAccount());
-    if (suspension != null) {
-      return failedFuture(suspension);
-    }
-    if (accounts.isDeleted(grant.getAccount())) {
-      return failedFuture(Code.FORBIDDEN.because("the token's organization has been deleted"));
-    }
     if (!grant.hasGroup()) {
       return completedFuture(null);
     }
@@ -276,6 +273,15 @@ public final class Queries {
             throw Code.UNAUTHORIZED.because("the group's tokens have been rotated; mint a new one");
           }
         });
+  }
+
+  /** Null unless the account is suspended or deleted. Any thread may ask. */
+  private @Nullable Failure refusalOfAccount(Access access) {
+    long account = access.grant().getAccount();
+    Failure suspension = quotas.suspension(account);
+    return suspension == null && accounts.isDeleted(account)
+        ? Code.FORBIDDEN.because("the token's organization has been deleted")
+        : suspension;
   }
 
   private Failure explain(Failure failure, DatabaseName name, Route route) {

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.edge.locate.DatabaseName;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.hrana.Typed;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ChangeCalls;
@@ -19,6 +23,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.shard.Grant;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -181,6 +187,45 @@ class SuspendedAccountTest extends JobsRig {
     Throwable refusal = world.await(export.handle((_, failure) -> failure));
     assertThat(refusal).as("the export from a leader that is cut off").isNotNull();
     assertForbidden(export);
+  }
+
+  @Test
+  void anEdgeThatKnowsOfItSendsNoQueryToALeaderThatDoesNot() {
+    List<String> ledger = membersOf(account.ledgerShard()).stream().map(Machine::name).toList();
+    Database database =
+        databases.stream()
+            .filter(it -> !ledger.contains(leaderOf(it.getRoute())))
+            .findFirst()
+            .orElseThrow();
+    Route route = database.getRoute();
+    String leader = leaderOf(route);
+    client =
+        fleet.edges().stream()
+            .filter(it -> !it.name().equals(leader) && !it.equals(coordinator()))
+            .findFirst()
+            .orElseThrow();
+    Grant grant = Grant.newBuilder().setAccount(account.account()).build();
+    Access access =
+        new Access(new DatabaseName(account.account(), database.getName()), grant, route, 0);
+    Stmt write = Stmt.newBuilder().setSql(INCREMENT).build();
+    Supplier<CompletableFuture<?>> query =
+        () ->
+            edge()
+                .queries()
+                .run(
+                    access,
+                    "",
+                    Typed.encode(List.of(Sql.chain(List.of(write)), Sql.CLOSE)),
+                    Queries.THE_EDGE);
+    world.await(query.get());
+    world.network().cut(leader, coordinator().name());
+    world.network().cut(coordinator().name(), leader);
+    world.network().dropIf(it -> it.body() instanceof QuotaNews && it.to().equals(leader));
+    setSuspended(true);
+    assertForbidden(edge().queries().checkToken(access));
+
+    Throwable refusal = world.await(query.get().handle((_, failure) -> failure));
+    assertThat(refusal).as("the refusal of a write").hasMessageContaining("suspended");
   }
 
   private String leaderOf(Route route) {
