@@ -12,8 +12,8 @@ public record Release(String name, int oldestLevel, int newestLevel) {
   /** That of release 0.4.0. Older data has no level, and counts as this one once it is opened. */
   public static final int FIRST_LEVEL = 4;
 
-  private static final int OLDEST_LEVEL = 4;
-  private static final int NEWEST_LEVEL = 5;
+  private static final int OLDEST_LEVEL = 5;
+  private static final int NEWEST_LEVEL = 6;
 
   public static final Release THIS =
       new Release(

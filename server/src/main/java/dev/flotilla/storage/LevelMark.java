@@ -18,24 +18,18 @@ final class LevelMark {
 
   private LevelMark() {}
 
-  /** The level at which {@code release} starts in the folder. It throws if there is none. */
+  /**
+   * The level at which {@code release} starts in the folder. Every release reads all older formats,
+   * so an older folder starts at its oldest level, as an empty one does.
+   */
   static int read(Path dataDir, Release release) throws IOException {
     int marked = highest(dataDir);
-    if (marked < release.oldestLevel() && FileChecks.exists(dataDir.resolve(GUESS))) {
-      marked = 0;
-    }
-    int level = marked == 0 ? release.oldestLevel() : Math.max(marked, Release.FIRST_LEVEL);
-    if (level > release.newestLevel()) {
+    if (marked > release.newestLevel()) {
       throw new StoreFailure(
           "%s was written by a newer release of Flotilla, at level %s, and this is %s; there is no way back after a finalize"
-              .formatted(dataDir, level, release));
+              .formatted(dataDir, marked, release));
     }
-    if (level < release.oldestLevel()) {
-      throw new StoreFailure(
-          "%s is at level %s, and this is %s; first upgrade to the release before it, and finalize that"
-              .formatted(dataDir, level, release));
-    }
-    return level;
+    return Math.max(marked, release.oldestLevel());
   }
 
   /** Call it before a folder is first marked. Its node has not met its fleet yet. */

@@ -34,20 +34,11 @@ class LevelMarkTest {
   }
 
   @Test
-  void aFinalizeCannotBeSkipped() throws IOException {
-    LevelMark.write(folder, 4);
+  void aFolderOfAnyEarlierReleaseStartsAtTheOldestLevel() throws IOException {
+    for (int marked = 1; marked <= 4; marked++) {
+      LevelMark.write(folder, marked);
 
-    assertThatThrownBy(() -> LevelMark.read(folder, NEWER)).hasMessageContaining("finalize that");
-  }
-
-  @Test
-  void aFolderThatHasNeverMetItsFleetMaySkipALevel() throws IOException {
-    LevelMark.noteGuess(folder);
-    LevelMark.write(folder, 4);
-    assertThat(LevelMark.read(folder, NEWER)).isEqualTo(5);
-
-    LevelMark.confirm(folder);
-    LevelMark.noteGuess(folder);
-    assertThatThrownBy(() -> LevelMark.read(folder, NEWER)).hasMessageContaining("finalize that");
+      assertThat(LevelMark.read(folder, NEWER)).isEqualTo(5);
+    }
   }
 }
