@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * replicas, which do so while the centre is away too.
  */
 public final class Witnesses {
-  /** From here on routing replicas are witnesses, and hosts may ask a witness. */
-  public static final int LEVEL = 5;
 
   /** So one of them is on none of a shard's machines. */
   private static final int REPLICAS = Shards.MEMBERS + 1;
@@ -28,10 +26,9 @@ public final class Witnesses {
     this.context = context;
   }
 
-  /** It is empty below {@link #LEVEL}. */
   public List<String> names() {
     Topology topology = context.topology();
-    if (context.level().get() >= LEVEL && !topology.equals(chosenFor)) {
+    if (!topology.equals(chosenFor)) {
       chosenFor = topology;
       List<Node> replicas = farApart(topology.active(Role.ROUTING));
       names =

@@ -34,7 +34,6 @@ final class EraStart {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int COMMANDS_IN_FLIGHT = 128;
-  private static final int REPLICAS_TELL_LEVEL = 5;
 
   /** The sequencer gets so many tries first, since it knows better which creates were confirmed. */
   private static final int SEQUENCERS_TRIES = 4;
@@ -91,9 +90,7 @@ final class EraStart {
             _ -> asked.remove(control.name()));
       }
     }
-    if (++tries > SEQUENCERS_TRIES
-        && !isAskingReplicas
-        && context.level().get() >= REPLICAS_TELL_LEVEL) {
+    if (++tries > SEQUENCERS_TRIES && !isAskingReplicas) {
       isAskingReplicas = true;
       Futures.on(
           context.loop(),

@@ -62,16 +62,16 @@ public final class JobCalls {
 
   /**
    * From a data shard that is about to run a lot. It fails unless the job's driver still leads, and
-   * still waits for that lot's answer. Since level 5.
+   * still waits for that lot's answer.
    */
   public static final Method<LotRef, Empty> CONFIRM_LOT =
       new Method<>(1800, "job.confirm_lot", Lane.REQUEST, LotRef.parser(), Empty.parser());
 
-  /** To a data shard, since only those count usage. It must not be repeated. Since level 5. */
+  /** To a data shard, since only those count usage. It must not be repeated. */
   public static final Method<ReduceBill, Empty> BILL =
       new Method<>(1801, "job.bill", Lane.REQUEST, ReduceBill.parser(), Empty.parser());
 
-  /** A retry that no suspension holds up. Since level 5. */
+  /** A retry that no suspension holds up. */
   public static final Method<JobRef, JobRecord> OPERATORS_RETRY =
       new Method<>(1802, "job.operators_retry", Lane.REQUEST, JobRef.parser(), JobRecord.parser());
 

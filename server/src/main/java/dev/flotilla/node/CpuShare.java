@@ -3,7 +3,6 @@ package dev.flotilla.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Splitter;
-import dev.flotilla.runtime.FleetLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +19,6 @@ import java.util.concurrent.locks.LockSupport;
  * late, so a thread of its own does both.
  */
 final class CpuShare {
-  private static final int REPORTED_LEVEL = 5;
 
   private static final Path COUNTERS = Path.of("/proc/stat");
   private static final long MILLIS_PER_COUNT = 10;
@@ -62,12 +60,7 @@ final class CpuShare {
     }
   }
 
-  private final FleetLevel level;
   private volatile int percent;
-
-  CpuShare(FleetLevel level) {
-    this.level = level;
-  }
 
   /** It measures until the thread is interrupted. */
   Thread start() {
@@ -76,7 +69,7 @@ final class CpuShare {
 
   /** From 1 to 100, or 0 if there is nothing to tell the peers yet. For any thread. */
   int percent() {
-    return level.get() >= REPORTED_LEVEL ? percent : 0;
+    return percent;
   }
 
   private void measure() {

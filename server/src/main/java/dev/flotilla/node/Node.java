@@ -32,6 +32,7 @@ import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sql.resource.Scratch;
+import dev.flotilla.storage.LevelMark;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.RocksStore;
 import dev.flotilla.storage.StoreFailure;
@@ -126,6 +127,12 @@ public final class Node {
     Limits limits = fleet.effectiveLimits();
     this.sqlMemory = new FairPool(MemoryCeilings.of(MemoryBudget.STATEMENTS, fleet));
 
+    Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
+    Identity identity = new Identity(name, fleet.secrets().node(), tls);
+    if (LevelMark.wouldRise(dataDir, Release.THIS)) {
+      SkippedUpgrade.check(identity, fleet);
+    }
+
     boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
     var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory);
     this.store = RocksStore.open(settings, loop, metrics, Halt::because);
@@ -136,10 +143,7 @@ public final class Node {
     System.setProperty("org.sqlite.tmpdir", tempDir.toString());
 
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
-    Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
-    Identity identity = new Identity(name, fleet.secrets().node(), tls);
     FleetLevel level = new FleetLevel(Release.THIS, store.levelAtStart(), store::markLevel);
-    level.onFirstShared(store::confirmLevel);
     this.sqlite = new SqliteChoice(fleet.sqliteLibrary(), level);
     this.network = new NettyNetwork(loop, identity, level, maxMessageBytes, metrics);
     this.context =
@@ -198,7 +202,7 @@ public final class Node {
   }
 
   private void measureCpuFor(Replicas replicas) {
-    CpuShare share = new CpuShare(context.level());
+    CpuShare share = new CpuShare();
     Thread meter = share.start();
     shutdownSteps.add(() -> {
       meter.interrupt();

@@ -30,7 +30,7 @@ public final class BackupCalls {
   public static final Method<EndsQuery, LogEnds> ENDS =
       new Method<>(752, "backup.ends", Lane.REQUEST, EndsQuery.parser(), LogEnds.parser());
 
-  /** From level 5. A host reads the last entry that the backup has of each of some shards. */
+  /** A host reads the last entry that the backup has of each of some shards. */
   public static final Method<EndsQuery, LastStamps> LAST =
       new Method<>(759, "backup.last", Lane.REQUEST, EndsQuery.parser(), LastStamps.parser());
 

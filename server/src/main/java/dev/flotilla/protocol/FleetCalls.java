@@ -61,9 +61,7 @@ public final class FleetCalls {
       new Method<>(
           149, "control.witnessed_nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
 
-  /**
-   * The published records that a control node has, which may not be the latest. It needs level 5.
-   */
+  /** The published records that a control node has, which may not be the latest. */
   public static final Method<Empty, FleetNodes> KNOWN_NODES =
       new Method<>(542, "control.known_nodes", Lane.REQUEST, Empty.parser(), FleetNodes.parser());
 

@@ -24,7 +24,7 @@ public final class ReplicaCalls {
       new Method<>(
           540, "replica.check_sighting", Lane.REQUEST, Sighting.parser(), Sighting.parser());
 
-  /** A host that has started asks a witness what it has seen of some shards. It needs level 5. */
+  /** A host that has started asks a witness what it has seen of some shards. */
   public static final Method<SightingsQuery, SightingList> RECALL_SIGHTINGS =
       new Method<>(
           541, "witness.recall", Lane.REQUEST, SightingsQuery.parser(), SightingList.parser());

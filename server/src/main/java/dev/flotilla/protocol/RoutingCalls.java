@@ -36,7 +36,7 @@ public final class RoutingCalls {
       new Method<>(
           201, "routing.account", Lane.REQUEST, AccountQuery.parser(), AccountView.parser());
 
-  /** The same, which a host passes on to its own replicas for an edge. It needs level 5. */
+  /** The same, which a host passes on to its own replicas for an edge. */
   public static final Method<AccountQuery, AccountView> ACCOUNT_BY_HOST =
       new Method<>(
           208,
@@ -79,7 +79,7 @@ public final class RoutingCalls {
   public static final Method<EntriesQuery, Entries> ENTRIES =
       new Method<>(204, "routing.entries", Lane.REQUEST, EntriesQuery.parser(), Entries.parser());
 
-  /** For a new era's leader that no sequencer answers. It needs level 5. */
+  /** For a new era's leader that no sequencer answers. */
   public static final Method<FeedQuery, ShardFeed> SHARD_FEED =
       new Method<>(209, "routing.shard_feed", Lane.BULK, FeedQuery.parser(), ShardFeed.parser());
 

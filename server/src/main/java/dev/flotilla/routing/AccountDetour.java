@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * on the loop only.
  */
 public final class AccountDetour {
-  private static final int DETOUR_LEVEL = 5;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** However many accounts are in use, all the candidates are asked at most this often. */
@@ -61,10 +60,7 @@ public final class AccountDetour {
   /** A current answer, if some host can get one. It does not fail. */
   public CompletableFuture<Optional<AccountView>> ask(AccountQuery query) {
     long nowNanos = context.loop().nanoTime();
-    if (host == null
-        && search.isDone()
-        && nowNanos - nextSearchNanos >= 0
-        && context.level().get() >= DETOUR_LEVEL) {
+    if (host == null && search.isDone() && nowNanos - nextSearchNanos >= 0) {
       nextSearchNanos = nowNanos + SEARCH_PERIOD.toNanos();
       search = search(query);
     }

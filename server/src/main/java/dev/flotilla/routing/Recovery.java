@@ -46,7 +46,6 @@ import java.util.function.Predicate;
  * it a voter, so if the best log has not nominated it, nothing that it said before can ever count.
  */
 final class Recovery {
-  private static final int KNOWN_NODES_LEVEL = 5;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(10);
@@ -172,7 +171,7 @@ final class Recovery {
 
   /** An empty log takes its voters from the fleet file, which may name nodes that are long gone. */
   private void correctFleetFile() {
-    if (log.map().fleet().voters() != null || context.level().get() < KNOWN_NODES_LEVEL) {
+    if (log.map().fleet().voters() != null) {
       return;
     }
     for (Node control : context.topology().with(Role.CONTROL)) {

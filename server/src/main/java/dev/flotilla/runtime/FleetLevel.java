@@ -20,7 +20,6 @@ public final class FleetLevel {
   private final IntConsumer markFolder;
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile int level;
-  private Runnable onFirstShared = () -> {};
 
   /** {@code markFolder} returns once the mark is durable. */
   public FleetLevel(Release release, int marked, IntConsumer markFolder) {
@@ -54,16 +53,6 @@ public final class FleetLevel {
       LOG.info("The fleet is now at level {}", finalized);
       listeners.forEach(Runnable::run);
     }
-  }
-
-  /** A peer runs at this level too. Call it on the loop. */
-  public void noteShared() {
-    onFirstShared.run();
-    onFirstShared = () -> {};
-  }
-
-  public void onFirstShared(Runnable listener) {
-    onFirstShared = listener;
   }
 
   /** Listeners run inside {@link #raise}, in the order in which they were added. */

@@ -10,11 +10,8 @@ import java.nio.file.Path;
  * The level of a data folder, which is the highest N among its names {@code store-vN}. Releases
  * from before levels read that as the format. From 3 on, the names are only empty files.
  */
-final class LevelMark {
+public final class LevelMark {
   static final String PREFIX = "store-v";
-
-  /** Beside this file, the level is only the guess of the release that made the folder. */
-  private static final String GUESS = "level-unknown";
 
   private LevelMark() {}
 
@@ -32,17 +29,10 @@ final class LevelMark {
     return Math.max(marked, release.oldestLevel());
   }
 
-  /** Call it before a folder is first marked. Its node has not met its fleet yet. */
-  static void noteGuess(Path dataDir) throws IOException {
-    if (highest(dataDir) == 0) {
-      Files.write(dataDir.resolve(GUESS), new byte[0]);
-    }
-  }
-
-  static void confirm(Path dataDir) throws IOException {
-    if (Files.deleteIfExists(dataDir.resolve(GUESS))) {
-      PrivateFiles.syncFolder(dataDir);
-    }
+  /** Whether opening the folder would take it from the releases that can open it now. */
+  public static boolean wouldRise(Path dataDir, Release release) throws IOException {
+    int marked = FileChecks.exists(dataDir) ? highest(dataDir) : 0;
+    return 0 < marked && marked < release.oldestLevel();
   }
 
   static void write(Path dataDir, int level) throws IOException {

@@ -250,18 +250,8 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   public void markLevel(int level) {
     try {
       LevelMark.write(resources.folder.dataDir(), level);
-      LevelMark.confirm(resources.folder.dataDir());
     } catch (IOException e) {
       throw resources.folder.failure("raise the level of", e);
-    }
-  }
-
-  /** The fleet's data may now come in, so no release may skip the folder's level any more. */
-  public void confirmLevel() {
-    try {
-      LevelMark.confirm(resources.folder.dataDir());
-    } catch (IOException e) {
-      throw resources.folder.failure("confirm the level of", e);
     }
   }
 

@@ -162,7 +162,6 @@ final class StoreFolder {
 
   /** A store appears whole or not at all, so one that lacks a file is never taken for a new one. */
   private Rocks create() throws IOException, RocksDBException {
-    LevelMark.noteGuess(dataDir());
     LevelMark.write(dataDir(), level);
     Path draft = Files.createDirectories(path.resolveSibling("store-draft"));
     MoreFiles.deleteDirectoryContents(draft, RecursiveDeleteOption.ALLOW_INSECURE);

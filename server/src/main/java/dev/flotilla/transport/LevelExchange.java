@@ -72,7 +72,6 @@ final class LevelExchange {
       throw new IOException(refusals.get(remote.name()));
     }
     level.raise(remote.levels().getCurrent());
-    level.noteShared();
   }
 
   private void announce(FrameSocket connection, Remote remote) {
@@ -99,8 +98,9 @@ final class LevelExchange {
     // node that had skipped a release would take away the whole fleet's way back.
     if (behind.getCurrent() < ahead.getCurrent() && ahead.getCurrent() == ahead.getOldest()) {
       return Optional.of(
-          "%s is at level %s, and %s has %s"
-              .formatted(behindName, behind.getCurrent(), aheadName, releaseOf(ahead)));
+          "%s is at level %s, and %s has %s; first roll the fleet to a release that runs level %s, and finalize that"
+              .formatted(
+                  behindName, behind.getCurrent(), aheadName, releaseOf(ahead), ahead.getOldest()));
     }
     return releaseOf(behind).runs(ahead.getCurrent())
         ? Optional.empty()

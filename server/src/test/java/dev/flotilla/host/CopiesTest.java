@@ -10,7 +10,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Release;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.CopyTemplate;
@@ -299,7 +298,6 @@ class CopiesTest extends OneDatabase {
 
   @Test
   void norIsABranchOfALostCommitMadeFromThatOne() {
-    world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
     Snapshot.Builder lost = rig.snapshot(database).toBuilder();
     lost.getRevisionBuilder().setVersion(lost.getRevision().getVersion() + 1);
     world.runFor(Duration.ofSeconds(1));

@@ -5,7 +5,6 @@ import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.pages.Page;
-import dev.flotilla.runtime.Release;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
@@ -54,7 +53,7 @@ class DiskRoomTest extends OneDatabase {
   void aLargeSortCannotTakeTheLastOfTheLeadersDisk() {
     assertThat(rig.number(database, SORT.formatted(4_000))).isEqualTo(4_000);
 
-    setRoom("a", 50 * MIB, 1_000 * MIB);
+    setLeadersRoom(50 * MIB);
 
     assertThat(refusal(SORT.formatted(6_000))).contains("SQLITE_FULL", "disk is almost full");
     assertThat(rig.number(database, SORT.formatted(4_000))).isEqualTo(4_000);
@@ -62,7 +61,6 @@ class DiskRoomTest extends OneDatabase {
 
   @Test
   void aMemberWithRoomTakesOverSuchSortsUntilTheHomeHasRoomAgain() {
-    world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
     setRoom("a", 50 * MIB, 1_000 * MIB);
 
     assertThat(rig.number(database, SORT.formatted(6_000))).isEqualTo(6_000);
@@ -121,14 +119,14 @@ class DiskRoomTest extends OneDatabase {
     String delete = "DELETE FROM t WHERE rowid % 4 = 0";
     rig.run(database, insert);
 
-    setRoom("a", 150 * MIB, 1_000 * MIB);
+    setLeadersRoom(150 * MIB);
     assertThat(refusalBeforeCommit("UPDATE t SET v = randomblob(780)")).isEmpty();
 
-    setRoom("a", 90 * MIB, 1_000 * MIB);
+    setLeadersRoom(90 * MIB);
     assertThat(refusalBeforeCommit(insert)).contains("SQLITE_FULL");
     assertThat(refusalBeforeCommit(delete)).isEmpty();
 
-    setRoom("a", 5 * MIB, 1_000 * MIB);
+    setLeadersRoom(5 * MIB);
     assertThat(refusalBeforeCommit(delete)).contains("SQLITE_FULL");
     rig.run(database, "DELETE FROM t WHERE rowid <= 250");
     assertThat(rig.number(database, COUNT)).isEqualTo(39_750);
@@ -222,6 +220,12 @@ class DiskRoomTest extends OneDatabase {
       world.runFor(Duration.ofMillis(200));
     }
     return rig.snapshot(database);
+  }
+
+  /** No time passes, or a member with room would take the lead. */
+  private void setLeadersRoom(long freeBytes) {
+    assertThat(rig.leads("a")).isTrue();
+    world.machine("a").disk().setRoom(freeBytes, 1_000 * MIB);
   }
 
   private void setRoom(String host, long freeBytes, long capacityBytes) {

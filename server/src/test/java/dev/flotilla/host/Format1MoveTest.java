@@ -96,7 +96,7 @@ class Format1MoveTest {
     HostRig rig = new HostRig(temporary, 1 << 20);
     rig.create();
 
-    assertThat(rig.summary("a").getFormat()).isEqualTo(Release.FIRST_LEVEL);
+    assertThat(rig.summary("a").getFormat()).isEqualTo(Release.THIS.oldestLevel());
   }
 
   @Test

@@ -39,6 +39,16 @@ class LevelMarkTest {
       LevelMark.write(folder, marked);
 
       assertThat(LevelMark.read(folder, NEWER)).isEqualTo(5);
+      assertThat(LevelMark.wouldRise(folder, NEWER)).isTrue();
     }
+  }
+
+  @Test
+  void aFolderThatIsMissingEmptyOrAtTheOldestLevelDoesNotRise() throws IOException {
+    assertThat(LevelMark.wouldRise(folder.resolve("missing"), NEWER)).isFalse();
+    assertThat(LevelMark.wouldRise(folder, NEWER)).isFalse();
+
+    LevelMark.write(folder, 5);
+    assertThat(LevelMark.wouldRise(folder, NEWER)).isFalse();
   }
 }

@@ -352,7 +352,7 @@ class RecoveryTest {
 
   @Test
   void folderNamesItsFormatAsEarlierReleasesLookForIt() {
-    assertThat(root.resolve("disk/store-v4")).exists();
+    assertThat(root.resolve("disk/store-v" + Release.THIS.oldestLevel())).exists();
   }
 
   @Test

@@ -19,8 +19,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DeletedAccountsTest {
-  /** The feed's cursor, the mark of the deletion, its entry, and the first whole hour. */
-  private static final String WHAT_STAYS = "^bew";
+  /**
+   * The level, the feed's cursor, the mark of the deletion, its entry, and the first whole hour.
+   */
+  private static final String WHAT_STAYS = "V^bew";
 
   private final LedgerRig rig = new LedgerRig();
   private final NodeContext node = rig.world.context("ledger");

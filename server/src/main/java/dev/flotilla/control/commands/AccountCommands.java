@@ -36,8 +36,6 @@ public final class AccountCommands {
   private static final int MAX_GROUPS = 1_000;
   private static final int MAX_API_TOKENS = 100;
 
-  private static final int PREDECESSOR_LEVEL = 5;
-
   private final Epoch epoch;
   private final CatalogMap map;
   private final AccountMap accounts;
@@ -81,12 +79,11 @@ public final class AccountCommands {
     if (create.hasHistorySeconds()) {
       account.setHistorySeconds(create.getHistorySeconds());
     }
-    // It needs no level: release 0.4.0 passes the field on, and only fails to heed it.
     if (!create.getRegion().isEmpty()) {
       pins.check(create.getRegion());
       account.setRegion(create.getRegion());
     }
-    if (existing != null && epoch.context.level().get() >= PREDECESSOR_LEVEL) {
+    if (existing != null) {
       account.setPredecessor(existing.getAccount().getId());
     }
     save(request, account.build(), null);

@@ -74,7 +74,7 @@ public final class DatabaseCommands {
     this.sequencer = sequencer;
     this.chooser = chooser;
     this.moves = moves;
-    this.outposts = new OutpostClosing(epoch, sequencer.shardFeeder().client());
+    this.outposts = new OutpostClosing(sequencer.shardFeeder().client());
     this.refusals = new KeptRefusals(map, sequencer);
     this.youngBranches = new YoungBranches(epoch, sequencer.shardFeeder().client(), births);
   }

@@ -1,6 +1,5 @@
 package dev.flotilla.control.commands;
 
-import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
@@ -12,21 +11,18 @@ import java.util.concurrent.CompletableFuture;
  * that in any case, but would then keep all later entries waiting for a silent region's leases.
  */
 final class OutpostClosing {
-  private static final int LEVEL = 5;
 
   /** It outlasts the leases. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final Epoch epoch;
   private final ShardClient shards;
 
-  OutpostClosing(Epoch epoch, ShardClient shards) {
-    this.epoch = epoch;
+  OutpostClosing(ShardClient shards) {
     this.shards = shards;
   }
 
   boolean isDueFor(Database database) {
-    return database.getConfiguration().hasReadRegions() && epoch.context.level().get() >= LEVEL;
+    return database.getConfiguration().hasReadRegions();
   }
 
   /** It never fails, since no answer depends on it. */

@@ -57,8 +57,6 @@ import org.slf4j.LoggerFactory;
 public final class Overrides {
   private static final Logger LOG = LoggerFactory.getLogger(Overrides.class);
 
-  private static final int NAMED_HEIR_LEVEL = 5;
-
   /** An attempt gets this long to elect a leader. It doubles with each one, for slow disks. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(3);
 
@@ -250,7 +248,7 @@ public final class Overrides {
   private CompletableFuture<Entry> publish(Copies copies, PendingOverride accepted) {
     sequencer.checkAvailable();
     Placement.Builder decided = copies.inNextEra(accepted, epoch.context.loop().wallMillis());
-    if (accepted.getHeals() && epoch.context.level().get() >= NAMED_HEIR_LEVEL) {
+    if (accepted.getHeals()) {
       copies.nameHeir(decided, epoch.log.last().getSequence() + 1);
     }
     // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.

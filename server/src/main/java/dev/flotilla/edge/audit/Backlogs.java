@@ -1,7 +1,5 @@
 package dev.flotilla.edge.audit;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -25,8 +23,6 @@ public final class Backlogs {
 
   static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private static final int BACKLOG_LEVEL = 5;
-
   private final NodeContext context;
   private final NodePoll poll;
 
@@ -37,9 +33,6 @@ public final class Backlogs {
 
   /** The ledger then has every earlier entry of the other nodes. */
   CompletableFuture<List<String>> find() {
-    if (context.level().get() < BACKLOG_LEVEL) {
-      return completedFuture(List.of());
-    }
     return find(Role.EDGE, OF_CALLS)
         .thenCombine(
             find(Role.CONTROL, OF_EXPIRIES),

@@ -18,8 +18,6 @@ import java.util.regex.Pattern;
  * it of commits to other tables. Thread-safe.
  */
 public final class EventIds {
-  /** An earlier edge could not go on from such an id. */
-  private static final int DISGUISED_LEVEL = 5;
 
   private static final Pattern DISGUISED = Pattern.compile("([0-9a-f]{16})".repeat(3));
 
@@ -44,7 +42,7 @@ public final class EventIds {
   }
 
   String format(ContentId content, Grant grant) {
-    if (!grant.hasTableRules() || context.level().get() < DISGUISED_LEVEL) {
+    if (!grant.hasTableRules()) {
       return ContentIds.format(content);
     }
     long nonce = context.random().nextLong();

@@ -31,10 +31,6 @@ import java.util.concurrent.CompletableFuture;
  * {@code CONFLICT} and the reason.
  */
 final class BackupChecks {
-  private static final int LAST_STAMPS_LEVEL = 5;
-
-  /** A host of an older release only lists the objects. */
-  private static final int WHOLE_READ_LEVEL = 5;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(20);
@@ -57,7 +53,7 @@ final class BackupChecks {
       return completedFuture(null);
     }
     EndsQuery query = queryFor(shards).setFresh(true).setWhole(true).build();
-    return readerAmong(hosts, WHOLE_READ_LEVEL)
+    return readerAmong(hosts)
         .thenApply(reader ->
             reader.orElseThrow(
                 () -> Code.CONFLICT.because("no host of the new region has a backup")))
@@ -86,12 +82,12 @@ final class BackupChecks {
 
   /** One of the copies must have the backup's last entry, unless that was given up before. */
   CompletableFuture<Void> checkHasNoMoreThan(Copies copies) {
-    if (context.level().get() < LAST_STAMPS_LEVEL || copies.haveLeader()) {
+    if (copies.haveLeader()) {
       return completedFuture(null);
     }
     Placement shard = copies.placement();
     List<String> nodes = List.copyOf(copies.byNode().keySet());
-    return readerAmong(nodes, LAST_STAMPS_LEVEL)
+    return readerAmong(nodes)
         .thenCompose(reader ->
             reader
                 .map(it -> lastStamp(shard, it))
@@ -134,23 +130,15 @@ final class BackupChecks {
   }
 
   /** Empty if those that answer have no backup. */
-  private CompletableFuture<Optional<String>> readerAmong(List<String> hosts, int level) {
+  private CompletableFuture<Optional<String>> readerAmong(List<String> hosts) {
     return nodePoll
         .ask(hosts, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
         .thenApply(answers -> {
           if (answers.isEmpty()) {
             throw Code.UNAVAILABLE.because("none of " + String.join(", ", hosts) + " answers");
           }
-          var readers = Maps.filterValues(answers, it -> !it.getBackupPlace().isEmpty());
-          Optional<String> able =
-              Maps.filterValues(readers, it -> it.getNewestLevel() >= level).keySet().stream()
-                  .min(String::compareTo);
-          if (able.isEmpty() && !readers.isEmpty()) {
-            throw Code.CONFLICT.because(
-                "an older release cannot check the backup; first upgrade one of "
-                    + String.join(", ", readers.keySet()));
-          }
-          return able;
+          return Maps.filterValues(answers, it -> !it.getBackupPlace().isEmpty()).keySet().stream()
+              .min(String::compareTo);
         });
   }
 

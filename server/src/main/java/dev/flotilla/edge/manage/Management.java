@@ -8,7 +8,6 @@ import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.usage.Quotas;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,9 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * otherwise reports through its future.
  */
 public final class Management {
-  private static final int JUDGED_SUSPENSION_LEVEL = 5;
 
-  private final FleetLevel level;
   private final AdminToken adminToken;
   private final Tokens tokens;
   private final Accounts accounts;
@@ -42,7 +39,6 @@ public final class Management {
       AccountCache cache,
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
-    this.level = context.level();
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.quotas = quotas;
@@ -79,11 +75,6 @@ public final class Management {
     }
     throw Code.FORBIDDEN.because(
         "this call needs the organization's API token, not a database or group token");
-  }
-
-  /** Whether the sequencer and the ledger refuse a suspended account's keyed calls themselves. */
-  public boolean keyKeepersJudgeSuspensions() {
-    return level.get() >= JUDGED_SUSPENSION_LEVEL;
   }
 
   /** By what this edge last heard. */

@@ -26,8 +26,6 @@ public final class Syncs {
   /** It outlasts a failover, and a look through a large database. */
   private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int PULLERS_LEVEL = 5;
-
   private final Edge edge;
   private final Transfers transfers;
 
@@ -56,10 +54,8 @@ public final class Syncs {
    */
   public CompletableFuture<SyncPlan> planPull(
       Access access, PulledRevision revision, Duration patience) {
-    PlanSync.Builder request = PlanSync.newBuilder().setContent(revision.content());
-    if (edge.context().level().get() >= PULLERS_LEVEL || revision.puller().getPatchedCount() > 0) {
-      request.setPuller(revision.puller());
-    }
+    PlanSync.Builder request =
+        PlanSync.newBuilder().setContent(revision.content()).setPuller(revision.puller());
     CompletableFuture<Void> commit =
         patience.isZero()
             ? completedFuture(null)

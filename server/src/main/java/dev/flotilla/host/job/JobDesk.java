@@ -57,10 +57,6 @@ public final class JobDesk {
 
   private static final Duration CANCEL_POLL = Duration.ofMillis(20);
 
-  private static final int ERA_LEVEL = 5;
-  private static final int REFUSED_KEY_LEVEL = 5;
-  private static final int OPERATOR_LEVEL = 5;
-  private static final int BILLED_REDUCE_LEVEL = 5;
   private static final Duration BILL_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
@@ -178,10 +174,6 @@ public final class JobDesk {
     if (wanted.getIdempotencyKey().isEmpty()) {
       throw Quotas.suspended();
     }
-    if (log.ledger().level() < REFUSED_KEY_LEVEL) {
-      throw Code.UNAVAILABLE.because(
-          "the upgrade has yet to reach the organization's ledger shard");
-    }
     return log.append(
             wanted.getRef(), JobCommand.newBuilder().setRefuseKey(wanted.getIdempotencyKey()))
         .thenApplyAsync(_ -> firstOf(log, wanted).orElseThrow(Quotas::suspended), context.loop());
@@ -225,9 +217,9 @@ public final class JobDesk {
         .getJobBuilder()
         .setRef(ref)
         .setTerms(wanted.getTerms())
-        .setLedgerEra(log.ledger().level() < ERA_LEVEL ? 0 : log.ledger().replica().era())
+        .setLedgerEra(log.ledger().replica().era())
         .setCreatedAtMillis(context.loop().wallMillis())
-        .setByOperator(!wanted.getByTenant() && log.ledger().level() >= OPERATOR_LEVEL)
+        .setByOperator(!wanted.getByTenant())
         .setIdempotencyKey(wanted.getIdempotencyKey())
         .setFingerprint(fingerprint(wanted))
         .setTitle(Ascii.truncate(sql, TITLE_CHARS, "…"));
@@ -314,9 +306,7 @@ public final class JobDesk {
         .thenCompose(job -> {
           throwIf(JobRules.refusalOfRetry(job, log.jobs().ofAccount(ref.getAccount())));
           JobCommand.Builder retry =
-              JobCommand.newBuilder()
-                  .setRetry(job.getRound() + 1)
-                  .setByOperator(byOperator && log.ledger().level() >= OPERATOR_LEVEL);
+              JobCommand.newBuilder().setRetry(job.getRound() + 1).setByOperator(byOperator);
           return log.append(ref, retry)
               .thenApplyAsync(
                   _ -> {
@@ -361,9 +351,6 @@ public final class JobDesk {
 
   /** A job of no databases has no shard of its own, and any other will do. */
   private void bill(StoredJobs jobs, JobRecord job, long cpuNanos) {
-    if (context.level().get() < BILLED_REDUCE_LEVEL) {
-      return;
-    }
     ReduceBill.Builder bill =
         ReduceBill.newBuilder().setRef(job.getRef()).setCpuMicros(NANOSECONDS.toMicros(cpuNanos));
     Streams.findLast(shards.directory().known().stream())

@@ -233,7 +233,7 @@ final class JobDriver {
             .setFailuresToStop(JobRules.failuresToStop(job().orElseThrow()))
             .setLot(context.random().nextLong())
             .build();
-    long losses = Rechecks.losses(shards, log);
+    long losses = Rechecks.losses(shards);
     awaited.add(run.getLot());
     then(
         shards

@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
  * later lot then finds the lane taken, or a later leader, after which this one can commit nothing.
  */
 public final class JobRunner {
-  private static final int CONFIRMED_LEVEL = 5;
   private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(2);
 
   private record Lane(JobRef job, int shard) {}
@@ -77,7 +76,7 @@ public final class JobRunner {
   }
 
   private CompletableFuture<?> confirm(RunJob job) {
-    if (job.getFailuresToStop() == 0 || context.level().get() < CONFIRMED_LEVEL) {
+    if (job.getFailuresToStop() == 0) {
       return completedFuture(null);
     }
     LotRef lot = LotRef.newBuilder().setJob(job.getRef()).setLot(job.getLot()).build();

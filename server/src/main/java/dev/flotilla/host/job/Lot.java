@@ -36,11 +36,7 @@ final class Lot {
   /** A lot that has waited so long for a place starts none, as its answer might come too late. */
   private static final long WAITING_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** Before it, the driver may be one that logs all of a lot's outcomes in one entry. */
-  private static final int MANY_ENTRIES_LEVEL = 5;
-
   private final Loop loop;
-  private final boolean mustFitOneEntry;
   private final Quarantine quarantine;
   private final JobQueries queries;
   private final JobPace pace;
@@ -62,7 +58,6 @@ final class Lot {
       Leadership leader,
       RunJob job) {
     this.loop = context.loop();
-    this.mustFitOneEntry = context.level().get() < MANY_ENTRIES_LEVEL;
     this.quarantine = quarantine;
     this.queries = queries;
     this.pace = pace;
@@ -170,10 +165,7 @@ final class Lot {
   private JobTarget count(JobTarget outcome) {
     failures += outcome.getState() == TargetState.FAILED ? 1 : 0;
     rowBytes += outcome.getRows().size();
-    // Only a read has rows, and it can run again.
-    return mustFitOneEntry && rowBytes > JobPipeline.MAX_ROW_BYTES && !outcome.getRows().isEmpty()
-        ? outcome.toBuilder().clearRows().setState(TargetState.WAITING).build()
-        : outcome;
+    return outcome;
   }
 
   private CompletableFuture<JobTarget> start(JobTarget target, JobPace.Place place) {

@@ -41,7 +41,6 @@ import java.util.stream.Stream;
  */
 final class Rechecks {
   private static final int LOT = 1_000;
-  private static final int LOSSES_LEVEL = 5;
   private static final int MAX_MOVES = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -91,22 +90,17 @@ final class Rechecks {
    * A number that rises whenever any data shard loses entries. A database may have moved to that
    * shard since its migration, and been restored as it was before.
    */
-  private static long losses(ShardClient shards) {
+  static long losses(ShardClient shards) {
     return shards.directory().known().stream()
         .filter(it -> !Shards.isLedger(it.getShard()))
         .mapToLong(Shards::wholeSinceEra)
         .sum();
   }
 
-  /** The same, as far as this ledger shard can store it. */
-  static long losses(ShardClient shards, JobLog log) {
-    return log.ledger().level() < LOSSES_LEVEL ? 0 : losses(shards);
-  }
-
   /** The shards whose commits of the job may have been lost. */
   Set<Integer> doubted(JobRecord job) {
     Set<Integer> doubted = new TreeSet<>();
-    long losses = context.level().get() < LOSSES_LEVEL ? 0 : losses(shards);
+    long losses = losses(shards);
     for (Placement shard : shards.directory().known()) {
       Marked marked = job.getMarkedMap().get(shard.getShard());
       if (marked != null
@@ -138,7 +132,7 @@ final class Rechecks {
   private CompletableFuture<?> run(JobLog log, Check check) {
     JobCommand.Builder end = JobCommand.newBuilder();
     Marked.Builder found = end.getCheckedBuilder().setShard(check.shard).getFoundBuilder();
-    found.setEra(shards.directory().era(check.shard)).setLosses(losses(shards, log));
+    found.setEra(shards.directory().era(check.shard)).setLosses(losses(shards));
     return context
         .offload(() -> doneOn(log.jobs(), check))
         .thenCompose(done -> {

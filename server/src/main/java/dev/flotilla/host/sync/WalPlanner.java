@@ -40,7 +40,6 @@ final class WalPlanner {
   /** A recovered replica leaves a generation's start by a random number of frames below this. */
   private static final int SCATTERED_FRAMES = 64;
 
-  private static final int RECOVERED_LEVEL = 5;
   private static final int MAX_CHASES = 4_096;
   private static final ContentId UNKNOWN = ContentId.getDefaultInstance();
 
@@ -135,9 +134,8 @@ final class WalPlanner {
   }
 
   private boolean isRecovered(SyncSource source, WalPlace place) {
-    return context.level().get() >= RECOVERED_LEVEL
-        && (baseAt(source, place).equals(UNKNOWN)
-            || steps(source, place.getGeneration()).stream().anyMatch(SyncStep::getIsRecovered));
+    return baseAt(source, place).equals(UNKNOWN)
+        || steps(source, place.getGeneration()).stream().anyMatch(SyncStep::getIsRecovered);
   }
 
   /** A request from there could not be told from that of a forgotten copy. */

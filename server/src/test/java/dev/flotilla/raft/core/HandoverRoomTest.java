@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.raft.Rig;
-import dev.flotilla.runtime.Release;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,9 +13,7 @@ final class HandoverRoomTest {
   private final Rig rig = Rig.ofThree();
 
   @BeforeEach
-  void raiseLevel() {
-    rig.world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
-  }
+  void raiseLevel() {}
 
   @Test
   void aFullHomeDoesNotGetTheShardBack() {

@@ -55,9 +55,6 @@ final class LibsqlClient {
 
   private static final int NAME_BYTES = 18;
 
-  /** An earlier edge would ignore the setting in a URL. */
-  private static final int KEYS_IN_URL_LEVEL = 5;
-
   private final NodeContext context;
   private final Optional<String> url;
   private final boolean hasKeysOff;
@@ -101,7 +98,7 @@ final class LibsqlClient {
       return keepingStream(requests);
     }
     Boolean turnsOn = batch.turnsKeysOn();
-    if (canTakeUrl()) {
+    if (url.isPresent()) {
       boolean keepsUrl = baton.isEmpty() || (tellsSetting(baton) && urlFor(baton).isEmpty());
       return turnsOn == null && keepsUrl ? requests : batch.withoutClose();
     }
@@ -117,7 +114,7 @@ final class LibsqlClient {
   /** It closes no stream after a statement with a column. */
   private Buffer keepingStream(Buffer requests) {
     WireReader field = new WireReader().open(requests);
-    return !canTakeUrl()
+    return url.isEmpty()
             && onlyDescribes(requests)
             && field.next()
             && field.enter(field).next()
@@ -160,7 +157,7 @@ final class LibsqlClient {
   }
 
   private Optional<String> urlFor(String baton) {
-    return canTakeUrl() && tellsSetting(baton) && hasKeysOffIn(baton) != hasKeysOff
+    return url.isPresent() && tellsSetting(baton) && hasKeysOffIn(baton) != hasKeysOff
         ? url.map(base -> hasKeysOff ? base : base + "?" + KEYS + "=off")
         : Optional.empty();
   }
@@ -198,10 +195,6 @@ final class LibsqlClient {
   /** Whether foreign keys would be on again without that baton's stream. */
   private boolean keepsSettingIn(String baton) {
     return !hasKeysOff && hasKeysOffIn(baton);
-  }
-
-  private boolean canTakeUrl() {
-    return url.isPresent() && context.level().get() >= KEYS_IN_URL_LEVEL;
   }
 
   private static Buffer describing(String sql) {

@@ -70,7 +70,6 @@ public final class JobApi {
   private final NodeContext context;
   private final ShardClient shards;
   private final Budget budget;
-  private final Management management;
   private final Groups groups;
   private final Accounts accounts;
 
@@ -78,7 +77,6 @@ public final class JobApi {
     this.budget = budget;
     this.context = context;
     this.shards = shards;
-    this.management = management;
     this.groups = management.groups();
     this.accounts = management.accounts();
   }
@@ -118,7 +116,7 @@ public final class JobApi {
             .setTerms(terms(body))
             .setScript(JobScripts.parse(body.sql()))
             .setIdempotencyKey(Databases.checkKey(call.request().idempotencyKey()))
-            .setByTenant(account.isTenant() && management.keyKeepersJudgeSuspensions())
+            .setByTenant(account.isTenant())
             .build();
     String group = body.select().group();
     CompletableFuture<?> checked =
@@ -127,9 +125,10 @@ public final class JobApi {
   }
 
   private CompletableFuture<?> retry(Claims.Api account, ApiCall call) {
-    boolean isOperators = !account.isTenant() && management.keyKeepersJudgeSuspensions();
     return change(
-        account, isOperators ? JobCalls.OPERATORS_RETRY : JobCalls.RETRY, ref(account, call));
+        account,
+        account.isTenant() ? JobCalls.RETRY : JobCalls.OPERATORS_RETRY,
+        ref(account, call));
   }
 
   private static Selection selection(Select select) {

@@ -65,9 +65,7 @@ public final class Callers {
   /** Whoever keeps a call's idempotency key has the last word on it, since it may be a repeat. */
   private CompletableFuture<Void> checkNotSuspended(Claims.Api account, ApiCall call) {
     Endpoint endpoint = call.endpoint();
-    if (endpoint.is(Trait.KEYED)
-        && !call.request().idempotencyKey().isEmpty()
-        && management.keyKeepersJudgeSuspensions()) {
+    if (endpoint.is(Trait.KEYED) && !call.request().idempotencyKey().isEmpty()) {
       return completedFuture(null);
     }
     if (endpoint.is(Trait.SLOW)) {
