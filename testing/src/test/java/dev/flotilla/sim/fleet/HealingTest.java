@@ -315,8 +315,8 @@ class HealingTest {
     Runnable moveBack = b.disk().moveElsewhere();
     Stream.of(a, b).forEach(Machine::restart);
     shard.runSeconds(10);
-    shard.write(1);
-    long confirmed = shard.count();
+    world.await(shard.writeAt(c)); // A dropped poll would break another edge's connection to c.
+    long confirmed = world.await(shard.countAt(c));
     Stream.of(b, c).forEach(Machine::crash);
     moveBack.run();
     world.network().dropIf(_ -> false);
