@@ -31,6 +31,7 @@
     <output>target</output>
     <!-- Where `mvn package` puts the program's jars. -->
     <program>${root}/target/program</program>
+    <test.options/>
   </properties>
 
   <!-- What several modules use. -->
@@ -157,7 +158,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
+          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading ${test.options}</argLine>
           <workingDirectory>${root}</workingDirectory>
           <!-- What -Dtest names is in one module, and not in the others. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
