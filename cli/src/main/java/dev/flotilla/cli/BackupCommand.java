@@ -3,16 +3,13 @@ package dev.flotilla.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Verifier;
 import dev.flotilla.backup.restore.DatabaseRestore;
 import dev.flotilla.backup.restore.DatabaseSearch;
 import dev.flotilla.backup.restore.Present;
-import dev.flotilla.client.Reply;
 import dev.flotilla.node.FleetFile;
-import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.wire.catalog.Group;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +19,6 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,17 +61,19 @@ final class BackupCommand {
             "The organization that owned it, if that is not the one that --org names now.")
     private @Nullable Long account;
 
-    /** It waits for the backup of the logs that {@code mayGoOn}. */
-    DatabaseRestore.Restored writeTo(Path file, Target target, IntPredicate mayGoOn)
+    /** With {@code mayBeDown}, it does not wait for a fleet or a shard that is down. */
+    DatabaseRestore.Restored writeTo(Path file, Target target, boolean mayBeDown)
         throws IOException {
-      Backup backup = backupOf(target);
+      FleetFile fleet = fleetOf(target);
+      Backup backup = fleet.requireBackup().open(fleet.id());
       var wanted =
           new DatabaseSearch.Wanted(
               target.slug(),
               Optional.ofNullable(account),
               name,
               Optional.ofNullable(at).map(Wanted::time));
-      return new DatabaseSearch(backup, new Present(backup, mayGoOn)).toFile(wanted, file);
+      Present present = ConfirmedEnds.present(backup, target, fleet.adminToken(), mayBeDown);
+      return new DatabaseSearch(backup, present).toFile(wanted, file);
     }
 
     private static Instant time(String text) {
@@ -105,7 +103,7 @@ final class BackupCommand {
       throws IOException {
     Path file = Files.createTempFile("flotilla-restore", ".db");
     file.toFile().deleteOnExit();
-    DatabaseRestore.Restored restored = wanted.writeTo(file, target, _ -> true);
+    DatabaseRestore.Restored restored = wanted.writeTo(file, target, /* mayBeDown= */ false);
     System.err.println(describe(restored));
     new ImportCommand(target, name, group == null ? pinnedGroup(restored, target) : group)
         .importFrom(file);
@@ -127,7 +125,7 @@ final class BackupCommand {
     Path partial =
         Files.createTempFile(file.toAbsolutePath().getParent(), ".flotilla-export", null);
     partial.toFile().deleteOnExit();
-    DatabaseRestore.Restored restored = wanted.writeTo(partial, target, ledLogs(target));
+    DatabaseRestore.Restored restored = wanted.writeTo(partial, target, /* mayBeDown= */ true);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     target.print(
         ManagementClient.object()
@@ -144,7 +142,8 @@ final class BackupCommand {
         "The exit status is 3 if any is damaged or missing."
       })
   int verify(@Mixin Target target) throws IOException {
-    List<Verifier.Report> reports = Verifier.verify(backupOf(target));
+    FleetFile fleet = fleetOf(target);
+    List<Verifier.Report> reports = Verifier.verify(fleet.requireBackup().open(fleet.id()));
     Table table = new Table().row("LOG", "FROM", "LAST CHANGE", "OBJECTS", "SIZE");
     ArrayNode logs = ManagementClient.object().arrayNode();
     StringBuilder notes = new StringBuilder();
@@ -171,44 +170,6 @@ final class BackupCommand {
         ManagementClient.object().put("sound", sound).set("logs", logs),
         table + "\n\n" + notes + (sound ? "The backup is sound." : "The backup has faults."));
     return sound ? 0 : FAULTY;
-  }
-
-  /** The logs that have a leader. The backup of any other has all that it will get for now. */
-  private static IntPredicate ledLogs(Target target) throws IOException {
-    JsonNode status;
-    try {
-      status = target.admin().at("status").get();
-    } catch (IOException | IllegalArgumentException | Reply.FailedException e) {
-      if (e instanceof Reply.FailedException refusal && refusal.reply().status() > Reply.NOT_SENT) {
-        return _ -> true;
-      }
-      System.err.println("The fleet does not answer, so this goes only as far as its backup does.");
-      return _ -> false;
-    }
-    JsonNode claimed = status.path("backed_up_as_of");
-    if (claimed.isTextual()
-        && Present.isOfAnotherFleet(backupOf(target), Instant.parse(claimed.asText()))) {
-      System.err.println(
-          "The fleet that answers has another backup, so this goes only as far as this one does.");
-      return _ -> false;
-    }
-    return log -> {
-      boolean isLed = isLed(log, status);
-      if (!isLed && log != BackupCalls.CATALOG_LOG) {
-        System.err.printf(
-            "Shard %s has no leader, so this goes only as far as its backup does.%n", log);
-      }
-      return isLed;
-    };
-  }
-
-  private static boolean isLed(int log, JsonNode status) {
-    return log == BackupCalls.CATALOG_LOG
-        ? status.hasNonNull("sequencer")
-        : status
-            .path("shards")
-            .valueStream()
-            .anyMatch(it -> it.path("shard").asInt() == log && it.hasNonNull("leader"));
   }
 
   /**
@@ -238,9 +199,8 @@ final class BackupCommand {
     return old.getName();
   }
 
-  private static Backup backupOf(Target target) throws IOException {
-    FleetFile fleet = FleetFile.read(target.dir().resolve(FleetFile.NAME));
-    return fleet.requireBackup().open(fleet.id());
+  private static FleetFile fleetOf(Target target) throws IOException {
+    return FleetFile.read(target.dir().resolve(FleetFile.NAME));
   }
 
   private static String describe(DatabaseRestore.Restored restored) {

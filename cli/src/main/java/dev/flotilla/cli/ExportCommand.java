@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.storage.FileChecks;
+import dev.flotilla.transfer.DumpEnd;
 import dev.flotilla.transfer.VectorExport;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Parameters;
       "  flotilla db export shop - --sql | gzip > shop.sql.gz"
     })
 final class ExportCommand implements Callable<Integer> {
+  private static final int PIECE_BYTES = 64 << 10;
+
   @Parameters(index = "0", paramLabel = "NAME", description = "The database.")
   private String name = "";
 
@@ -109,13 +112,40 @@ final class ExportCommand implements Callable<Integer> {
       HttpResponse<InputStream> response = streams.download(isDump() ? "dump" : "export");
       long total = response.headers().firstValueAsLong("Flotilla-File-Bytes").orElse(0);
       try {
-        progress.watch(response.body(), total, "Downloading", "Saving").transferTo(output);
+        InputStream body = progress.watch(response.body(), total, "Downloading", "Saving");
+        if (isDump()) {
+          copyDump(body, output);
+        } else {
+          copyFile(body, total, output);
+        }
       } catch (IOException e) {
         throw new IOException(
             "the export broke off after %s: %s"
                 .formatted(Sizes.format(progress.bytes()), e.getMessage()),
             e);
       }
+    }
+  }
+
+  /** The end of a body proves nothing, since some proxies end a broken answer in good order. */
+  static void copyDump(InputStream body, OutputStream output) throws IOException {
+    DumpEnd end = new DumpEnd();
+    byte[] piece = new byte[PIECE_BYTES];
+    for (int length = body.read(piece); length >= 0; length = body.read(piece)) {
+      output.write(piece, 0, length);
+      end.write(piece, 0, length);
+    }
+    if (!end.isReached()) {
+      throw new IOException("the dump ends before its COMMIT");
+    }
+  }
+
+  static void copyFile(InputStream body, long length, OutputStream output) throws IOException {
+    if (length == 0) {
+      throw new IOException("the answer lacks the header Flotilla-File-Bytes");
+    }
+    if (body.transferTo(output) != length) {
+      throw new IOException("the whole file has " + Sizes.format(length));
     }
   }
 }

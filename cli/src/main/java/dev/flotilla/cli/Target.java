@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,8 +98,22 @@ final class Target {
   /** The calls below {@code /admin/v1}. */
   ManagementClient admin() throws IOException {
     checkArgument(isOperator(), "this needs the admin token; set FLOTILLA_ADMIN_TOKEN");
-    String token = adminToken != null ? checked(adminToken) : cluster().adminToken();
+    return adminWith(adminToken != null ? checked(adminToken) : cluster().adminToken());
+  }
+
+  ManagementClient adminWith(String token) throws IOException {
     return new ManagementClient(edge(), "/admin/v1", token);
+  }
+
+  /** The fleet in the folder, and then the one at the URL if one was given. */
+  List<Target> folderFirst() {
+    if (url == null) {
+      return List.of(this);
+    }
+    Target inFolder = new Target();
+    inFolder.dir = dir;
+    inFolder.adminToken = null;
+    return List.of(inFolder, this);
   }
 
   /** The API token that was given, or else the one that the operator hands out. */

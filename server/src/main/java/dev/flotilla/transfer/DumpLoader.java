@@ -146,7 +146,7 @@ final class DumpLoader {
     if (statements == 0) {
       throw Code.BAD_REQUEST.because("the upload is empty, or holds no SQL statement");
     }
-    if (!connection.isAutocommit()) {
+    if (!connection.isAutocommit() || text.endsInOpening()) {
       throw Code.BAD_REQUEST.because(
           "the dump is cut short: it ends at line %s with no COMMIT"
               .formatted(text.lineOfStatement(statementOffset)));

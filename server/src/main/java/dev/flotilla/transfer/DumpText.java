@@ -193,6 +193,11 @@ final class DumpText {
     };
   }
 
+  /** Whether it is no more than the start of a dump, and so may end before the BEGIN. */
+  boolean endsInOpening() throws IOException {
+    return DumpWriter.OPENING.startsWith(read(0, DumpWriter.OPENING.length() + 1));
+  }
+
   /** Where its SQL starts. */
   long start() throws IOException {
     return read(0, SHELL_PREAMBLE.length()).equals(SHELL_PREAMBLE) ? SHELL_PREAMBLE.length() : 0;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A database as SQL in the form of the sqlite3 shell's {@code .dump}, a piece at a time. */
 final class DumpWriter implements Closeable {
+  static final String OPENING = "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n";
+  static final String CLOSING = "COMMIT;\n";
+
   private static final int PIECE_CHARS = 256 << 10;
 
   /** Some SQL, then the rows of a table if one is named. */
@@ -59,7 +62,7 @@ final class DumpWriter implements Closeable {
   }
 
   private void plan() {
-    add("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
+    add(OPENING);
     List<List<String>> tables =
         database.rows(
             """
@@ -98,7 +101,8 @@ final class DumpWriter implements Closeable {
       long value = database.number("PRAGMA " + pragma);
       add(value == 0 ? "" : "PRAGMA " + pragma + "=" + value + ";\n");
     }
-    add(hasVirtualTables ? "PRAGMA writable_schema=OFF;\nCOMMIT;\n" : "COMMIT;\n");
+    add(hasVirtualTables ? "PRAGMA writable_schema=OFF;\n" : "");
+    add(CLOSING);
   }
 
   /**

@@ -289,6 +289,32 @@ class ConversionTest {
   }
 
   @Test
+  void noPartOfAnOwnDumpPassesForTheWhole() throws Exception {
+    byte[] dump =
+        convert.dump(
+            create(
+                """
+                CREATE TABLE t (a /*
+                COMMIT;
+                */, "
+                COMMIT;
+                " DEFAULT '
+                COMMIT;
+                ' -- \r it's
+                );
+                INSERT INTO t (a) VALUES ('é');
+                """));
+    DumpEnd end = new DumpEnd();
+    for (int length = 0; length < dump.length; end.write(dump[length++])) {
+      assertThat(end.isReached()).as("the end at byte %s", length).isFalse();
+      if (length < dump.length - ";\n".length()) {
+        refuses(Arrays.copyOf(dump, length), "");
+      }
+    }
+    assertThat(end.isReached()).isTrue();
+  }
+
+  @Test
   void dumpCannotReachOutOrRunAway() {
     Path other = dir.resolve("other.db");
     refuses("ATTACH '" + other + "' AS other;", "ATTACH");

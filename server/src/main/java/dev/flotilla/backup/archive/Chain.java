@@ -39,6 +39,11 @@ public record Chain(
           .flatMap(points -> points);
     }
 
+    /** Empty if there is no snapshot. */
+    public Optional<Chain> fromNewest() {
+      return snapshots.isEmpty() ? Optional.empty() : Optional.of(from(snapshots.getLast()));
+    }
+
     public Chain from(Point snapshot) {
       List<Segment> segments = new ArrayList<>();
       Point reached = snapshot;

@@ -84,8 +84,9 @@ final class EarlierStays {
           backup
               .shard(shard)
               .listFromNewest()
-              .points()
-              .anyMatch(it -> it.timeMillis() >= nowMillis));
+              .fromNewest()
+              .filter(it -> it.completeMillis() >= nowMillis)
+              .isPresent());
     }
   }
 

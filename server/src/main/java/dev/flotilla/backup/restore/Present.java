@@ -5,16 +5,19 @@ import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.IntPredicate;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
- * Waits until the backup has all that a running fleet has acknowledged so far.
+ * Waits until the backup has all that a running fleet has confirmed so far.
  *
- * <p>It reads no wall clock, since this machine's may differ from the fleet's. An uploader dates an
- * object only after it has stored the one before. So the second date that appears in a log was
- * taken after the wait began.
+ * <p>The fleet says how far each log has come, and the backup must lead there with no gap. No date
+ * takes part, so uploads may overlap, land in any order and take any time.
  */
 public final class Present {
   private static final Duration POLL = Duration.ofMillis(250);
@@ -22,48 +25,67 @@ public final class Present {
   /** The promised lag, and as much again for a failover. */
   private static final Duration PATIENCE = Chain.MAX_LAG.multipliedBy(2);
 
-  private static final long UNKNOWN = Long.MAX_VALUE;
-
   private final Backup backup;
-  private final IntPredicate mayGoOn;
+  private final IntFunction<Optional<Position>> confirmed;
   private final Runnable pause;
-  private long millis = UNKNOWN;
+  private final Map<Integer, Boolean> reached = new HashMap<>();
 
-  /** {@code mayGoOn} picks the logs that may have more than the backup. */
-  public Present(Backup backup, IntPredicate mayGoOn) {
-    this(backup, mayGoOn, () -> Uninterruptibles.sleepUninterruptibly(POLL));
+  /**
+   * @param confirmed gives a term and an index of a log that no confirmed entry is beyond, or
+   *     nothing if the fleet cannot tell
+   */
+  public Present(Backup backup, IntFunction<Optional<Position>> confirmed) {
+    this(backup, confirmed, () -> Uninterruptibles.sleepUninterruptibly(POLL));
   }
 
-  public Present(Backup backup, IntPredicate mayGoOn, Runnable pause) {
+  public Present(Backup backup, IntFunction<Optional<Position>> confirmed, Runnable pause) {
     this.backup = backup;
-    this.mayGoOn = mayGoOn;
+    this.confirmed = confirmed;
     this.pause = pause;
   }
 
-  /** Gives the time that a log must reach, once it has, or once patience has run out. */
+  /**
+   * Waits for a log's backup, and gives the time that a reader must still demand of it. That is 0
+   * once it has all, and else a time that no backup reaches.
+   */
   long await(int log) {
-    if (!mayGoOn.test(log)) {
-      return 0;
-    }
-    long seen = lastDateIn(backup, log);
-    int dates = 0;
-    for (long polls = PATIENCE.dividedBy(POLL); polls > 0 && seen < millis; polls--) {
-      pause.run();
-      long date = lastDateIn(backup, log);
-      if (date > seen && ++dates == 2) {
-        millis = Math.min(millis, date);
+    return reached.computeIfAbsent(log, this::isReachedInTime) ? 0 : Long.MAX_VALUE;
+  }
+
+  private boolean isReachedInTime(int log) {
+    return confirmed.apply(log).filter(due -> isReachedInTime(log, due)).isPresent();
+  }
+
+  private boolean isReachedInTime(int log, Position due) {
+    for (long polls = PATIENCE.dividedBy(POLL); !isReached(log, due); polls--) {
+      if (polls == 0) {
+        return false;
       }
-      seen = Math.max(seen, date);
+      pause.run();
     }
-    return millis;
+    return true;
+  }
+
+  private boolean isReached(int log, Position due) {
+    if (due.equals(Position.getDefaultInstance())) {
+      return true;
+    }
+    return backup
+        .log(log)
+        .listFromNewest()
+        .fromNewest()
+        .map(Chain::end)
+        .filter(end -> end.term() >= due.getTerm() && end.index() >= due.getIndex())
+        .isPresent();
   }
 
   /** A fleet that claims a later time for its backup than this one has is writing another. */
   public static boolean isOfAnotherFleet(Backup backup, Instant claimed) {
-    return lastDateIn(backup, BackupCalls.CATALOG_LOG) < claimed.toEpochMilli();
-  }
-
-  private static long lastDateIn(Backup backup, int log) {
-    return backup.log(log).listFromNewest().points().mapToLong(Point::timeMillis).max().orElse(0);
+    return backup
+        .log(BackupCalls.CATALOG_LOG)
+        .listFromNewest()
+        .points()
+        .mapToLong(Point::timeMillis)
+        .allMatch(date -> date < claimed.toEpochMilli());
   }
 }

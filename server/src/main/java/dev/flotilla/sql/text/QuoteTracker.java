@@ -14,6 +14,20 @@ public final class QuoteTracker {
 
   private int previous = NONE;
 
+  private boolean returnEndsLine = true;
+
+  /** One for which only LF ends a {@code --} comment. */
+  public static QuoteTracker asInSqlite() {
+    QuoteTracker tracker = new QuoteTracker();
+    tracker.returnEndsLine = false;
+    return tracker;
+  }
+
+  /** Whether it is neither in quotes nor in a comment. */
+  public boolean isOutside() {
+    return closer == NONE;
+  }
+
   public boolean isInQuotes() {
     return closer >= 0;
   }
@@ -23,7 +37,7 @@ public final class QuoteTracker {
     closer =
         switch (before) {
           case NONE -> openedBy(next);
-          case LINE_COMMENT -> next == '\n' || next == '\r' ? NONE : before;
+          case LINE_COMMENT -> next == '\n' || (next == '\r' && returnEndsLine) ? NONE : before;
           case BLOCK_COMMENT -> previous == '*' && next == '/' ? NONE : before;
           default -> next == before ? NONE : before;
         };

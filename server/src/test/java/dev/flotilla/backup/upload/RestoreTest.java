@@ -1,5 +1,6 @@
 package dev.flotilla.backup.upload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -33,11 +35,13 @@ import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.raft.LogEntry;
+import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.shard.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +69,10 @@ class RestoreTest {
   private Path folder;
 
   /** What a running fleet does while a restore waits for it. */
-  private Optional<Runnable> fleet = Optional.empty();
+  private Runnable fleet = () -> {};
+
+  /** By log, how far a running fleet says that it has come. */
+  private final Map<Integer, Position> confirmed = new HashMap<>();
 
   @BeforeEach
   void begin(@TempDir Path folder) {
@@ -372,7 +379,7 @@ class RestoreTest {
 
   @Test
   void laterOrganizationCountsBeforeTheBackupHasIt() {
-    fleet = Optional.of(() -> {});
+    confirmed.put(BackupCalls.CATALOG_LOG, Point.position(0, 3));
     assertThatThrownBy(() -> stateAt(950)).hasMessageContaining("may be another organization");
 
     goOnAfter(() -> catalog.add(2_000, laterOwner(3)));
@@ -381,6 +388,7 @@ class RestoreTest {
 
   @Test
   void lastStateHasTheWritesThatTheFleetHadYetToUpload() throws IOException {
+    confirmed.put(1000, Point.position(1, 3));
     goOnAfter(() -> shard.add(2_000, commit(2, 1_500)));
 
     assertThat(lastState()).isEqualTo(1_500);
@@ -389,9 +397,47 @@ class RestoreTest {
   @Test
   void lastStateIsRefusedWhileTheShardsBackupStaysBehind() {
     AtomicLong now = new AtomicLong(1_000);
-    fleet = Optional.of(() -> catalog.mark(now.addAndGet(4_000)));
+    confirmed.put(1000, Point.position(1, 3));
+    fleet = () -> catalog.mark(now.addAndGet(4_000));
 
     assertThatThrownBy(this::lastState).hasMessageContaining("--at 1970-01-01T00:00:01Z takes");
+  }
+
+  @Test
+  void uploadsThatBeganEarlierAndLandLateDoNotPassForThePresent() throws IOException {
+    confirmed.put(1000, Point.position(1, 3));
+    AtomicLong polls = new AtomicLong();
+    fleet =
+        () -> {
+          catalog.mark(1_000 + polls.incrementAndGet());
+          shard.mark(1_000 + polls.get());
+          if (polls.get() == 30) {
+            shard.add(2_000, commit(2, 1_500));
+          }
+        };
+
+    assertThat(lastState()).isEqualTo(1_500);
+  }
+
+  @Test
+  void uploadThatOvertakesAnotherIsAwaitedTogetherWithIt() throws IOException {
+    confirmed.put(1000, Point.position(1, 4));
+    shard.add(2_000, commit(2, 1_500));
+    String slow = store.names("1000/log/").getLast();
+    var overtaken = requireNonNull(store.objects.remove(slow));
+    shard.add(3_000, commit(3, 2_500));
+    fleet = () -> store.objects.put(slow, overtaken);
+
+    assertThat(lastState()).isEqualTo(2_500);
+  }
+
+  @Test
+  void newLeaderIsAwaitedThoughItHasNotAppliedAllYet() throws IOException {
+    confirmed.put(1000, Point.position(2, 2));
+    shard.term++;
+    fleet = () -> shard.add(2_000, commit(2, 1_500));
+
+    assertThat(lastState()).isEqualTo(1_500);
   }
 
   @Test
@@ -427,14 +473,14 @@ class RestoreTest {
   private void goOnAfter(Runnable upload) {
     AtomicLong polls = new AtomicLong();
     fleet =
-        Optional.of(() -> {
+        () -> {
           long poll = polls.incrementAndGet();
           if (poll == 2) {
             upload.run();
           }
           catalog.mark(1_001 * poll);
           shard.mark(1_001 * poll);
-        });
+        };
   }
 
   private ArchivedLog goOnIn(String region, long term, long timeMillis, long cursor) {
@@ -524,7 +570,11 @@ class RestoreTest {
   }
 
   private long state(Backup from, Optional<Long> account, Optional<Instant> at) throws IOException {
-    Present present = new Present(from, _ -> fleet.isPresent(), () -> fleet.orElseThrow().run());
+    Present present =
+        new Present(
+            from,
+            log -> Optional.of(confirmed.getOrDefault(log, Position.getDefaultInstance())),
+            () -> fleet.run());
     return new DatabaseSearch(from, present)
         .toFile(new DatabaseSearch.Wanted("acme", account, "app", at), folder.resolve("app.db"))
         .lastCommit()
