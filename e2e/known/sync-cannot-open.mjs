@@ -1,4 +1,4 @@
-// Expected: @tursodatabase/sync reads a plain table beside auto_vacuum or a generated column.
+// Expected: @tursodatabase/sync reads a plain table beside a stored column or a vector index.
 // With --control, it has neither.
 import { connect } from "@tursodatabase/sync";
 import { join } from "node:path";
@@ -8,8 +8,12 @@ await repro(async () => {
   const app = await up(["--sites", 1]).account("app");
   const failed = [];
   for (const [name, trigger, control] of [
-    ["vacuum", "PRAGMA auto_vacuum = FULL", "PRAGMA auto_vacuum = NONE"],
-    ["generated", "CREATE TABLE g(a, b AS (a + 1) STORED)", "CREATE TABLE g(a, b)"],
+    [
+      "vector",
+      "CREATE TABLE v(e F32_BLOB(2)); CREATE INDEX near ON v(libsql_vector_idx(e))",
+      "CREATE TABLE v(e F32_BLOB(2))",
+    ],
+    ["stored", "CREATE TABLE g(a, b AS (a + 1) STORED)", "CREATE TABLE g(a, b)"],
   ]) {
     await app.create(name);
     await app.pipeline(name, {
@@ -26,6 +30,7 @@ await repro(async () => {
         path: join(work, `${name}.db`),
         url: app.url(name),
         authToken: app.jwt,
+        experimental: ["generated_columns", "index_method"],
       });
       await (await db.prepare("SELECT * FROM t")).all();
     } catch (e) {

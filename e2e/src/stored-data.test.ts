@@ -1,29 +1,21 @@
 // Each archive in stored/ is a stopped cluster that a release wrote, and must open in every later
 // one. To add one: STORE_AS=0.2.0 node --test build/stored-data.test.js
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { watch } from "node:fs";
-import { mkdir, readdir, readFile, writeFile } from "node:fs/promises";
+import { readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
-import { promisify } from "node:util";
 import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
-import { unpackCluster } from "./support/stored.js";
+import { packCluster, setSecrets, unpackCluster } from "./support/stored.js";
 import { eventually } from "./support/wait.js";
 
 const STORED = join(import.meta.dirname, "../stored");
-const execute = promisify(execFile);
 
 function commandsFor(cluster: Cluster) {
   return (...args: string[]) => flotilla(...args, "--dir", cluster.dir, "--org", "acme");
-}
-
-async function setSecrets(cluster: Cluster, secrets: object): Promise<void> {
-  const file = join(cluster.dir, "fleet.json");
-  const fleet = JSON.parse(await readFile(file, "utf8")) as object;
-  await writeFile(file, JSON.stringify({ ...fleet, secrets }));
 }
 
 async function store(version: string): Promise<void> {
@@ -37,13 +29,7 @@ async function store(version: string): Promise<void> {
   await run("db", "create", "gone");
   await run("db", "delete", "gone", "--yes");
   await cluster.down();
-
-  await setSecrets(cluster, {});
-  const unneeded = ["--exclude=tmp", "--exclude=reserve", "--exclude=LOG*", "--exclude=OPTIONS-*"];
-  const parts = (await readdir(cluster.dir)).filter((name) => /^(fleet|catalog|nodes)/.test(name));
-  await mkdir(STORED, { recursive: true });
-  const archive = join(STORED, `${version}.tar.gz`);
-  await execute("tar", ["-czf", archive, "-C", cluster.dir, ...unneeded, ...parts]);
+  await packCluster(cluster.dir, join(STORED, `${version}.tar.gz`));
 }
 
 /** Starts a node, and kills it as soon as a file of its store changes. */
@@ -68,7 +54,7 @@ for (const archive of await readdir(STORED)) {
     const cluster = await Cluster.plan("stored");
     await unpackCluster(join(STORED, archive), cluster.dir);
     const secret = randomBytes(32).toString("hex");
-    await setSecrets(cluster, { admin_token: secret, node: secret, tokens: [secret] });
+    await setSecrets(cluster.dir, { admin_token: secret, node: secret, tokens: [secret] });
     await killWhileOpening(cluster, "site-1-a");
     await killWhileOpening(cluster, "site-1-a");
     await cluster.up();

@@ -1,16 +1,16 @@
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import assert from "node:assert/strict";
-import { cp, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
+import { cp, readFile, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, describe, it } from "node:test";
+import { describe, it } from "node:test";
 import { Worker } from "node:worker_threads";
 import type { Database } from "./support/account.js";
 import { Cluster } from "./support/cluster.js";
 import { assertError, call, ok } from "./support/http.js";
 import { lossyProxy } from "./support/lossy-proxy.js";
 import { configure, minted, moveElsewhere, readerOf, restorePoint } from "./support/reshape.js";
+import { newReplicaPath, openReplica } from "./support/turso-replica.js";
 import { eventually, isWaiting } from "./support/wait.js";
 
 const SETUP =
@@ -19,19 +19,11 @@ const BULK =
   "CREATE TABLE bulk (filler); INSERT INTO bulk SELECT randomblob(4000) FROM generate_series(1, 1200)";
 const BODIES = "SELECT body FROM notes ORDER BY id";
 const add = (body: string) => `INSERT INTO notes (body) VALUES ('${body}')`;
-const upsert = (id: number, body: string) =>
-  `INSERT INTO notes VALUES (${id}, '${body}') ON CONFLICT (id) DO UPDATE SET body = excluded.body`;
 
 /** A few pages, of a database that has over a thousand. */
 const SMALL_SYNC_BYTES = 5 * 4096;
 
 const cluster = await Cluster.start("sync");
-const folder = await mkdtemp(join(tmpdir(), "flotilla-sync-"));
-after(() => rm(folder, { recursive: true }));
-
-async function newFile(): Promise<string> {
-  return join(await mkdtemp(join(folder, "replica-")), "local.db");
-}
 
 interface Replica {
   sync(): Promise<unknown>;
@@ -59,14 +51,12 @@ function openLibsql(database: Database, path: string, edge = 0): Promise<Replica
 }
 
 async function openTurso(database: Database, path: string, edge = 0): Promise<Replica> {
-  const client = await connect({ path, url: database.url(edge), authToken: database.token });
+  await configure(database, { accept_pushes: true });
+  const client = await openReplica(database, { path, url: database.url(edge) });
   return {
     sync: () => client.pull(),
-    write: (sql) => client.exec(sql).then(() => client.push()),
-    column: async (sql) => {
-      const statement = (await client.prepare(sql)) as { pluck(): { all(): Promise<unknown[]> } };
-      return statement.pluck().all();
-    },
+    write: client.write,
+    column: client.column,
     bytesReceived: async () => (await client.stats()).networkReceivedBytes,
     close: () => client.close(),
   };
@@ -91,7 +81,7 @@ for (const [name, open] of Object.entries({
   describe(`a replica of ${name}`, () => {
     it("starts on an empty database, writes, and gets others' writes when it syncs", async () => {
       const database = await cluster.newDatabase();
-      const path = await newFile();
+      const path = await newReplicaPath();
       const replica = await open(database, path);
       await replica.write("CREATE TABLE notes (id INTEGER PRIMARY KEY, body)");
       await replica.write(add("a"));
@@ -109,7 +99,7 @@ for (const [name, open] of Object.entries({
 
     it("follows a database that grows and shrinks", async () => {
       const database = await cluster.newDatabase(SETUP);
-      const replica = await open(database, await newFile());
+      const replica = await open(database, await newReplicaPath());
       const sample = "SELECT hex(substr(filler, -4)) FROM bulk";
       for (const script of [
         BULK,
@@ -129,7 +119,7 @@ for (const [name, open] of Object.entries({
       const database = await cluster.newDatabase(SETUP);
       const restore = await restorePoint(database);
       await database.column("CREATE TABLE pair AS SELECT 1 AS x, 2 AS y");
-      const replica = await open(database, await newFile());
+      const replica = await open(database, await newReplicaPath());
       assert.deepEqual(await replica.column("SELECT x FROM pair"), [1]);
       await restore();
       await database.column("CREATE TABLE pair AS SELECT 3 AS y, 4 AS x");
@@ -141,7 +131,7 @@ for (const [name, open] of Object.entries({
       const first = await cluster.newDatabase(`${SETUP}; ${add("b")}`);
       const replica = await open(
         first.withToken(await first.account.groupToken()),
-        await newFile(),
+        await newReplicaPath(),
       );
       await assertSyncs(replica, "ab");
       ok(await first.account.tryDelete("app"));
@@ -154,7 +144,7 @@ for (const [name, open] of Object.entries({
 
     it("gets only the pages of a small write, also after a move and a failover", async () => {
       const database = await cluster.newDatabase(`${SETUP}; ${BULK}`);
-      const path = await newFile();
+      const path = await newReplicaPath();
       const replica = await open(database, path);
       await assertSyncs(replica, "a");
       await database.column(add("b"));
@@ -181,249 +171,9 @@ for (const [name, open] of Object.entries({
   });
 }
 
-describe("a push", () => {
-  it("keeps nothing if one row fails, and loses nothing in the replica", async () => {
-    const database = await cluster.newDatabase(SETUP);
-    const replica = await openTurso(database, await newFile());
-    const swap = "INSERT INTO notes VALUES (2, zeroblob(9000000)); DELETE FROM notes WHERE id = 1";
-    await assert.rejects(replica.write(swap), /nothing was kept/);
-    await database.column("INSERT INTO notes VALUES (3, 'c')");
-    await replica.sync();
-    assert.deepEqual(await database.column(BODIES), ["a", "c"]);
-    assert.deepEqual(await replica.column("SELECT id FROM notes"), [2, 3]);
-  });
-
-  for (const [name, hadPushed] of [
-    ["first", false],
-    ["later", true],
-  ] as const) {
-    it(`is not sent again after a restore has undone a ${name} one`, async () => {
-      const database = await cluster.newDatabase(SETUP);
-      const replica = await openTurso(database, await newFile());
-      if (hadPushed) await replica.write("UPDATE notes SET body = 'a'");
-      const restore = await restorePoint(database);
-      await replica.write("DELETE FROM notes WHERE id = 1");
-      await database.column(
-        "INSERT INTO turso_sync_last_change_id SELECT 'it''s ' || value, 1, 2 FROM generate_series(1, 50000)",
-      );
-      await restore();
-      await replica.write("INSERT INTO notes VALUES (2, 'b')");
-      await assertSyncs(replica, "ab");
-      await replica.write(add("c"));
-      assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
-      assert.deepEqual(await database.column("PRAGMA integrity_check"), ["ok"]);
-    });
-  }
-
-  it("has a trigger's rows written once", async () => {
-    const database = await cluster.newDatabase(
-      `${SETUP}; CREATE TABLE log (body);
-       CREATE TRIGGER logs AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.body); END`,
-    );
-    let skipped = "";
-    const client = await connect({
-      path: await newFile(),
-      url: database.url(),
-      authToken: database.token,
-      transform: ({ tableName }) => (tableName === skipped ? { operation: "skip" } : null),
-    });
-    await client.exec("INSERT INTO notes (body) VALUES ('b'), ('c'), ('d')");
-    await database.column("UPDATE notes SET body = 'z'");
-    await client.pull();
-    await assert.rejects(client.push(), /the trigger logs/);
-    skipped = "log";
-    await client.push();
-    assert.deepEqual(await database.column("SELECT body FROM log"), ["b", "c", "d"]);
-  });
-
-  it("gets past a conflict that its transform leaves out, and pulls again", async () => {
-    const database = await cluster.newDatabase(
-      `${SETUP}; CREATE UNIQUE INDEX once ON notes (body)`,
-    );
-    let skipped = 0;
-    const client = await connect({
-      path: await newFile(),
-      url: database.url(),
-      authToken: database.token,
-      transform: ({ id }) => (id === skipped ? { operation: "skip" } : null),
-    });
-    await client.exec("INSERT INTO notes VALUES (7, 'b'), (8, 'c')");
-    await database.column(add("b"));
-    await assert.rejects(client.push(), /UNIQUE/);
-    skipped = 7;
-    await client.push();
-    assert.equal(await client.pull(), true);
-    assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
-  });
-
-  for (const pushesFirst of [true, false]) {
-    it(`gets past a conflict that a pull ${pushesFirst ? "after" : "before"} it has met`, async () => {
-      const database = await cluster.newDatabase(
-        `${SETUP}; CREATE UNIQUE INDEX once ON notes (body)`,
-      );
-      const replica = await openTurso(database, await newFile());
-      await replica.column("INSERT INTO notes VALUES (7, 'b'), (8, 'c')");
-      await database.column(add("b"));
-      if (pushesFirst) await assert.rejects(replica.write("SELECT 1"), /UNIQUE/);
-      await assert.rejects(replica.sync(), /UNIQUE/);
-      assert.deepEqual(await replica.column(BODIES), ["a", "b", "c"]);
-      assert.deepEqual(await database.column("SELECT name FROM sqlite_schema"), ["notes", "once"]);
-      await replica.write("DELETE FROM notes WHERE id = 7");
-      await assertSyncs(replica, "abc");
-      assert.deepEqual(await replica.column("PRAGMA integrity_check"), ["ok"]);
-    });
-  }
-
-  it("upserts a parent that it has never seen if transform makes that an UPDATE", async () => {
-    const database = await cluster.newDatabase(`${SETUP}; ${TAGS}`);
-    const options = { path: await newFile(), url: database.url(), authToken: database.token };
-    const plain = await connect(options);
-    await database.client().executeMultiple(`${add("b")}; INSERT INTO tags VALUES ('x', 2)`);
-    await plain.exec(upsert(2, "A"));
-    await assert.rejects(plain.push(), /would overwrite/);
-    await plain.close();
-    const client = await connect({
-      ...options,
-      transform: ({ tableName, id, after }) =>
-        tableName === "notes" && after
-          ? {
-              operation: "rewrite",
-              stmt: {
-                sql: "UPDATE notes SET body = ? WHERE id = ?",
-                values: [after["body"], id],
-              },
-            }
-          : null,
-    });
-    await client.push();
-    assert.deepEqual(await database.column("SELECT body FROM notes JOIN tags"), ["a", "A"]);
-  });
-
-  it("does not overwrite a row that has taken the id of one which it had", async () => {
-    const database = await cluster.newDatabase(`${SETUP}; ${add("old")}`);
-    const replica = await openTurso(database, await newFile());
-    await replica.write("DELETE FROM notes WHERE id = 2");
-    await database.column(add("theirs"));
-    await assert.rejects(replica.write(add("mine")), /would overwrite/);
-    assert.deepEqual(await database.column(BODIES), ["a", "theirs"]);
-  });
-
-  it("arrives under a trigger that tidies one of its values", async () => {
-    const tidy = "UPDATE notes SET body = lower(NEW.body) WHERE id = NEW.id";
-    const database = await cluster.newDatabase(
-      `${SETUP}; CREATE TRIGGER tidy AFTER INSERT ON notes BEGIN ${tidy}; END`,
-    );
-    await (await openTurso(database, await newFile())).write(add("B"));
-    assert.deepEqual(await database.column(BODIES), ["a", "b"]);
-  });
-
-  it("does not overwrite a row that only another replica has", async () => {
-    const database = await cluster.newDatabase(SETUP);
-    const first = await openTurso(database, await newFile());
-    const second = await openTurso(database, await newFile());
-    await second.write("UPDATE notes SET body = 'A'");
-    await first.write(add("b"));
-    await first.sync();
-    await openTurso(database, await newFile());
-    await assert.rejects(second.write(add("x")), /would overwrite/);
-    assert.deepEqual(await database.column(BODIES), ["A", "b"]);
-  });
-
-  it("upserts several rows with integer keys at once", async () => {
-    const database = await cluster.newDatabase(SETUP);
-    await (await openTurso(database, await newFile())).write(add("b"));
-    const replica = await openTurso(database, await newFile());
-    await replica.write(
-      "INSERT INTO notes VALUES (1, 'a'), (2, 'B') ON CONFLICT DO UPDATE SET body = excluded.body",
-    );
-    assert.deepEqual(await database.column(BODIES), ["a", "B"]);
-  });
-
-  it("is applied once if its request is sent twice", async () => {
-    const database = await cluster.newDatabase("CREATE TABLE log (body)");
-    const client = await connect({
-      path: await newFile(),
-      url: database.url(),
-      authToken: database.token,
-      fetch: async (url, request) => {
-        await (await fetch(url, request)).arrayBuffer();
-        return fetch(url, request);
-      },
-    });
-    await client.exec("INSERT INTO log VALUES ('a')");
-    await client.push();
-    assert.deepEqual(await database.column("SELECT body FROM log"), ["a"]);
-  });
-
-  const TAGS = "CREATE TABLE tags (id TEXT PRIMARY KEY, note REFERENCES notes ON DELETE CASCADE)";
-  const onNotes = (event: string, body: string) =>
-    `INSERT INTO tags (id) VALUES ('x'), ('y'); CREATE TRIGGER t AFTER ${event} ON notes BEGIN ${body}; END`;
-  for (const [harm, setup, change, error] of [
-    [
-      "fire a delete trigger for a REPLACE",
-      `ALTER TABLE tags DROP note; ${onNotes("DELETE", "DELETE FROM tags")}`,
-      "REPLACE INTO notes VALUES (1, 'b')",
-      /the trigger t/,
-    ],
-    [
-      "run a trigger twice",
-      onNotes("INSERT", "DELETE FROM tags WHERE id = (SELECT min(id) FROM tags)"),
-      add("b"),
-      /would make again/,
-    ],
-    [
-      "delete the children of a row that gets another key",
-      "INSERT INTO tags VALUES ('x', 1)",
-      "INSERT INTO notes VALUES (1, '') ON CONFLICT DO UPDATE SET id = 5",
-      /would not be pushed/,
-    ],
-    [
-      "skip a row whose key is NULL",
-      "INSERT INTO tags VALUES (NULL, 1)",
-      "DELETE FROM tags",
-      /has a NULL/,
-    ],
-  ] as const) {
-    it(`is refused if it would ${harm}`, async () => {
-      const database = await cluster.newDatabase(`${SETUP}; ${TAGS}; ${setup}`);
-      const before = await database.column("SELECT id FROM tags");
-      const replica = await openTurso(database, await newFile());
-      await assert.rejects(replica.write(change), error);
-      assert.deepEqual(await database.column("SELECT id FROM tags"), before);
-    });
-  }
-
-  it("may reuse a deleted parent's id if it sends each transaction by itself", async () => {
-    const database = await cluster.newDatabase(
-      `${SETUP}; ${TAGS}; INSERT INTO tags VALUES ('x', 1)`,
-    );
-    const client = await connect({
-      path: await newFile(),
-      url: database.url(),
-      authToken: database.token,
-      pushOperationsThreshold: 1,
-    });
-    await client.exec(`DELETE FROM notes; ${add("b")}`);
-    await client.push();
-    assert.deepEqual(
-      await database.column(`SELECT body FROM notes UNION ALL SELECT id FROM tags`),
-      ["b"],
-    );
-  });
-
-  it("does not delete the children of a parent that it replaces", async () => {
-    const database = await cluster.newDatabase(
-      `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`,
-    );
-    const replica = await openTurso(database, await newFile());
-    await assert.rejects(replica.write("REPLACE INTO notes VALUES (1, 'b')"), /ON DELETE/);
-    assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
-  });
-});
-
 describe("a libSQL replica's writes", () => {
   const open = async (syncUrl: string, authToken: string) =>
-    createClient({ url: `file:${await newFile()}`, syncUrl, authToken });
+    createClient({ url: `file:${await newReplicaPath()}`, syncUrl, authToken });
   const FAMILY = `${SETUP}; CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE); INSERT INTO tags VALUES (1)`;
   const REBUILD = [
     "CREATE TABLE next (id INTEGER PRIMARY KEY, body NOT NULL)",
@@ -510,7 +260,7 @@ describe("a libSQL replica's writes", () => {
 describe("libSQL's log", () => {
   it("is emptied once it is long", async () => {
     const database = await cluster.newDatabase(SETUP);
-    const replica = await openLibsql(database, await newFile());
+    const replica = await openLibsql(database, await newReplicaPath());
     await database.client().executeMultiple(BULK);
     await replica.write(add("b"));
     assert.ok((await replica.bytesReceived()) < SMALL_SYNC_BYTES);
@@ -520,7 +270,7 @@ describe("libSQL's log", () => {
 
   it("has the same frames for a replica that died before noting them, and for a copy", async () => {
     const database = await cluster.newDatabase(SETUP);
-    const [path, copy] = [await newFile(), await newFile()];
+    const [path, copy] = [await newReplicaPath(), await newReplicaPath()];
     const replica = await openLibsql(database, path);
     const noted = await readFile(`${path}-info`);
     await replica.write(add("b"));
@@ -534,7 +284,7 @@ describe("libSQL's log", () => {
   it("brings two copies to the database that has taken their name", async () => {
     const first = await cluster.newDatabase(SETUP);
     const named = first.withToken(await first.account.groupToken());
-    const [path, copy] = [await newFile(), await newFile()];
+    const [path, copy] = [await newReplicaPath(), await newReplicaPath()];
     const behind = await openLibsql(named, path);
     await cp(join(path, ".."), join(copy, ".."), { recursive: true });
     await first.client().executeMultiple(BULK);
@@ -551,7 +301,7 @@ describe("libSQL's log", () => {
 
   it("comes to an end while others write without a pause", async (test) => {
     const database = await cluster.newDatabase(`${SETUP}; CREATE TABLE noise (n)`);
-    const replica = await openLibsql(database, await newFile());
+    const replica = await openLibsql(database, await newReplicaPath());
     // A sync blocks its thread, so the writers need another.
     const workerData = { url: database.url(1), authToken: database.token };
     const writers = new Worker(
@@ -578,7 +328,7 @@ describe("sync", () => {
   it("holds a long poll until the next commit", async () => {
     const database = await cluster.newDatabase(SETUP);
     const client = await connect({
-      path: await newFile(),
+      path: await newReplicaPath(),
       url: database.url(),
       authToken: database.token,
       longPollTimeoutMs: 30_000,
@@ -592,7 +342,7 @@ describe("sync", () => {
   it("counts its pages as egress, and stops at the quota, as listening does", async () => {
     const database = await cluster.newDatabase(`${SETUP}; ${BULK}`);
     await configure(database, { quota: { egress_bytes: 1_000_000 } });
-    const replica = await openTurso(database, await newFile());
+    const replica = await openTurso(database, await newReplicaPath());
     await assert.rejects(replica.sync(), /QUOTA_EXCEEDED/);
     assertError(
       await call(`${database.url()}changes`, { token: database.token }),
@@ -605,7 +355,7 @@ describe("sync", () => {
 
   it("serves a libSQL replica that was first opened while its name had no database", async () => {
     const first = await cluster.newDatabase(SETUP);
-    const path = await newFile();
+    const path = await newReplicaPath();
     ok(await first.account.tryDelete("app"));
     assert.equal((await call(`${first.url()}info`, { token: first.token })).status, 404);
     await assert.rejects(async () => (await openLibsql(first, path)).sync(), /404/);
@@ -624,7 +374,7 @@ describe("sync", () => {
     const database = await cluster.newDatabase(SETUP);
     const { token } = database;
     const offline = createClient({
-      url: `file:${await newFile()}`,
+      url: `file:${await newReplicaPath()}`,
       syncUrl: database.url(),
       authToken: token,
       offline: true,

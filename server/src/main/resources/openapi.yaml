@@ -845,6 +845,35 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Failure" }
+    patch:
+      operationId: configureOwnOrganization
+      summary: Change what the organization may set itself
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters: [{ $ref: "#/components/parameters/org" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accept_pushes]
+              properties:
+                accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
+            example: { accept_pushes: true }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [organization]
+                properties: { organization: { $ref: "#/components/schemas/Organization" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
 
   /v1/organizations/{org}/usage:
     get:
@@ -1181,6 +1210,7 @@ paths:
                 size_limit:
                   type: [string, integer]
                   description: Bytes, or a size such as 256mb.
+                accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
                 requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
                 request_millis: { $ref: "#/components/schemas/RequestMillis" }
                 quota: { $ref: "#/components/schemas/Quota" }
@@ -1346,6 +1376,7 @@ paths:
                 block_reads: { type: boolean }
                 read_regions: { $ref: "#/components/schemas/ReadRegions" }
                 block_writes: { type: boolean }
+                accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
                 delete_protection: { type: boolean }
                 requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
                 request_millis: { $ref: "#/components/schemas/RequestMillis" }
@@ -2307,6 +2338,7 @@ components:
         quota: { $ref: "#/components/schemas/Quota" }
         suspended: { type: boolean, description: Its queries and changes get 403. }
         deleting: { type: boolean }
+        accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
     OrganizationWithToken:
       type: object
       required: [slug, name, storage_limit_bytes, history_seconds, api_token]
@@ -2320,6 +2352,7 @@ components:
         quota: { $ref: "#/components/schemas/Quota" }
         suspended: { type: boolean, description: Its queries and changes get 403. }
         deleting: { type: boolean }
+        accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
         api_token: { type: string }
     OrganizationPage:
       type: object
@@ -2340,6 +2373,7 @@ components:
               quota: { $ref: "#/components/schemas/Quota" }
               suspended: { type: boolean, description: Its queries and changes get 403. }
               deleting: { type: boolean }
+              accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
               usage:
                 oneOf: [{ $ref: "#/components/schemas/Usage" }, { type: "null" }]
                 description: Null while its ledger shard is out of reach.
@@ -2416,6 +2450,9 @@ components:
         - { type: array, items: { type: string }, maxItems: 64 }
         - { type: string, enum: [all, auto] }
         - { type: "null" }
+    AcceptPushes:
+      type: boolean
+      description: A database takes the pushes of `@tursodatabase/sync` if this is set on it or on its organization.
     Configuration:
       type: object
       required: [size_limit, block_reads, block_writes, delete_protection]
@@ -2424,6 +2461,7 @@ components:
         size_limit: { type: string, description: In bytes. 0 means the fleet's limit. }
         block_reads: { type: boolean }
         block_writes: { type: boolean }
+        accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
         delete_protection: { type: boolean }
         requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
         request_millis: { $ref: "#/components/schemas/RequestMillis" }
@@ -2461,6 +2499,7 @@ components:
         size_limit: { type: string, description: In bytes. 0 means the fleet's limit. }
         block_reads: { type: boolean }
         block_writes: { type: boolean }
+        accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
         delete_protection: { type: boolean }
         requests_per_second: { $ref: "#/components/schemas/RequestsPerSecond" }
         request_millis: { $ref: "#/components/schemas/RequestMillis" }

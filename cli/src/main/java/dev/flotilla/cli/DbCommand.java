@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
     })
 final class DbCommand {
   private static final String EXPIRATION = "Delete it after this long, such as 7d, or never.";
+  private static final String PUSHES = "Accept the pushes of @tursodatabase/sync.";
 
   @Command(name = "create", description = "Create a database, empty or as a branch of another.")
   void create(
@@ -53,6 +54,7 @@ final class DbCommand {
           @Nullable String time,
       @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
           @Nullable String expiration,
+      @Option(names = "--accept-pushes", description = PUSHES) boolean acceptPushes,
       @Mixin LimitOptions limits,
       @Mixin Target target)
       throws IOException {
@@ -62,6 +64,9 @@ final class DbCommand {
             .put("name", name)
             .put("group", group)
             .put("expiration", expiration);
+    if (acceptPushes) {
+      body.put("accept_pushes", true);
+    }
     if (source != null) {
       body.putObject("seed").put("type", "database").put("name", source).put("timestamp", time);
     }
@@ -135,6 +140,8 @@ final class DbCommand {
           @Nullable Boolean blockReads,
       @Option(names = "--block-writes", negatable = true, description = "Refuse writes.")
           @Nullable Boolean blockWrites,
+      @Option(names = "--accept-pushes", negatable = true, description = PUSHES)
+          @Nullable Boolean acceptPushes,
       @Option(names = "--delete-protection", negatable = true, description = "Refuse to delete it.")
           @Nullable Boolean deleteProtection,
       @Option(
@@ -153,6 +160,7 @@ final class DbCommand {
         ManagementClient.object()
             .put("block_reads", blockReads)
             .put("block_writes", blockWrites)
+            .put("accept_pushes", acceptPushes)
             .put("delete_protection", deleteProtection)
             .put("expiration", expiration)
             .removeNulls();
@@ -183,6 +191,7 @@ final class DbCommand {
                 .row("Size limit", limit == 0 ? "none" : Sizes.format(limit))
                 .row("Block reads", text(answer, "block_reads"))
                 .row("Block writes", text(answer, "block_writes"))
+                .row("Accept pushes", text(answer, "accept_pushes"))
                 .row(
                     "Read regions",
                     regions.isArray()

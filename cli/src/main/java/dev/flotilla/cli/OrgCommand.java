@@ -90,6 +90,20 @@ final class OrgCommand {
     print(target, target.account().get().path("organization"));
   }
 
+  @Command(name = "config", description = "Change what the organization in use may set itself.")
+  void config(
+      @Option(
+              names = "--accept-pushes",
+              negatable = true,
+              description = "Accept the pushes of @tursodatabase/sync in all of its databases.")
+          @Nullable Boolean acceptPushes,
+      @Mixin Target target)
+      throws IOException {
+    checkArgument(acceptPushes != null, "name a setting to change, such as --accept-pushes");
+    ObjectNode changes = ManagementClient.object().put("accept_pushes", acceptPushes);
+    print(target, target.account().patch(changes).path("organization"));
+  }
+
   @Command(name = "update", description = "Change an organization's settings.")
   void update(
       @Parameters(paramLabel = "SLUG", description = "The organization.") String slug,
@@ -143,7 +157,8 @@ final class OrgCommand {
         new Table()
             .row("Organization", organization.path("slug").asText())
             .row("Storage limit", Sizes.formatLimit(organization.path("storage_limit_bytes")))
-            .row("History", history(organization.path("history_seconds")));
+            .row("History", history(organization.path("history_seconds")))
+            .row("Accept pushes", organization.path("accept_pushes").asText());
     if (organization.path("suspended").asBoolean()) {
       table.row("State", organization.path("deleting").asBoolean() ? "being deleted" : "suspended");
     }

@@ -106,6 +106,26 @@ public final class AccountClient {
     return call(HttpMethod.POST, path, "", null, json -> json);
   }
 
+  /** Lets one database take the pushes of {@code @tursodatabase/sync}, or stops that. */
+  public CompletableFuture<Reply<Boolean>> setAcceptPushes(String name, boolean accept) {
+    return setAcceptPushes("/databases/" + segment(name) + "/configuration", "", accept);
+  }
+
+  /** The same for all of the account's databases. */
+  public CompletableFuture<Reply<Boolean>> setAcceptPushes(boolean accept) {
+    return setAcceptPushes("", "/organization", accept);
+  }
+
+  private CompletableFuture<Reply<Boolean>> setAcceptPushes(
+      String path, String pointer, boolean accept) {
+    return call(
+        HttpMethod.PATCH,
+        path,
+        "",
+        Json.object().put("accept_pushes", accept),
+        json -> json.requiredAt(pointer + "/accept_pushes").asBoolean());
+  }
+
   public CompletableFuture<Reply<Usage>> usage() {
     return get("/usage", json -> usage(json.requiredAt("/organization/usage")));
   }

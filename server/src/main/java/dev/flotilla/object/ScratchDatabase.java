@@ -6,6 +6,7 @@ import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.Scratch;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
@@ -109,6 +110,11 @@ public final class ScratchDatabase implements Backing {
 
   @Override
   public void liftDeleteCeiling() {}
+
+  @Override
+  public void checkAcceptsPushes() {
+    throw SqlFailure.Code.BLOCKED.because("only a database takes pushes");
+  }
 
   @Override
   public boolean areWritesBlocked() {

@@ -269,8 +269,11 @@ final class SessionView implements Backing {
   }
 
   @Override
-  public String databaseId() {
-    return database.record.getRoute().getId();
+  public void checkAcceptsPushes() {
+    Failure refusal = database.usageGate.refusalOfPushes(database.record);
+    if (refusal != null) {
+      throw SqlFailure.Code.BLOCKED.because(refusal.getMessage());
+    }
   }
 
   @Override

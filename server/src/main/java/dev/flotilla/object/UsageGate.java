@@ -18,6 +18,9 @@ public interface UsageGate {
   /** Why it may only read, or null. */
   @Nullable Failure refusalOfWrites(Database database, Activity activity);
 
+  /** Why the database takes no push of Turso's sync engine, or null. */
+  @Nullable Failure refusalOfPushes(Database database);
+
   /** Counts a request that was not refused against the rate limits. */
   void count(Database database);
 

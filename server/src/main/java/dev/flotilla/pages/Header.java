@@ -14,7 +14,6 @@ public final class Header {
 
   private static final int RESERVED_BYTES = 20;
   private static final int PAGE_COUNT = 28;
-  private static final int FIRST_FREE_TRUNK = 32;
   private static final int FREE_PAGES = 36;
   private static final int SCHEMA_COOKIE = 40;
   private static final int SCHEMA_FORMAT = 44;
@@ -40,20 +39,8 @@ public final class Header {
     return ByteBuffer.wrap(page).getInt(FREE_PAGES);
   }
 
-  public static int firstFreeTrunk(byte[] page) {
-    return ByteBuffer.wrap(page).getInt(FIRST_FREE_TRUNK);
-  }
-
-  public static void setFreeList(byte[] page, int firstTrunk, int pages) {
-    ByteBuffer.wrap(page).putInt(FIRST_FREE_TRUNK, firstTrunk).putInt(FREE_PAGES, pages);
-  }
-
   public static void setPageCount(byte[] page, int pages) {
     ByteBuffer.wrap(page).putInt(PAGE_COUNT, pages);
-  }
-
-  public static boolean hasAutoVacuum(byte[] page) {
-    return ByteBuffer.wrap(page).getInt(LAST_ROOT_PAGE) != 0;
   }
 
   public static int writerVersion(byte[] page) {

@@ -44,11 +44,6 @@ public final class WireReader {
     return open(outer.bytes, outer.from, outer.position);
   }
 
-  /** Another reader, for the fields after the current one. */
-  public WireReader rest() {
-    return new WireReader().open(bytes, position, end);
-  }
-
   /** Goes back to before the first field. */
   public WireReader rewind() {
     position = start;

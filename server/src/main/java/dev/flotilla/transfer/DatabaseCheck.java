@@ -5,7 +5,7 @@ import static dev.flotilla.sql.connection.Backing.PAGE_BYTES;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.sql.schema.ReplicaGuards;
+import dev.flotilla.sql.schema.ReplicaSchema;
 import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.SqliteException;
@@ -35,7 +35,7 @@ final class DatabaseCheck {
     Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
     try {
       refuseRandomRowids(scratch, file);
-      removeReplicaGuards(scratch, file);
+      removeReplicaSchema(scratch, file);
       VectorImport.adoptIndexes(scratch, file);
       integrity.checkOrdinaryTables();
       integrity.tryExtras();
@@ -79,10 +79,10 @@ final class DatabaseCheck {
     }
   }
 
-  private static void removeReplicaGuards(TransferSpace scratch, DiskFile file) throws IOException {
+  private static void removeReplicaSchema(TransferSpace scratch, DiskFile file) throws IOException {
     try (LocalDatabase database = scratch.openWatched(file, file.size())) {
       Integrity.prepare(database);
-      ReplicaGuards.removeFrom(database.connection());
+      ReplicaSchema.removeFrom(database.connection());
     }
   }
 

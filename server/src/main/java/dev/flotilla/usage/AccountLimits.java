@@ -19,6 +19,7 @@ record AccountLimits(Hours hours) {
         .setSuspended(
             account.getState() == AccountState.SUSPENDED
                 || account.getState() == AccountState.DELETING)
+        .setAcceptPushes(account.getAcceptPushes())
         .clearLimits();
     if (account.hasLimits()) {
       balance.setLimits(account.getLimits());
@@ -49,13 +50,14 @@ record AccountLimits(Hours hours) {
   }
 
   static Standing standing(int ledgerShard, Balance balance) {
-    if (!balance.getSuspended() && !balance.hasLimits()) {
+    if (!balance.getSuspended() && !balance.getAcceptPushes() && !balance.hasLimits()) {
       return Standing.getDefaultInstance();
     }
     UsageLimits limits = balance.getLimits();
     return Standing.newBuilder()
         .setLedgerShard(ledgerShard)
         .setSuspended(balance.getSuspended())
+        .setAcceptPushes(balance.getAcceptPushes())
         .setRequestsPerSecond(limits.getRequestsPerSecond())
         .setRequestMillis(limits.getRequestMillis())
         .setExcess(MonthlyQuotas.excess(limits, balance.getMonth(), balance.getInMonth()))

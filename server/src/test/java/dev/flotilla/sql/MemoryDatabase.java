@@ -8,6 +8,7 @@ import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.LostPragma;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.storage.Store;
@@ -27,6 +28,7 @@ public final class MemoryDatabase {
 
   public boolean overLimit;
   public boolean writesBlocked;
+  boolean refusesPushes;
   long requestMillis = Long.MAX_VALUE;
   long sizeLimitBytes = Long.MAX_VALUE;
   long spareDiskBytes = Long.MAX_VALUE;
@@ -254,6 +256,13 @@ public final class MemoryDatabase {
     @Override
     public boolean areWritesBlocked() {
       return database.writesBlocked;
+    }
+
+    @Override
+    public void checkAcceptsPushes() {
+      if (database.refusesPushes) {
+        throw SqlFailure.Code.BLOCKED.because("accept_pushes is off");
+      }
     }
 
     @Override

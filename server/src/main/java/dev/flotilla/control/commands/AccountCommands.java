@@ -99,6 +99,9 @@ public final class AccountCommands {
   }
 
   public void update(AdmittedCall<Account> request, UpdateAccount update) {
+    if (suspensions.refuses(request, update.getAccount(), update.getByTenant())) {
+      return;
+    }
     Entry existing = live(update.getAccount());
     if (existing == null) {
       request.refuse(accounts.account(update.getAccount()), noSuchAccount());
@@ -112,6 +115,9 @@ public final class AccountCommands {
     }
     if (update.hasHistorySeconds()) {
       account.setHistorySeconds(update.getHistorySeconds());
+    }
+    if (update.hasAcceptPushes()) {
+      account.setAcceptPushes(update.getAcceptPushes());
     }
     if (update.hasSuspended()) {
       account.setState(update.getSuspended() ? AccountState.SUSPENDED : AccountState.OPEN);

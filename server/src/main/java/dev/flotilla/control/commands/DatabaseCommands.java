@@ -467,6 +467,9 @@ public final class DatabaseCommands {
     if (change.hasBlockWrites()) {
       configuration.setBlockWrites(change.getBlockWrites());
     }
+    if (change.hasAcceptPushes()) {
+      configuration.setAcceptPushes(change.getAcceptPushes());
+    }
     if (change.hasDeleteProtection()) {
       configuration.setDeleteProtection(change.getDeleteProtection());
     }

@@ -8,14 +8,19 @@ import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.usage.Quotas;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The management API. Use it on the loop only. A call throws a failure for bad arguments, and
  * otherwise reports through its future.
  */
 public final class Management {
+  private static final int ACCEPT_PUSHES_LEVEL = 6;
+
+  private final FleetLevel level;
 
   private final AdminToken adminToken;
   private final Tokens tokens;
@@ -39,6 +44,7 @@ public final class Management {
       AccountCache cache,
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
+    this.level = context.level();
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.quotas = quotas;
@@ -75,6 +81,14 @@ public final class Management {
     }
     throw Code.FORBIDDEN.because(
         "this call needs the organization's API token, not a database or group token");
+  }
+
+  /** Throws if a call sets {@code accept_pushes} while some node may not know that field. */
+  public void checkPushSetting(@Nullable Boolean acceptPushes) {
+    if (Boolean.TRUE.equals(acceptPushes) && level.get() < ACCEPT_PUSHES_LEVEL) {
+      throw Code.BAD_REQUEST.because(
+          "accept_pushes can be set once the operator has run `flotilla fleet upgrade --finalize`");
+    }
   }
 
   /** By what this edge last heard. */

@@ -93,14 +93,10 @@ public final class PushMarks {
     try (Connection from = library.open(new Bounds(current));
         Statement marks =
             from.prepare(
-                // Each replica's mark, and its last 20 lists of applied changes.
-                """
-                SELECT format('(%Q, %d, %s)', client_id, pull_gen, quote(change_id))
-                FROM (SELECT *, lead(client_id, 20) OVER (ORDER BY client_id) AS next FROM
-                """
+                // The rows with text are release 0.5.0's lists of applied changes.
+                "SELECT format('(%Q, %d, %d)', client_id, pull_gen, change_id) FROM "
                     + Push.MARKS
-                    + ") WHERE typeof(change_id) != 'text' OR rtrim(next, '0123456789') IS NOT"
-                    + " rtrim(client_id, '0123456789')")) {
+                    + " WHERE typeof(change_id) != 'text'")) {
       return change(to -> copy(marks, to));
     } catch (SqliteException e) {
       // The table is corrupt or has been changed, so no push works on it either.

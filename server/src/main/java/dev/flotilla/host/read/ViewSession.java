@@ -221,6 +221,12 @@ final class ViewSession implements Backing {
     return view().record().getConfiguration().getBlockWrites();
   }
 
+  /** The push that follows goes to the leader too, so that is where it is judged. */
+  @Override
+  public void checkAcceptsPushes() {
+    needsLeader = true;
+  }
+
   @Override
   public long sizeLimitBytes() {
     return Long.MAX_VALUE;

@@ -87,11 +87,6 @@ public interface Backing extends DiskUser {
     return new LostPragma();
   }
 
-  /** Empty where nothing can be committed to a database. */
-  default String databaseId() {
-    return "";
-  }
-
   /** Whether somebody is to be told which rows each commit changes. */
   default boolean hasListeners() {
     return false;
@@ -139,6 +134,9 @@ public interface Backing extends DiskUser {
 
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();
+
+  /** Throws unless the database takes the pushes of Turso's sync engine. */
+  void checkAcceptsPushes();
 
   /** Throws if a quota forbids the statement that is about to ask for the write lock. */
   default void checkWriteQuota() {}

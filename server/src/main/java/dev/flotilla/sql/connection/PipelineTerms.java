@@ -119,8 +119,8 @@ public final class PipelineTerms {
     return backing.tenant();
   }
 
-  public String databaseId() {
-    return backing.databaseId();
+  public void checkAcceptsPushes() {
+    backing.checkAcceptsPushes();
   }
 
   public long account() {

@@ -9,10 +9,8 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.StepList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** How far a batch has come, and which of its steps are to run. */
 final class BatchSteps {
@@ -28,6 +26,7 @@ final class BatchSteps {
   private final BitSet failed = new BitSet();
   private boolean open;
   private boolean isPush;
+  private boolean selectsMark;
   private int count;
   private int index;
 
@@ -42,9 +41,11 @@ final class BatchSteps {
     succeeded.clear();
     failed.clear();
     isPush = false;
+    selectsMark = false;
     for (index = 0; steps.next(StepList.STEPS_FIELD_NUMBER); index++) {
       var _ = isWanted(/* autocommit= */ true);
-      isPush |= index == 1 && Push.isSecondStep(step.enter(steps));
+      isPush |= index == 1 && Push.createsMarks(step.enter(steps));
+      selectsMark = index == 0 && Push.selectsMark(step.enter(steps));
     }
     steps.rewind();
     count = index;
@@ -66,6 +67,11 @@ final class BatchSteps {
     return isPush;
   }
 
+  /** Whether it is the question that comes before a push. */
+  boolean selectsMark() {
+    return selectsMark;
+  }
+
   /** A push's mark, which is the step before its COMMIT. Call it before the first step. */
   Optional<PushMark> mark() {
     for (int at = 0; at < count - 1; at++) {
@@ -74,15 +80,6 @@ final class BatchSteps {
     Optional<PushMark> mark = PushMark.in(step.enter(steps), count - 2);
     steps.rewind();
     return mark;
-  }
-
-  /** The steps after the current one, whatever their conditions. */
-  Iterator<WireReader> later() {
-    WireReader rest = steps.rest();
-    return Stream.generate(() -> rest)
-        .takeWhile(it -> it.next(StepList.STEPS_FIELD_NUMBER))
-        .map(it -> new WireReader().enter(it))
-        .iterator();
   }
 
   WireReader step() {

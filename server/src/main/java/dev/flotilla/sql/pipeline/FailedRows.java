@@ -1,55 +1,47 @@
 package dev.flotilla.sql.pipeline;
 
-import com.google.common.base.Ascii;
-import dev.flotilla.sql.pipeline.PushedChange.Kind;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.wire.hrana.Value;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The rows of a {@link Push} that could not be written. A replica cannot take a change back, so it
- * gets past one by deleting the row, or by writing all of it again.
+ * gets past one by deleting the row, by writing all of it again, or by dropping its table.
  */
 final class FailedRows {
-  private record Row(String table, Map<String, Value> key) {}
-
-  private final Map<Row, SqlFailure> failures = new LinkedHashMap<>();
-
-  /** The tables from which a delete's triggers or cascades may have taken rows. */
-  private final Set<String> thinned = new HashSet<>();
+  /** By table and key, oldest first. Only a drop of its table mends a row with an empty key. */
+  private final Table<String, Map<String, Value>, SqlFailure> failures = HashBasedTable.create();
 
   /** False if no later change can make up for it. The step must have changed nothing. */
   boolean add(PushedChange change, SqlFailure failure) {
+    if (change.lacksColumns()) {
+      failures.put(
+          change.table(),
+          Map.of(),
+          SQLITE_CONSTRAINT.because(
+              "the replica cannot send the rows of %s, which it has renamed"
+                  .formatted(change.table())));
+      return true;
+    }
     if (change.key().isEmpty() || !failure.isAboutValues()) {
       return false;
     }
-    failures.putIfAbsent(new Row(change.table(), change.keyValues()), failure);
+    failures.row(change.table()).putIfAbsent(change.keyValues(), failure);
     return true;
   }
 
-  void onCascade(Set<String> tables) {
-    tables.forEach(it -> thinned.add(Ascii.toLowerCase(it)));
-  }
-
-  /** The update has found no row, though the replica still had it. */
-  void onMissed(PushedChange update) {
-    if (thinned.contains(update.table())) {
-      var _ =
-          add(
-              update,
-              SqlFailure.Code.SQLITE_CONSTRAINT.because(
-                  ("the replica updates a row of %s that an earlier delete may have taken with it;"
-                       + " pull if another client has deleted it, and else write all of it again")
-                      .formatted(update.table())));
-    }
-  }
-
   void onApplied(PushedChange change) {
-    if (!failures.isEmpty() && (change.kind() == Kind.DELETE || change.kind() == Kind.INSERT)) {
-      failures.remove(new Row(change.table(), change.keyValues()));
+    if (failures.isEmpty()) {
+      return;
+    }
+    if (change.kind() == PushedChange.Kind.DROP_TABLE) {
+      failures.row(change.table()).clear();
+    } else if (change.kind() != PushedChange.Kind.UPDATE && !change.key().isEmpty()) {
+      failures.remove(change.table(), change.keyValues());
     }
   }
 

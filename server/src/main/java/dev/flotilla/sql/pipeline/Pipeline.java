@@ -216,9 +216,6 @@ final class Pipeline {
   private void onStarted() {
     try {
       droppedParents.onStarted(session.runner(), startAgain);
-      if (push != null) {
-        push.onStarted();
-      }
       compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
     } catch (SqlFailure failure) {
       session.runner().dropStatement();
@@ -294,14 +291,15 @@ final class Pipeline {
       batchAt = WireWriter.begin(out, BatchRan.RESULT_FIELD_NUMBER);
       if (batch.isPush()) {
         terms.beforeLongWork();
-        push = new Push(session.runner(), terms, batch.mark(), new PushedSteps(batch.later()));
         hasPushed = true;
+        push = Push.begin(session.runner(), terms, batch.mark());
+      } else if (batch.selectsMark()) {
+        // A replica that has lost a change sends nothing more, and its push() must throw too.
+        Push.checkAccepted(terms);
       }
     }
     while (waiting || batch.nextStep(!session.inTransaction())) {
-      WireReader step =
-          push == null || waiting ? batch.step() : push.beforeStep(batch.index(), batch.step());
-      if (step == null) {
+      if (push != null && !waiting && !push.beforeStep(batch.step())) {
         batch.succeeded();
         continue;
       }
@@ -309,7 +307,7 @@ final class Pipeline {
       int entry = beginEntry(out, BatchResult.STEP_RESULTS_FIELD_NUMBER);
       lastStepFailure = null;
       try {
-        if (!execute(step, BatchSteps.STMT_FIELD, MAP_VALUE)) {
+        if (!execute(batch.step(), BatchSteps.STMT_FIELD, MAP_VALUE)) {
           out.truncate(before);
           return false;
         }

@@ -42,34 +42,6 @@ record PushMark(String client, long pulls, long lastChange, int changes) {
     return isStored(sql, "pull_gen = %s AND change_id > %s".formatted(pulls, lastChange - changes));
   }
 
-  boolean isFirstSincePull(OwnStatements sql) {
-    return !isStored(sql, "pull_gen = %s AND change_id > 0".formatted(pulls));
-  }
-
-  /** See {@link PushCodes}. */
-  long databaseTag() {
-    return lastChange >> PushCodes.CHANGE_BITS;
-  }
-
-  /** See {@link AppliedChanges}. */
-  long changesLetGo() {
-    return pulls >> PushCodes.PULL_BITS;
-  }
-
-  /**
-   * Notes that nothing has been applied since the replica's last pull, unless something has. Either
-   * way, its next pull then has a commit to bring.
-   */
-  void noteTry(OwnStatements sql) {
-    String note =
-        """
-        INSERT INTO main.%s VALUES (%s, %s, 0) ON CONFLICT
-        DO UPDATE SET pull_gen = excluded.pull_gen, change_id = 0 WHERE pull_gen < excluded.pull_gen
-        """
-            .formatted(Push.MARKS, Quote.text(client), pulls);
-    var _ = sql.tryRun(Push.CREATE_MARKS) && sql.tryRun(note);
-  }
-
   private boolean isStored(OwnStatements sql, String condition) {
     String query =
         "SELECT '' FROM main.%s WHERE client_id = %s AND %s"

@@ -1,10 +1,7 @@
 package dev.flotilla.sql.pipeline;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.text.SetClause;
@@ -14,12 +11,10 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.Value;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -32,7 +27,6 @@ import java.util.Set;
 record PushedChange(
     Kind kind, String table, List<String> columns, List<String> key, List<Value> arguments) {
   enum Kind {
-    BEGIN,
     INSERT,
     UPDATE,
     DELETE,
@@ -46,15 +40,13 @@ record PushedChange(
     OTHER
   }
 
-  record Rowid(int tableTag, long id) {}
-
   static final PushedChange NONE = of(Kind.OTHER, "");
 
   static PushedChange in(WireReader step) {
     return of(statementIn(step));
   }
 
-  static Stmt statementIn(WireReader step) {
+  private static Stmt statementIn(WireReader step) {
     return step.next(Step.STMT_FIELD_NUMBER)
         ? Records.parse(
             Stmt.parser(),
@@ -62,11 +54,10 @@ record PushedChange(
         : Stmt.getDefaultInstance();
   }
 
-  static PushedChange of(Stmt statement) {
+  private static PushedChange of(Stmt statement) {
     List<Value> arguments = statement.getArgsList();
     SqlTokens tokens = new SqlTokens(statement.getSql());
     return switch (Ascii.toUpperCase(tokens.next())) {
-      case "BEGIN" -> of(Kind.BEGIN, "");
       case "COMMIT" -> of(Kind.COMMIT, "");
       case "SELECT" -> of(Kind.QUERY, "");
       case "ALTER" -> alteration(tokens);
@@ -101,77 +92,18 @@ record PushedChange(
     return kind == Kind.INSERT || kind == Kind.UPDATE || kind == Kind.DELETE;
   }
 
-  /** The client looks for the row of such an update under its new key. */
-  boolean setsKey() {
-    return kind == Kind.UPDATE && !Collections.disjoint(columns, key);
-  }
-
-  /** An app that saves a whole row sets its key too, but not that alone. */
-  boolean setsOnlyKey() {
-    return setsKey() && key.containsAll(columns);
-  }
-
   /** The client lists no columns for a table that it has since dropped or renamed. */
   boolean lacksColumns() {
     return kind == Kind.INSERT
         ? columns.equals(List.of(")"))
-        : columns.equals(List.of("where")) && findsByRowid();
-  }
-
-  boolean findsByRowid() {
-    return key.equals(List.of("rowid"));
+        : columns.equals(List.of("where")) && key.equals(List.of("rowid"));
   }
 
   /** The values by which it finds its row. */
   Map<String, Value> keyValues() {
     return kind == Kind.INSERT
-        ? inserted(Set.copyOf(key))
+        ? Maps.filterKeys(valuesOf(columns, 0), key::contains)
         : valuesOf(key, Math.max(0, arguments.size() - key.size()));
-  }
-
-  /** The values that an insert gives to these columns. */
-  Map<String, Value> inserted(Set<String> names) {
-    return Maps.filterKeys(valuesOf(columns, 0), names::contains);
-  }
-
-  /** It is empty if the insert does not name that column. */
-  Value inserted(String column) {
-    return valuesOf(columns, 0).getOrDefault(column, Value.getDefaultInstance());
-  }
-
-  /** See {@link PushCodes#NOTES}. */
-  boolean isNote() {
-    return table.equals(PushCodes.NOTES);
-  }
-
-  /** The row that it changes or notes, if that has one integer as its key. */
-  Optional<Rowid> rowid() {
-    Value id = key.size() == 1 ? keyValues().get(key.getFirst()) : null;
-    if (id == null || !id.hasInteger()) {
-      return Optional.empty();
-    }
-    int tag = isNote() ? notedTag() : PushCodes.nameTag(table);
-    return Optional.of(new Rowid(tag, id.getInteger()));
-  }
-
-  /** A pull stores a note in its table, whose column makes text of the tag. */
-  boolean isReplayedNote() {
-    return !arguments.isEmpty() && arguments.getLast().hasText();
-  }
-
-  private int notedTag() {
-    Value tag = arguments.getLast();
-    return isReplayedNote()
-        ? requireNonNullElse(Ints.tryParse(tag.getText().toStringUtf8()), -1)
-        : (int) tag.getInteger();
-  }
-
-  boolean isNoteOf(int tag) {
-    return isNote() && newRowid().filter(it -> it.tableTag() == tag).isPresent();
-  }
-
-  Optional<Rowid> newRowid() {
-    return rowid().filter(_ -> kind == Kind.INSERT);
   }
 
   private Map<String, Value> valuesOf(List<String> names, int first) {
@@ -189,12 +121,10 @@ record PushedChange(
   private static PushedChange alteration(SqlTokens tokens) {
     String name = nameAfter("TABLE", tokens);
     String table = tokens.skip(".") ? tokens.nextName() : name;
-    Kind kind = tokens.skip("DROP") ? Kind.DROP_COLUMN : Kind.ADD_COLUMN;
-    if (kind == Kind.ADD_COLUMN && !tokens.skip("ADD")) {
-      return NONE;
+    if (tokens.skip("DROP")) {
+      return of(Kind.DROP_COLUMN, table);
     }
-    var _ = tokens.skip("COLUMN");
-    return new PushedChange(kind, table, List.of(tokens.nextName()), List.of(), List.of());
+    return tokens.skip("ADD") ? of(Kind.ADD_COLUMN, table) : NONE;
   }
 
   private static String nameAfter(String word, SqlTokens tokens) {

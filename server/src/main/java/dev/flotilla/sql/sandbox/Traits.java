@@ -55,7 +55,6 @@ public final class Traits {
   private Kind kind = Kind.PLAIN;
   private String savepoint = "";
   private @Nullable Set<String> builtIndexes;
-  private @Nullable Set<String> writingTriggers;
   private boolean hasPragma;
   private boolean inspects;
   private boolean checksIntegrity;
@@ -127,11 +126,6 @@ public final class Traits {
 
   public boolean hasPragma() {
     return hasPragma;
-  }
-
-  /** The triggers that it may fire, if they write. */
-  public Set<String> writingTriggers() {
-    return writingTriggers == null ? Set.of() : writingTriggers;
   }
 
   public boolean callsCount() {
@@ -237,8 +231,6 @@ public final class Traits {
             });
       }
       case TRIGGERED_WRITE -> {
-        writingTriggers = writingTriggers == null ? new HashSet<>() : writingTriggers;
-        writingTriggers.add(subject);
         hasTriggeredWrites = true;
         inTrigger = true;
         trigger = subject;

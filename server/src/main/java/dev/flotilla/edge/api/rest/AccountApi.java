@@ -15,6 +15,7 @@ import dev.flotilla.edge.manage.Groups;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.control.UpdateAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public final class AccountApi {
       @JsonAlias("Location") @Nullable String location,
       @JsonAlias("Version") @Nullable String version,
       Fields.@Nullable Unused extensions) {}
+
+  record Settings(Boolean acceptPushes) {}
 
   private static final String GROUPS = ORGANIZATION + "/groups";
   private static final String GROUP = GROUPS + "/{group}";
@@ -43,6 +46,7 @@ public final class AccountApi {
     routes.forAccount(Endpoint.get("/v1/locations"), (_, _) -> locations());
     routes.forAccount(Endpoint.get("/v1/organizations"), (account, _) -> listOwn(account));
     routes.forAccount(Endpoint.get(ORGANIZATION), (account, _) -> get(account));
+    routes.forAccount(Endpoint.patch(ORGANIZATION), Settings.class, this::configure);
     routes.forAccount(Endpoint.get(GROUPS), (account, _) -> listGroups(account));
     routes.forAccount(Endpoint.post(GROUPS), NewGroup.class, this::createGroup);
     routes.forAccount(
@@ -73,6 +77,21 @@ public final class AccountApi {
     return management
         .accounts()
         .get(account)
+        .thenApply(own -> ApiJson.object("organization", Views.account(own)));
+  }
+
+  private CompletableFuture<?> configure(Claims.Api account, ApiCall call, Settings body) {
+    management.checkPushSetting(body.acceptPushes());
+    UpdateAccount change =
+        UpdateAccount.newBuilder()
+            .setAccount(account.account())
+            .setByTenant(account.isTenant())
+            .setKeepStorageLimit(true)
+            .setAcceptPushes(body.acceptPushes())
+            .build();
+    return management
+        .accounts()
+        .update(change, call.deadline())
         .thenApply(own -> ApiJson.object("organization", Views.account(own)));
   }
 

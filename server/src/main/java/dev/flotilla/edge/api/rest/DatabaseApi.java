@@ -53,6 +53,7 @@ public final class DatabaseApi {
       @Nullable String location,
       @Nullable Boolean token,
       Fields.@Nullable Size sizeLimit,
+      @Nullable Boolean acceptPushes,
       @Nullable String expiration,
       @Nullable Seed seed,
       Fields.@Nullable Setting requestsPerSecond,
@@ -78,6 +79,7 @@ public final class DatabaseApi {
       Fields.@Nullable Size sizeLimit,
       @Nullable Boolean blockReads,
       @Nullable Boolean blockWrites,
+      @Nullable Boolean acceptPushes,
       @Nullable ReadRegionsField readRegions,
       @Nullable Boolean deleteProtection,
       Fields.@Nullable Setting requestsPerSecond,
@@ -93,6 +95,7 @@ public final class DatabaseApi {
   private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Duration MAX_LIFETIME = Duration.ofDays(3_650);
 
+  private final Management management;
   private final Databases databases;
   private final RestoreCalls restores;
   private final Groups groups;
@@ -107,6 +110,7 @@ public final class DatabaseApi {
       Consumer<DatabaseName> onDeleted) {
     this.onDeleted = onDeleted;
     this.scheduler = scheduler;
+    this.management = management;
     this.databases = management.databases();
     this.restores = management.restores();
     this.groups = management.groups();
@@ -130,6 +134,7 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
+    management.checkPushSetting(body.acceptPushes());
     NewDatabase wanted =
         new NewDatabase(
             body.name(),
@@ -157,7 +162,8 @@ public final class DatabaseApi {
   private static Configuration firstConfiguration(Create body) {
     Configuration.Builder configuration =
         Configuration.newBuilder()
-            .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes());
+            .setSizeLimitBytes(body.sizeLimit() == null ? 0 : body.sizeLimit().bytes())
+            .setAcceptPushes(Boolean.TRUE.equals(body.acceptPushes()));
     LimitsChange limits =
         LimitFields.change(body.requestsPerSecond(), body.requestMillis(), body.quota());
     return (limits.hasSet() ? configuration.setLimits(limits.getSet()) : configuration).build();
@@ -303,6 +309,7 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<?> configure(Claims.Api account, ApiCall call, Settings body) {
+    management.checkPushSetting(body.acceptPushes());
     ChangeDatabase.Builder change =
         ChangeDatabase.newBuilder()
             .setLimits(
@@ -311,6 +318,7 @@ public final class DatabaseApi {
     Optional.ofNullable(body.readRegions()).ifPresent(it -> change.setReadRegions(it.value()));
     Optional.ofNullable(body.blockReads()).ifPresent(change::setBlockReads);
     Optional.ofNullable(body.blockWrites()).ifPresent(change::setBlockWrites);
+    Optional.ofNullable(body.acceptPushes()).ifPresent(change::setAcceptPushes);
     Optional.ofNullable(body.deleteProtection()).ifPresent(change::setDeleteProtection);
     if (body.expiration() != null) {
       change.setLifetimeSeconds(lifetime(body.expiration()).toSeconds());

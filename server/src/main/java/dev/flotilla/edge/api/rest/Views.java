@@ -31,6 +31,7 @@ final class Views {
         .put(
             "history_seconds",
             account.hasHistorySeconds() ? Long.valueOf(account.getHistorySeconds()) : null)
+        .put("accept_pushes", account.getAcceptPushes())
         .put("suspended", account.getState() != AccountState.OPEN)
         .put("deleting", AccountMap.isGoing(account))
         .setAll(LimitFields.view(account.getLimits()));
@@ -82,6 +83,7 @@ final class Views {
             .put("size_limit", Long.toString(configuration.getSizeLimitBytes()))
             .put("block_reads", configuration.getBlockReads())
             .put("block_writes", configuration.getBlockWrites())
+            .put("accept_pushes", configuration.getAcceptPushes())
             .put("delete_protection", configuration.getDeleteProtection());
     long expiresAtMillis = database.getExpiry().getAtMillis();
     return expiresAtMillis == 0 ? view : view.put("expires_at", time(expiresAtMillis));

@@ -44,6 +44,7 @@ public final class Auditor {
           "expiration",
           "block_reads",
           "block_writes",
+          "accept_pushes",
           "read_regions",
           "delete_protection",
           "requests_per_second",

@@ -1,5 +1,5 @@
-// Expected: after the server has dropped a column, an unsent change arrives as it was made, or the
-// sync throws. With --control, the replica pushes first.
+// Expected: after the server has dropped a column, a pull leaves an unsent change as it was made, or
+// throws. With --control, the replica pushes first.
 import { connect } from "@tursodatabase/sync";
 import { CONTROL, repro, up, work } from "./lib/cluster.mjs";
 
@@ -11,7 +11,7 @@ await repro(async () => {
     ["moved-key", "DELETE FROM users", ["DROP fax"], ""],
     ["whole-row", "UPDATE users SET fax = 1, nick = 'boss'", ["DROP nick"], "1,u"],
   ]) {
-    await org.create(name);
+    await org.create(name, { accept_pushes: true });
     await org.must(name, "CREATE TABLE users (fax, id TEXT PRIMARY KEY, nick)");
     await org.must(name, "INSERT INTO users VALUES (0, 'u', 'al')");
     const db = await connect({ path: `${work}/${name}`, url: org.url(name), authToken: org.jwt });
@@ -20,11 +20,11 @@ await repro(async () => {
     for (const step of migration) await org.must(name, `ALTER TABLE users ${step}`);
     try {
       await db.pull();
-      await db.push();
     } catch {
       continue;
     }
-    if (`${await org.must(name, "SELECT * FROM users")}` !== expected) wrong.push(name);
+    const rows = await (await db.prepare("SELECT * FROM users")).raw().all();
+    if (`${rows}` !== expected) wrong.push(name);
   }
   return [!wrong.length, `these are wrong in silence: ${wrong.join(", ") || "none"}`];
 });
