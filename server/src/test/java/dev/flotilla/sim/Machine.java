@@ -52,6 +52,11 @@ public final class Machine {
     return context;
   }
 
+  /** The same node on one more loop of its latest process, which pauses and dies with that. */
+  public NodeContext newLoop() {
+    return context.on(new SideLoop(loop, world.splitRandom()), world.splitRandom());
+  }
+
   public Disk disk() {
     return disk;
   }

@@ -116,7 +116,7 @@ final class SimLoop implements Loop {
     task.run();
   }
 
-  private static final class Alarm implements Timer, Runnable {
+  static final class Alarm implements Timer, Runnable {
     private Runnable task;
 
     Alarm(Runnable task) {

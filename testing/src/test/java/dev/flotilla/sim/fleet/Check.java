@@ -18,7 +18,9 @@ enum Check {
   FRESH_READS,
   /** Promise 3. A transaction sees one snapshot, and nobody else sees it before it commits. */
   ISOLATION,
-  /** Promise 4. */
+  /**
+   * Promise 4. A query that is sent, or that its leader starts, after the delete gets no answer.
+   */
   NOTHING_AFTER_DELETE,
   /** Once a rotation is acknowledged, no earlier token of that database works. */
   NOTHING_AFTER_ROTATION,

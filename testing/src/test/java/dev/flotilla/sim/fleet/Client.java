@@ -2,9 +2,12 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 import static dev.flotilla.sim.fleet.Check.NO_HUNG_CALL;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,13 +63,34 @@ final class Client {
   /** The future never fails. An edge that is down refuses, and one that dies leaves it unknown. */
   <T> CompletableFuture<Reply<T>> call(
       Machine edge, String what, Duration deadline, Function<Edge, CompletableFuture<T>> action) {
+    return send(
+        edge,
+        what,
+        deadline,
+        () -> completedFuture(fleet.edge(edge)).thenComposeAsync(action, edge.context().loop()));
+  }
+
+  /** A call that enters where a real client's query does: on a loop that serves clients. */
+  CompletableFuture<Reply<Queries.Result>> query(
+      Machine edge, String what, Function<ClientLoop, CompletableFuture<Queries.Result>> action) {
+    return send(
+        edge,
+        what,
+        OTHER_DEADLINE,
+        () -> {
+          ClientLoop entrance = fleet.anyClientLoop(edge);
+          return completedFuture(entrance).thenComposeAsync(action, entrance.context().loop());
+        });
+  }
+
+  private <T> CompletableFuture<Reply<T>> send(
+      Machine edge, String what, Duration deadline, Supplier<CompletableFuture<T>> start) {
     Pending<T> call = new Pending<>(edge, what + " at " + edge.name(), deadline);
     calls++;
     pending.add(call);
     if (edge.isUp()) {
-      Edge target = fleet.edge(edge);
-      CompletableFuture.completedFuture(target)
-          .thenComposeAsync(action, edge.context().loop())
+      start
+          .get()
           .whenComplete(
               (value, thrown) -> call.finish(value, thrown == null ? null : Failure.of(thrown)));
     } else {

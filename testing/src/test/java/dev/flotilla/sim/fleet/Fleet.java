@@ -6,6 +6,7 @@ import static dev.flotilla.sim.fleet.Check.PROGRESS;
 import dev.flotilla.control.Control;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.MemoryCatalogStore;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.fleet.NodeContext;
@@ -33,6 +34,7 @@ import dev.flotilla.wire.status.NodeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** The production roles, running on every machine of a world. */
 final class Fleet implements AutoCloseable {
@@ -49,6 +52,8 @@ final class Fleet implements AutoCloseable {
 
   /** Scrubs are paced, and a scenario's small chunks make them slower still. */
   private static final Duration SCRUB_PATIENCE = Duration.ofMinutes(5);
+
+  private static final int MAX_CLIENT_LOOPS = 3;
 
   private static final Sqlite SQLITE = Sqlite.load();
   private static final EdgeSettings EDGE =
@@ -63,18 +68,27 @@ final class Fleet implements AutoCloseable {
   private final MemoryCatalogStore store;
   private final List<Machine> edges;
   private final Map<String, Roles> roles = new LinkedHashMap<>();
-  private final TrackedSessions sessions = new TrackedSessions();
+  private final Map<String, List<ClientLoop>> clientLoops = new HashMap<>();
+  private final TrackedSessions sessions;
   private final Set<String> damaged = new HashSet<>();
   private long healthySince = Life.NEVER;
+  private boolean drawsClientLoops;
 
   Fleet(World world, Scenario scenario, Policy policy) {
     this.policy = policy;
     this.world = world;
     this.scenario = scenario;
+    this.sessions = new TrackedSessions(world);
     this.store = new MemoryCatalogStore(world);
     this.edges =
         new ArrayList<>(
             world.machines().stream().filter(each -> each.node().has(Role.EDGE)).toList());
+  }
+
+  /** Each start of an edge then draws its number of client loops. Otherwise none has any. */
+  void bootWithClientLoops() {
+    drawsClientLoops = true;
+    boot();
   }
 
   void boot() {
@@ -82,7 +96,23 @@ final class Fleet implements AutoCloseable {
     world
         .machines()
         .forEach(each -> each.setClockRate(1 + world.random().nextDouble(-drift, drift)));
-    world.boot(context -> roles.put(context.name(), Roles.start(context, services(context))));
+    world.boot(this::start);
+  }
+
+  private void start(NodeContext context) {
+    Roles started = Roles.start(context, services(context));
+    roles.put(context.name(), started);
+    started.edge().ifPresent(edge -> clientLoops.put(context.name(), openClientLoops(edge)));
+  }
+
+  private List<ClientLoop> openClientLoops(Edge edge) {
+    int count = drawsClientLoops ? world.random().nextInt(MAX_CLIENT_LOOPS + 1) : 0;
+    Machine machine = world.machine(edge.context().name());
+    return ClientLoop.open(
+        edge,
+        count == 0
+            ? List.of(edge.context())
+            : Stream.generate(machine::newLoop).limit(count).toList());
   }
 
   World world() {
@@ -117,6 +147,16 @@ final class Fleet implements AutoCloseable {
 
   Edge edge(Machine machine) {
     return roles.get(machine.name()).edge().orElseThrow();
+  }
+
+  /** Where a query enters. It is the node's own loop if the edge has no others. */
+  ClientLoop anyClientLoop(Machine machine) {
+    List<ClientLoop> loops = clientLoops.get(machine.name());
+    return loops.size() == 1 ? loops.getFirst() : loops.get(world.random().nextInt(loops.size()));
+  }
+
+  TrackedSessions sessions() {
+    return sessions;
   }
 
   Control control(Machine machine) {

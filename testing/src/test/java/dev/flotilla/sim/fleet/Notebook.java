@@ -82,11 +82,8 @@ final class Notebook {
             0);
     Stmt statement = Stmt.newBuilder().setSql(sql).setWantRows(true).build();
     var requests = Typed.encode(List.of(Sql.chain(List.of(statement)), Sql.CLOSE));
-    return client.call(
-        edge,
-        sql + " in shard " + shard(),
-        Client.OTHER_DEADLINE,
-        it -> it.queries().run(access, "", requests, new Queries.Caller("", () -> true)));
+    return client.query(
+        edge, sql + " in shard " + shard(), it -> it.run(access, "", requests, Queries.THE_EDGE));
   }
 
   private static boolean succeeded(Reply<Queries.Result> reply) {

@@ -74,6 +74,17 @@ enum PlantedBug {
       "private final NodeContext context; java.util.Map<String, Testimony> given = new"
           + " java.util.HashMap<>();"),
 
+  READ_JOINS_A_CONFIRMATION_THAT_HAS_LEFT(
+      "host/read/ReadEngine",
+      "List<QueryCall> batch = arrivals.get(call.route);",
+      "List<QueryCall> batch = left.getOrDefault(call.route, arrivals.get(call.route));",
+      "unconfirmed.add(route, batch.size());",
+      "left.put(route, batch);",
+      "unconfirmed.remove(route, batch.size());",
+      "left.remove(route);",
+      "private int waiting;",
+      "private int waiting; Map<Route, List<QueryCall>> left = new LinkedHashMap<>();"),
+  READ_IGNORES_A_STOPPED_OBJECT("object/StoredView", "database.stopped == null", "true"),
   READ_JOINS_A_QUESTION_ALREADY_SENT(
       "host/read/ReadCopy", "new Waiter(lastAsked + 1,", "new Waiter(lastAnswered + 1,"),
   COPY_KEEPS_AN_OLD_PAGE(

@@ -95,7 +95,7 @@ final class SetBack implements AutoCloseable {
   }
 
   private Summary run() {
-    fleet.boot();
+    fleet.bootWithClientLoops();
     fleet.awaitHealth();
     for (Machine edge : fleet.edges()) {
       notebooks.put(new Notebook(fleet, client, edge, edge.name()), Set.of());

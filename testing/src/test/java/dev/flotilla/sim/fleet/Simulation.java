@@ -90,7 +90,7 @@ final class Simulation implements AutoCloseable {
     if (scenario.hasReadRegions()) {
       world.network().setLatency(Simulation::unevenLatencyNanos);
     }
-    fleet.boot();
+    fleet.bootWithClientLoops();
     // The other runs have faults from the first instant, while shards are being founded.
     if (scenario.sparesSites() || random.nextInt(5) > 0) {
       fleet.awaitHealth();

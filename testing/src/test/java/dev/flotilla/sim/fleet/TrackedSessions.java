@@ -1,6 +1,11 @@
 package dev.flotilla.sim.fleet;
 
+import com.google.common.collect.MapMaker;
+import dev.flotilla.object.DatabaseView;
 import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Libc;
+import dev.flotilla.runtime.SqlThread;
+import dev.flotilla.sim.World;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.pipeline.Sessions;
@@ -10,6 +15,7 @@ import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,6 +28,21 @@ final class TrackedSessions implements AutoCloseable {
   private final Set<Session> open = new LinkedHashSet<>();
   private final Set<Sessions> factories = new LinkedHashSet<>();
 
+  private final Map<Buffer, Long> leaderRanAt = new MapMaker().weakKeys().makeMap();
+  private final World world;
+
+  TrackedSessions(World world) {
+    this.world = world;
+  }
+
+  /**
+   * When a leader last began to run this very buffer, which only an edge's own host is given.
+   * Otherwise zero. A copy does not count, since it cannot know of a delete after its question.
+   */
+  long leaderRanAt(Buffer requests) {
+    return leaderRanAt.getOrDefault(requests, 0L);
+  }
+
   Session open(Sessions factory, Backing backing) {
     factories.add(factory);
     Session session = factory.open(backing);
@@ -29,6 +50,10 @@ final class TrackedSessions implements AutoCloseable {
       @Override
       public void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos) {
         open.add(session);
+        if (!(SqlThread.subjectOf(Libc.threadId()) instanceof DatabaseView view
+            && view.keepsPages())) {
+          leaderRanAt.put(requests, world.nanos());
+        }
         session.start(requests, answer, grant, deadlineNanos);
       }
 

@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 import static dev.flotilla.sim.fleet.Check.ISOLATION;
+import static dev.flotilla.sim.fleet.Check.NOTHING_AFTER_DELETE;
 import static dev.flotilla.sim.fleet.Check.NOTHING_AFTER_ROTATION;
 import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
 import static dev.flotilla.sim.fleet.Check.ONE_OBJECT;
@@ -10,6 +11,7 @@ import static dev.flotilla.sim.fleet.Check.WORKS_WITHOUT_CENTRE;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.hrana.Stmt;
@@ -185,21 +187,16 @@ final class Transactions {
       Machine edge, Target target, String what, String baton, List<Stmt> chain, boolean close) {
     List<StreamRequest> requests =
         close ? List.of(Sql.chain(chain), Sql.CLOSE) : List.of(Sql.chain(chain));
+    Buffer encoded = Typed.encode(requests);
+    Queries.Caller caller = new Queries.Caller(target.key(), () -> true);
     return client
-        .call(
+        .query(
             edge,
             what + " in " + target,
-            Client.OTHER_DEADLINE,
-            it ->
-                it.queries()
-                    .run(
-                        accessOf(edge, target),
-                        baton,
-                        Typed.encode(requests),
-                        new Queries.Caller(target.key(), () -> true)))
+            it -> it.run(accessOf(edge, target), baton, encoded, caller))
         .thenApply(reply ->
             reply.ok()
-                ? onAnswer(target, chain, reply)
+                ? onAnswer(target, chain, reply, fleet.sessions().leaderRanAt(encoded))
                 : onFailure(target, chain, reply, !baton.isEmpty()));
   }
 
@@ -208,13 +205,16 @@ final class Transactions {
     return accesses.computeIfAbsent(List.of(edge, target.withKey("")), _ -> target.access());
   }
 
-  private Ran onAnswer(Target target, List<Stmt> chain, Reply<Queries.Result> reply) {
+  private Ran onAnswer(
+      Target target, List<Stmt> chain, Reply<Queries.Result> reply, long leaderRanAt) {
     Life life = target.name().life(reply.value().databaseId());
     ONE_OBJECT.require(target.life() == null || target.life() == life, "%s is %s", reply, life);
     NOTHING_AFTER_ROTATION.require(
         target.life() == null || target.generation() > 0 || reply.sentAt() < life.rotatedAt,
         "%s took a token that was rotated",
         reply);
+    NOTHING_AFTER_DELETE.require(
+        leaderRanAt <= life.deletedAt, "%s was run by its leader after the delete", reply);
     target.name().onAnswered(life, reply);
     Ran ran = new Ran(chain, reply, life);
     EXPECTED_ERRORS.require(
