@@ -103,7 +103,7 @@ const QUERIES = [
   ],
 ];
 
-async function protobufCursor(scheme, size, { url, authToken }) {
+async function readCursor(scheme, size, { url, authToken }) {
   const client =
     scheme === "ws"
       ? openWs(url.replace("http", scheme), authToken, 3)
@@ -127,11 +127,7 @@ const FEATURES = [
         client.close();
       },
     ]),
-    [
-      `protobuf cursor ${scheme}`,
-      10_000,
-      (size, database) => () => protobufCursor(scheme, size, database),
-    ],
+    [`cursor ${scheme}`, 10_000, (size, database) => () => readCursor(scheme, size, database)],
   ]),
   [
     "JSON cursor",

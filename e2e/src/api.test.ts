@@ -23,6 +23,7 @@ import "./api/periods.js";
 import "./api/cli.js";
 import "./api/bench.js";
 import "./orms/drizzle.js";
+import "./orms/foreign-keys.js";
 import "./orms/kysely.js";
 import "./orms/prisma.js";
 import "./api/example.js";

@@ -117,7 +117,7 @@ it("times queries", async () => {
         client.close();
       });
     }
-    await measure(`rows in a protobuf cursor, ${scheme}`, 20_000, async (size, database) => {
+    await measure(`rows in a cursor, ${scheme}`, 20_000, async (size, database) => {
       const url = database.url().replace("http", scheme);
       const client =
         scheme === "ws"

@@ -38,7 +38,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A copy of a libSQL replica's files can stay wrong](copied-replica-stays-wrong.md) | a sync brings every acknowledged write | open | `e2e/known/copied-replica-files.mjs`, expected to fail | none |
 | [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | open | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
 | [A keyed transaction that is run again shows rowids that are rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | open | `e2e/known/rerun-shows-other-rowid.mjs`, expected to fail | none |
-| [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | open | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
+| [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | a limit | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
 | [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | `DistantElectionTest.aFailoverEndsWithinFourSecondsThoughPacketsAreLostRepeatedly`, expected to fail | none |
 | [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | open | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
@@ -67,7 +67,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed, but for words that a trigger computes | `EditionUpgradeTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
 | [A node deleted confirmed writes that no other node had](fork-loser-deleted.md) | Never lose data that was confirmed as saved | partly fixed | `raft.SetAsideTest`, `e2e/src/set-aside.test.ts` | A member whose copy is given up after an override or a restore first writes the whole shard to a file. That takes time and room, and with no room it does not rejoin. |
 | [An override marked creates that were under way as lost, though no disk was lost](override-loses-unconfirmed-create.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail | If the proof fails only after the fence, the override takes a second attempt. |
-| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | partly fixed | `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream`, `aCopyThatDiffersMuchMayComeBeforeThePragma` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table. After a lost `PRAGMA` and any insert or update, a `DROP` that cascades is refused until a client turns foreign keys on. |
+| [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | fixed | `DroppedParentsTest`, `ForeignKeysOffTest`, `e2e/src/orms/foreign-keys.ts` | a lone `PRAGMA foreign_keys = OFF` is refused, and so is a teardown that drops a parent first in autocommit. Such programs need a token with the keys off. |
 | [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
 | [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | partly fixed | `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail | one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too. |
 | [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | partly fixed | `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled` and `andEmptyOnesThatCopyAnOldOne`; for what is left, `soAreThoseWhoseMachinesHaveRebooted`, expected to fail | Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both. |
@@ -600,7 +600,9 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A regular expression with many alternatives timed out](regexp-alternatives-time-out.md) | a program for 0.4.0 keeps working | fixed | `PatternReaderTest`, `RegularExpressionsTest.listsWithCommonStartsFindWhatTheJdkFinds` | none |
 | [Events' ids told a token for tables how many commits the database had](event-ids-count-commits.md) | a token for tables learns nothing of other tables | fixed | "gives a token for tables ids that tell nothing" in `e2e/src/changes.test.ts` | one HMAC for each such event, from level 5 on. Not measured. |
 | [A database's first listener got a reset in place of a change of the schema](first-listener-gets-reset.md) | an event names the tables that have changed | fixed | `CommitNoticesTest.aChangeOfTheSchemaThatIsInTheLogWhenTheFirstListenerComesNamesItsTable` | every commit that changes the schema reads it twice, also with no listener. Not measured. |
-| [The `libsql` package lost its `foreign_keys`, and its savepoints](libsql-loses-settings.md) | P1, D3 | fixed where the edge can give a URL | `e2e/src/api/native-libsql.ts`, and "libSQL" in `e2e/src/host-names.test.ts`; for what is left, `e2e/known/libsql-script-loses-setting.mjs`, expected to fail | a request of that client that changes the setting takes one more call to close its stream. Its `SAVEPOINT` outside a transaction is refused. |
+| [`@libsql/hrana-client` doubled the last rowid of a protobuf cursor](cursor-doubles-rowid.md) | P1 | fixed | "@libsql/hrana-client's cursor" in `e2e/src/api/sockets.ts` | a protobuf cursor over HTTP gives no client a last rowid, and a WebSocket that offers both encodings speaks JSON |
+| [A write that returned an infinity to libSQL threw after it had committed](libsql-returns-infinity.md) | P1, E1 | fixed | `MisledClientsTest.aWriteThatWouldReturnAnInfinityToAClientThatCannotReadOneDoesNotCommit`, `e2e/src/api/native-libsql.ts` | none, since the call threw before too |
+| [The `libsql` package lost its `foreign_keys`, and its savepoints](libsql-loses-settings.md) | P1, D3 | fixed | `e2e/src/api/native-libsql.ts`, "libSQL" in `e2e/src/host-names.test.ts`, and "behind a proxy" in `e2e/src/orms/foreign-keys.ts` | a request of that client that changes the setting takes one more call to close its stream. Its `SAVEPOINT` outside a transaction is refused. |
 | [A keyed job that a suspension had refused ran when it was repeated](keyed-job-after-suspension.md) | C6 | fixed | `SuspendedAccountTest.aKeyedJobKeepsItsFirstAnswerThoughASuspensionBeginsOrEnds`, `e2e/src/quotas.test.ts` | Such a refusal takes an entry of the ledger's log, and an account keeps the hashes of its last 1,000. The fix needs level 5. |
 | [A region that returned during a central outage could not stand in for another](control-returned-region-has-no-vote.md) | K1 | fixed where the regions have enough replicas | `LostRegionsTest.oneOfThreeRegionsMayBeLostAfterAnotherHasReturnedInACentralOutage` and `twoOfThreeRegionsStillOutlastAPowerCut`; for what is left, `soMayOneOfThreeRegionsWithOneReplicaEach`, expected to fail | While one of three regions is away, the other two can spare fewer replicas. |
 | [A ledger shard that had missed a group's delete held back the catalog's trimming](group-delete-holds-trimming.md) | The catalog stays bounded | fixed | `TrimmingTest.norDoesALedgerShardThatHasMissedTheDeleteOfAGroup` | none |

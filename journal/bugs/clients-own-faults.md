@@ -11,9 +11,7 @@
 |---|---|---|
 | `sync-cannot-open` | Its engine lacks generated columns, FTS5 and `auto_vacuum`. | A replica gets the database's own pages. It fails with an error. |
 | `replica-has-older-sqlite` | libSQL spells a real with fewer digits than the server's index has. | The same. Refusing such a database would also stop the replicas that never use that index. |
-| `libsql-returns-infinity` | The client cannot parse an infinity, and throws after the write has committed. | JSON has no other spelling that it takes as a real. A refusal before the commit would need the host to know the client, and was not tried. |
 | `push-leaves-changes-out` | The rows of a `CREATE TABLE … AS` and `user_version` never arrive. | The first is sent as a plain `CREATE TABLE`, byte for byte. For the second no change is sent. |
-| `protobuf-cursor-doubles-rowid` | The client reads a `sint64` as a `uint64`. | Any other encoding would mislead the clients that follow the specification. |
 
 **Runs that bear this out.**
 
@@ -30,5 +28,4 @@ The three builds each traded a clear error at the first open for a wrong or a la
 
 Several rows of this table were wrong: the server could mend [what a pull replays, keys and renames](../guards-in-replicas.md), [a pull that broke its replica](sync-pull-breaks-replica.md) and [writes after a failed script](writes-after-failed-script.md).
 
-**The doubled rowid has no fix at the server.** The specification's `StepEndEntry` has a `sint64`, in which the number 2 means the rowid 1. That client reads it as 2, and the two readings agree only for 0.
-Its requests follow the specification, so the protocol gives no way to tell it from a client that reads rightly. To leave the field out would take the rowid from those too.
+Two more rows were wrong: [the doubled rowid](cursor-doubles-rowid.md) and [the infinity](libsql-returns-infinity.md).

@@ -1,7 +1,7 @@
 # A token for tables learns hidden keys from constraints
 
 - **Promise:** such a token reads only its tables
-- **State:** open
+- **State:** a limit
 - **Test:** `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail
 - **Cost:** none
 

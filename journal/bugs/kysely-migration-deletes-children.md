@@ -1,9 +1,9 @@
 # A Kysely migration that rebuilt a table deleted its children
 
 - **Promise:** P1
-- **State:** partly fixed
-- **Test:** `DroppedParentsTest`, `e2e/src/orms/kysely.ts`; for what is left, `DroppedParentsTest.aDeleteKeepsTheChildrenAfterAPragmaOnAnotherStream`, `aCopyThatDiffersMuchMayComeBeforeThePragma` and `e2e/known/libsql-script-loses-setting.mjs`, expected to fail
-- **Cost:** such a migration fails at its `DROP`, and leaves its copy behind. The `DROP` of a parent first reads 16 rows of each younger table. After a lost `PRAGMA` and any insert or update, a `DROP` that cascades is refused until a client turns foreign keys on.
+- **State:** fixed
+- **Test:** `DroppedParentsTest`, `ForeignKeysOffTest`, `e2e/src/orms/foreign-keys.ts`
+- **Cost:** a lone `PRAGMA foreign_keys = OFF` is refused, and so is a teardown that drops a parent first in autocommit. Such programs need a token with the keys off.
 
 **Found by** an independent tester of clients. The migration succeeded, and none of three `ON DELETE CASCADE` children was left. Release 0.4.0 does the same.
 
@@ -55,7 +55,9 @@ The new cases of `DroppedParentsTest` failed before.
 **That refused too much,** as its tester showed. A script that had used its `PRAGMA` for a `DELETE`, or had failed after its `BEGIN`, left the note behind, and so did a read-only token.
 Now any write or `BEGIN` with the keys off clears it, and only tokens with full access touch it. We kept one refusal: Kysely's `Migrator` fills its lock table at its first run, so a teardown in that run is refused after a lost `PRAGMA`.
 
-**Left.** The note is in the leader's memory, and another writer can clear it. A `PRAGMA` that comes in a transaction, or with other writes, leaves none. A copy that differs much is missed then, or if it is older than the `PRAGMA`. An unrelated table with the same columns and ids is still taken for a copy, and the error gives the way out.
+**What that left.** The note is in the leader's memory, and another writer can clear it. A `PRAGMA` that comes in a transaction, or with other writes, leaves none. A copy that differs much is missed then, or if it is older than the `PRAGMA`. An unrelated table with the same columns and ids is still taken for a copy, and the error gives the way out.
 
 A migration's own `DELETE` or `REPLACE` still cascades. `PRAGMA foreign_keys = OFF` and then `DELETE FROM parent` is also how `reset()` begins, so a server that refuses the one breaks the other.
 To run it with the keys off would leave orphans for another client of the app, whose `DELETE` is the same request and must cascade. SQLite does the same with two connections.
+
+**Third fix.** Both guesses are deleted. [Three refusals and a token](../foreign-keys-off.md) replace them.

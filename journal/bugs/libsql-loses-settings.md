@@ -1,8 +1,8 @@
 # The `libsql` package lost its `foreign_keys`, and its savepoints
 
 - **Promise:** P1, D3
-- **State:** fixed where the edge can give a URL
-- **Test:** `e2e/src/api/native-libsql.ts`, and "libSQL" in `e2e/src/host-names.test.ts`; for what is left, `e2e/known/libsql-script-loses-setting.mjs`, expected to fail
+- **State:** fixed
+- **Test:** `e2e/src/api/native-libsql.ts`, "libSQL" in `e2e/src/host-names.test.ts`, and "behind a proxy" in `e2e/src/orms/foreign-keys.ts`
 - **Cost:** a request of that client that changes the setting takes one more call to close its stream. Its `SAVEPOINT` outside a transaction is refused.
 
 **Found by** an independent tester of clients, in plain use.
@@ -21,4 +21,4 @@ A `public_url` with `http` and a port now counts as sure, since no TLS can end o
 
 **A slip.** We believed that this client cannot tie its stream, since it rejects temporary tables. The fix's tester did so with `defer_foreign_keys`, and the setting was lost again. The edge now reads it from such a baton too.
 
-**Left.** With no sure URL, a script that turns foreign keys off and does other work has that setting for itself, as in 0.4.0. To refuse it would refuse every dump.
+**Behind a proxy.** With no sure URL, a script that turned foreign keys off and did other work had that setting for itself. We thought that refusing it would refuse every dump. But a dump ends with a `COMMIT`, so the host now [refuses the others](../foreign-keys-off.md).

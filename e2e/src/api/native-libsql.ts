@@ -1,5 +1,7 @@
+import { createClient } from "@libsql/client";
 import Libsql from "libsql";
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { describe, it } from "node:test";
 import { ok } from "../support/http.js";
 import { lossyProxy } from "../support/lossy-proxy.js";
@@ -80,6 +82,21 @@ describe("the libsql package", () => {
     client.exec(`PRAGMA foreign_keys = OFF; ${remove(1)}; PRAGMA foreign_keys = ON`);
     client.exec(remove(2));
     assert.deepEqual(await database.column(CHILDREN), [1, 3, 4]);
+  });
+
+  it("is refused an infinity, which it cannot read, and the write does not commit", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (v)");
+    const write = "INSERT INTO t VALUES (1e999) RETURNING v";
+    const replica = createClient({
+      url: `file:${join(cluster.dir, `${database.id}.db`)}`,
+      syncUrl: database.url(),
+      authToken: database.token,
+    });
+    await assert.rejects(replica.execute(write), /infinity/);
+    assert.throws(() => open(database.url(), database.token).prepare(write).all(), /infinity/);
+    assert.deepEqual(await database.column("SELECT count(*) FROM t"), [0]);
+    await replica.execute(`${write} || ''`);
+    assert.deepEqual(await database.column("SELECT v FROM t"), [Infinity]);
   });
 
   it("is refused a SAVEPOINT that it would lose, outside a transaction", async () => {

@@ -1,5 +1,5 @@
 import { createClient } from "@libsql/client";
-import { openHttp, openWs, type Client } from "@libsql/hrana-client";
+import { openHttp, openWs, WebSocket, WsClient, type Client } from "@libsql/hrana-client";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type { Database } from "../support/account.js";
@@ -50,8 +50,13 @@ describe("@libsql/client over WebSocket", () => {
   });
 });
 
+/** Its package has no types. */
+const Socket = WebSocket as new (url: string, subprotocol: string) => object;
+
 const PROTOBUF_CLIENTS: Record<string, (database: Database) => Client> = {
-  WebSocket: (database) => openWs(socketUrl(database), database.token, 3),
+  // Left to itself, the client also offers JSON, which the edge prefers.
+  WebSocket: (database) =>
+    new WsClient(new Socket(socketUrl(database), "hrana3-protobuf"), database.token),
   HTTP: (database) => openHttp(database.url(1), database.token, undefined, undefined, 3),
 };
 
@@ -102,4 +107,59 @@ describe("a WebSocket's stream", () => {
       assert.equal((await stream.queryValue("SELECT n FROM t")).value, 1);
     });
   }
+});
+
+describe("@libsql/hrana-client's cursor", () => {
+  it("gives the true last rowid over a WebSocket, and none as protobuf over HTTP", async () => {
+    const database = await cluster.newDatabase(TABLE);
+    const told = [];
+    for (const client of [
+      openWs(socketUrl(database), database.token, 3),
+      openHttp(database.url(), database.token, undefined, undefined, 3),
+    ]) {
+      await client.getVersion();
+      const batch = client.openStream().batch(true);
+      const result = batch.step().run("INSERT INTO t DEFAULT VALUES");
+      await batch.execute();
+      told.push((await result)?.lastInsertRowid);
+      client.close();
+    }
+    assert.deepEqual(told, [1n, undefined]);
+  });
+});
+
+describe("a WebSocket's stream that closes just after it has turned foreign keys off", () => {
+  const OFF = "PRAGMA foreign_keys = OFF";
+  const FAMILY = `CREATE TABLE parent (id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
+    CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`;
+
+  it("has the socket's next request fail, and those behind that", async (test) => {
+    const database = await cluster.newDatabase(FAMILY);
+    const client = openWs(socketUrl(database), database.token);
+    test.after(() => {
+      client.close();
+    });
+    const first = client.openStream();
+    await first.run(OFF);
+    first.close();
+    const next = client.openStream();
+    const outcomes = [next.run("SELECT 1"), next.run("DELETE FROM parent")];
+    await Promise.all(outcomes.map((each) => assert.rejects(each, /--foreign-keys-off/)));
+    assert.equal((await client.openStream().queryValue("SELECT id FROM child")).value, 1);
+  });
+
+  it("unless it has used the setting, or has loaded a dump", async (test) => {
+    const database = await cluster.newDatabase(FAMILY);
+    const client = openWs(socketUrl(database), database.token);
+    test.after(() => {
+      client.close();
+    });
+    await client.getVersion();
+    for (const scripts of [[OFF, "DELETE FROM parent"], [`${OFF}; BEGIN; ${TABLE}; COMMIT;`]]) {
+      const stream = client.openStream();
+      for (const script of scripts) await stream.sequence(script);
+      stream.close();
+      assert.equal((await client.openStream().queryValue("SELECT id FROM child")).value, 1);
+    }
+  });
 });

@@ -90,6 +90,10 @@ describe("tokens", () => {
     const mint = (path: string) => account.call(path, { method: "POST" });
     assertError(await mint("/databases/app/auth/tokens?expiration=soon"), 400, /expiration/);
     assertError(await mint("/databases/app/auth/tokens?authorization=all"), 400, /authorization/);
+    assertError(await mint("/databases/app/auth/tokens?foreign_keys=0"), 400, /on or off/);
+    const body = { fine_grained_permissions: [{ t: null, a: ["data_delete"] }] };
+    const forTables = await account.call("/databases/app/auth/tokens?foreign_keys=off", { body });
+    assertError(forTables, 400, /token for tables/);
     assertError(await mint("/databases/none/auth/tokens"), 404);
     assertError(await mint("/groups/none/auth/tokens"), 404);
   });

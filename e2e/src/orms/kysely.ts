@@ -1,5 +1,5 @@
 import { LibsqlDialect } from "@libsql/kysely-libsql";
-import { Kysely, sql, Migrator, type Generated, type Migration } from "kysely";
+import { Kysely, Migrator, type Generated, type Migration } from "kysely";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { cluster } from "../api/cluster.js";
@@ -43,32 +43,6 @@ describe("Kysely", () => {
       });
       await assert.rejects(clash, /UNIQUE constraint failed/);
       assert.deepEqual(await db.selectFrom("tasks").selectAll().execute(), [{ id: 1, title: "a" }]);
-    });
-  }
-});
-
-describe("Kysely's rebuild of a table, with a stream for each statement", () => {
-  for (const scheme of ["http", "ws"]) {
-    it(`is refused over ${scheme} before it deletes the children`, async (test) => {
-      const database = await cluster.newDatabase(`
-        CREATE TABLE parent (id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
-        CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`);
-      const url = database.url().replace("http", scheme);
-      const db = new Kysely({ dialect: new LibsqlDialect({ url, authToken: database.token }) });
-      test.after(() => db.destroy());
-      await sql`PRAGMA foreign_keys = OFF`.execute(db);
-      await sql`CREATE TABLE coded AS SELECT hex(id) AS code FROM parent`.execute(db);
-      await assert.rejects(db.schema.dropTable("parent").execute(), /another stream/);
-      await sql`PRAGMA foreign_keys = ON`.execute(db);
-      await sql`PRAGMA foreign_keys = OFF`.execute(db);
-      await sql`CREATE TABLE next (id INTEGER PRIMARY KEY)`.execute(db);
-      await sql`INSERT INTO next SELECT * FROM parent`.execute(db);
-      await assert.rejects(db.schema.dropTable("parent").execute(), /rows of child/);
-      await assert.rejects(
-        db.transaction().execute((open) => open.schema.dropTable("parent").execute()),
-        /rows of child/,
-      );
-      assert.deepEqual(await database.column("SELECT id FROM child"), [1]);
     });
   }
 });

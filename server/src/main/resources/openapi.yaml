@@ -370,6 +370,7 @@ paths:
         - { $ref: "#/components/parameters/name" }
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
+        - { $ref: "#/components/parameters/foreign_keys" }
       responses:
         "200":
           description: Done.
@@ -1151,6 +1152,7 @@ paths:
         - { $ref: "#/components/parameters/group" }
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
+        - { $ref: "#/components/parameters/foreign_keys" }
       requestBody:
         content:
           application/json:
@@ -1440,6 +1442,7 @@ paths:
         - { $ref: "#/components/parameters/name" }
         - { $ref: "#/components/parameters/authorization" }
         - { $ref: "#/components/parameters/expiration" }
+        - { $ref: "#/components/parameters/foreign_keys" }
       requestBody:
         content:
           application/json:
@@ -2220,6 +2223,11 @@ components:
       description: never, or a duration such as 2w1d30m.
       schema: { type: string }
       example: 1h
+    foreign_keys:
+      name: foreign_keys
+      in: query
+      description: With off, the token's streams begin with foreign keys off. A token for tables cannot have that.
+      schema: { type: string, enum: ["on", "off"] }
     job:
       name: job
       in: path

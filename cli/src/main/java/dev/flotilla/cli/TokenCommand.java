@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
     footer = {
       "  flotilla token create shop --read-only --expiration 2w",
       "  flotilla token create shop -p products:data_read -p orders:data_add",
+      "  flotilla token create shop --foreign-keys-off --expiration 1h",
       "  flotilla token create default --group",
       "  flotilla token rotate shop"
     })
@@ -70,12 +71,17 @@ final class TokenCommand {
                   "Allow only this, as in notes,tags:data_read,data_add. The table 'all' stands for"
                       + " every table. It can be repeated.")
           @Nullable List<AccountClient.Rule> rules,
+      @Option(
+              names = "--foreign-keys-off",
+              description = "Its streams begin with foreign keys off, as a migration may need.")
+          boolean foreignKeysOff,
       @Mixin Target target)
       throws IOException {
     Target.Organization organization = target.organization();
     AccountClient account = target.edge().account(organization.slug(), organization.token());
     AccountClient.Grant grant =
-        new AccountClient.Grant(readOnly, expiration, rules == null ? List.of() : rules);
+        new AccountClient.Grant(
+            readOnly, expiration, rules == null ? List.of() : rules, foreignKeysOff);
     var minted =
         owner.group
             ? account.mintGroupToken(owner.name, grant)

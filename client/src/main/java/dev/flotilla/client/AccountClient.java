@@ -27,12 +27,19 @@ public final class AccountClient {
   /**
    * What a token allows, and for how long, such as {@code 2w} or {@code never}. With no rules it
    * reaches every table.
+   *
+   * @param foreignKeysOff its streams begin with foreign keys off, as a migration may need
    */
-  public record Grant(boolean readOnly, String expiration, List<Rule> rules) {
+  public record Grant(
+      boolean readOnly, String expiration, List<Rule> rules, boolean foreignKeysOff) {
     public static final Grant FULL = new Grant(false, "never");
 
     public Grant(boolean readOnly, String expiration) {
       this(readOnly, expiration, List.of());
+    }
+
+    public Grant(boolean readOnly, String expiration, List<Rule> rules) {
+      this(readOnly, expiration, rules, false);
     }
   }
 
@@ -145,6 +152,9 @@ public final class AccountClient {
     QueryStringEncoder path = new QueryStringEncoder(owner + "/auth/tokens");
     path.addParam("expiration", grant.expiration());
     path.addParam("authorization", grant.readOnly() ? "read-only" : "full-access");
+    if (grant.foreignKeysOff()) {
+      path.addParam("foreign_keys", "off");
+    }
     ObjectNode body = Json.object();
     for (Rule rule : grant.rules()) {
       body.withArrayProperty("fine_grained_permissions")

@@ -41,7 +41,8 @@ public sealed interface Claims {
       Route route,
       int generation,
       boolean readOnly,
-      @Nullable TableRules tableRules)
+      @Nullable TableRules tableRules,
+      boolean foreignKeysOff)
       implements Claims {}
 
   /** Runs SQL in the databases of one group, and never in those of a later one of its name. */
@@ -52,6 +53,7 @@ public sealed interface Claims {
       String groupId,
       int generation,
       boolean readOnly,
-      @Nullable TableRules tableRules)
+      @Nullable TableRules tableRules,
+      boolean foreignKeysOff)
       implements Claims {}
 }

@@ -11,15 +11,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The terms on which a token is minted. With no lifetime it never expires, and with no rules it
  * reaches every table.
+ *
+ * @param foreignKeysOff its streams begin with foreign keys off, as a migration may need
  */
 public record TokenTerms(
-    boolean readOnly, Optional<Duration> lifetime, @Nullable TableRules tableRules) {
-  public static final TokenTerms FULL = new TokenTerms(false, Optional.empty(), null);
+    boolean readOnly,
+    Optional<Duration> lifetime,
+    @Nullable TableRules tableRules,
+    boolean foreignKeysOff) {
+  public static final TokenTerms FULL = new TokenTerms(false, Optional.empty(), null, false);
 
   private static final Pattern LIFETIME =
       Pattern.compile(
           "(?:(\\d{1,9})w)?(?:(\\d{1,9})d)?(?:(\\d{1,9})h)?(?:(\\d{1,9})m)?(?:(\\d{1,9})s)?");
   private static final long[] UNIT_SECONDS = {7 * 86_400, 86_400, 3_600, 60, 1};
+
+  public TokenTerms {
+    if (foreignKeysOff && tableRules != null) {
+      // It could leave orphans in tables that its rules do not reach.
+      throw Code.BAD_REQUEST.because("a token for tables cannot have foreign_keys=off");
+    }
+  }
 
   /** Reads the API's parameters of the same names. */
   public static TokenTerms parse(String authorization, String expiration) {
@@ -30,11 +42,15 @@ public record TokenTerms(
           default ->
               throw Code.BAD_REQUEST.because("authorization must be full-access or read-only");
         };
-    return new TokenTerms(readOnly, lifetime(expiration), null);
+    return new TokenTerms(readOnly, lifetime(expiration), null, false);
   }
 
   public TokenTerms limitedTo(TableRules rules) {
-    return new TokenTerms(readOnly, lifetime, rules);
+    return new TokenTerms(readOnly, lifetime, rules, foreignKeysOff);
+  }
+
+  public TokenTerms withForeignKeysOff() {
+    return new TokenTerms(readOnly, lifetime, tableRules, true);
   }
 
   /** Reads an {@code expiration}, which is empty if it says never. */

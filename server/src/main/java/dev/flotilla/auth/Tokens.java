@@ -39,6 +39,9 @@ public final class Tokens {
 
   private static final int JUST_MINTED = 256;
 
+  /** Ends the kind of a token whose streams begin with foreign keys off. */
+  private static final String KEYS_OFF = "-keys-off";
+
   // A signature is 32 bytes in base64, with no padding and no stray bits in the last character.
   private static final int SIGNATURE_CHARS = 43;
   private static final String SIGNATURE_ENDINGS = "AEIMQUYcgkosw048";
@@ -115,7 +118,7 @@ public final class Tokens {
               .withClaim("ledger", api.ledgerShard())
               .withClaim("serial", api.serial());
       case Claims.ForDatabase database ->
-          withKind(jwt, "db", database.tableRules())
+          withKind(jwt, "db", database.tableRules(), database.foreignKeysOff())
               .withClaim("name", database.name())
               .withClaim("id", database.route().getId())
               .withClaim("seq", database.route().getSequence())
@@ -123,7 +126,7 @@ public final class Tokens {
               .withClaim("gen", database.generation())
               .withClaim("ro", database.readOnly());
       case Claims.ForGroup group ->
-          withKind(jwt, "group", group.tableRules())
+          withKind(jwt, "group", group.tableRules(), group.foreignKeysOff())
               .withClaim("name", group.group())
               .withClaim("id", group.groupId())
               .withClaim("gen", group.generation())
@@ -147,11 +150,11 @@ public final class Tokens {
     return Buffer.wrap(token.getBytes(UTF_8));
   }
 
-  /** A release that knows no rules for tables must refuse their token, and not ignore them. */
+  /** A release that knows nothing of a token's terms must refuse it, and not ignore them. */
   private static JWTCreator.Builder withKind(
-      JWTCreator.Builder jwt, String kind, @Nullable TableRules rules) {
+      JWTCreator.Builder jwt, String kind, @Nullable TableRules rules, boolean foreignKeysOff) {
     return rules == null
-        ? jwt.withClaim("kind", kind)
+        ? jwt.withClaim("kind", foreignKeysOff ? kind + KEYS_OFF : kind)
         : jwt.withClaim("kind", kind + "-tables")
             .withClaim("all", rules.getOnAll())
             .withClaim("tables", rules.getOnTableMap());
@@ -230,11 +233,12 @@ public final class Tokens {
   private static Claims claims(DecodedJWT jwt) {
     long account = jwt.getClaim("acc").asLong();
     String slug = jwt.getClaim("org").asString();
-    return switch (jwt.getClaim("kind").asString()) {
+    String kind = jwt.getClaim("kind").asString();
+    return switch (kind) {
       case "api" ->
           new Claims.Api(
               account, slug, jwt.getClaim("ledger").asInt(), jwt.getClaim("serial").asLong());
-      case "db", "db-tables" ->
+      case "db", "db-tables", "db" + KEYS_OFF ->
           new Claims.ForDatabase(
               account,
               slug,
@@ -246,8 +250,9 @@ public final class Tokens {
                   .build(),
               jwt.getClaim("gen").asInt(),
               jwt.getClaim("ro").asBoolean(),
-              tableRules(jwt));
-      case "group", "group-tables" ->
+              tableRules(jwt),
+              kind.endsWith(KEYS_OFF));
+      case "group", "group-tables", "group" + KEYS_OFF ->
           new Claims.ForGroup(
               account,
               slug,
@@ -255,7 +260,8 @@ public final class Tokens {
               jwt.getClaim("id").asString(),
               jwt.getClaim("gen").asInt(),
               jwt.getClaim("ro").asBoolean(),
-              tableRules(jwt));
+              tableRules(jwt),
+              kind.endsWith(KEYS_OFF));
       default -> throw Code.UNAUTHORIZED.because("the token is of a kind that this edge lacks");
     };
   }

@@ -28,6 +28,7 @@ public final class CursorEntries {
   private final Steps errors = new Steps();
   private final WireReader statement = new WireReader();
 
+  private boolean tellsRowid = true;
   private boolean failureIsUntold;
   private boolean inStatement;
 
@@ -40,6 +41,12 @@ public final class CursorEntries {
       results.open(outcome, BatchResult.STEP_RESULTS_FIELD_NUMBER);
       errors.open(outcome, BatchResult.STEP_ERRORS_FIELD_NUMBER);
     }
+  }
+
+  /** Leaves the last rowid, which is optional, out of each step's end. */
+  CursorEntries withoutRowids() {
+    tellsRowid = false;
+    return this;
   }
 
   public boolean hasNext() {
@@ -86,7 +93,7 @@ public final class CursorEntries {
     int start = begin(out, CursorEntry.STEP_END_FIELD_NUMBER);
     long affected = statement.number(StmtResult.AFFECTED_ROW_COUNT_FIELD_NUMBER);
     number(out, StepEnd.AFFECTED_ROW_COUNT_FIELD_NUMBER, affected);
-    if (statement.rewind().next(StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER)) {
+    if (tellsRowid && statement.rewind().next(StmtResult.LAST_INSERT_ROWID_FIELD_NUMBER)) {
       number(out, StepEnd.LAST_INSERT_ROWID_FIELD_NUMBER, statement.number());
     }
     end(out, start);

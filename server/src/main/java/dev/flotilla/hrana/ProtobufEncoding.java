@@ -63,7 +63,9 @@ public final class ProtobufEncoding implements Encoding {
     String baton = EncodedResult.batonIn(answer);
     out.buffer.put(PipelineResponse.newBuilder().setBaton(baton).build().toByteArray());
     WireWriter.end(out.buffer, start);
-    CursorEntries entries = new CursorEntries(EncodedResult.allIn(answer).getFirst());
+    // @libsql/hrana-client reads that signed number as an unsigned one, and so would double it.
+    CursorEntries entries =
+        new CursorEntries(EncodedResult.allIn(answer).getFirst()).withoutRowids();
     for (Buffer page = new Buffer(); entries.hasNext(); page.truncate(0)) {
       entries.addNext(page);
       // Without its tag of one byte, a field is its length and its message.

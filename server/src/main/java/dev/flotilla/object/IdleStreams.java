@@ -109,7 +109,7 @@ final class IdleStreams {
     }
     StreamState.Builder state = after.toBuilder().putAllStoredSql(storedSql);
     if (after.getForeignKeysOff() == first.getForeignKeysOff()) {
-      state.setForeignKeysOff(BatonMarks.carriesKeysOff(own));
+      state.setForeignKeysOff(repeat.hasKeysOff());
     }
     if (before != null) {
       state.setTotalChanges(before.getTotalChanges());
@@ -142,7 +142,7 @@ final class IdleStreams {
   /** A {@code PRAGMA} that changed nothing on the first stream would have changed this one. */
   private static boolean mayHideSetting(QueryCall repeat, Receipt first, StreamState after) {
     return after.getForeignKeysOff() == first.getForeignKeysOff()
-        && BatonMarks.carriesKeysOff(repeat.baton) != first.getForeignKeysOff()
+        && repeat.hasKeysOff() != first.getForeignKeysOff()
         && Ascii.toLowerCase(
                 new String(repeat.requests.array(), 0, repeat.requests.size(), ISO_8859_1))
             .contains("foreign_keys");

@@ -4,7 +4,6 @@ import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.SqlThread;
-import dev.flotilla.sql.connection.LostPragma;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ final class OpenDatabase implements SqlThread.Subject {
   volatile Database record;
 
   final Activity activity;
-  final LostPragma lostPragma = new LostPragma();
 
   /**
    * It has been queried since the clock's hand last passed. A lost update only puts it to sleep.

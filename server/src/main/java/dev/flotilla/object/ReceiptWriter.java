@@ -2,7 +2,6 @@ package dev.flotilla.object;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
@@ -77,7 +76,7 @@ final class ReceiptWriter {
       if (!call.baton.isEmpty()) {
         WireWriter.fixed(out, Receipt.BATON_FIELD_NUMBER, Batons.hash(call.baton));
       }
-      if (BatonMarks.carriesKeysOff(call.baton)) {
+      if (call.hasKeysOff()) {
         WireWriter.number(out, Receipt.FOREIGN_KEYS_OFF_FIELD_NUMBER, 1);
       }
     }

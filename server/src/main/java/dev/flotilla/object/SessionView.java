@@ -9,7 +9,6 @@ import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.connection.Backing;
-import dev.flotilla.sql.connection.LostPragma;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.resource.NeedsWorker;
@@ -366,12 +365,6 @@ final class SessionView implements Backing {
   @Override
   public boolean areWritesBlocked() {
     return database.record.getConfiguration().getBlockWrites();
-  }
-
-  @Override
-  public LostPragma lostPragma() {
-    // A job's PRAGMA always reaches its script, and says nothing of other streams.
-    return job == null ? database.lostPragma : new LostPragma();
   }
 
   @Override

@@ -79,6 +79,11 @@ public abstract class QueryCall {
 
   public abstract void fail(Failure failure);
 
+  /** Whether its stream has {@code foreign_keys} off before it runs, as far as a baton tells. */
+  public boolean hasKeysOff() {
+    return baton.isEmpty() ? grant.getForeignKeysOff() : BatonMarks.carriesKeysOff(baton);
+  }
+
   public long account() {
     return grant.getAccount();
   }

@@ -22,7 +22,7 @@ class TokensTest {
   private static final Route ROUTE =
       Route.newBuilder().setId("id").setSequence(Long.MAX_VALUE).setShard(1000).build();
   private static final Claims DATABASE =
-      new Claims.ForDatabase(1L << 40, "acme", "app", ROUTE, 3, true, null);
+      new Claims.ForDatabase(1L << 40, "acme", "app", ROUTE, 3, true, null, false);
   private static final TableRules RULES =
       Permission.sum(
           List.of(
@@ -39,9 +39,11 @@ class TokensTest {
         List.of(
             DATABASE,
             new Claims.Api(7, "acme", 2, 5),
-            new Claims.ForGroup(7, "acme", "default", "", 1, false, null),
-            new Claims.ForGroup(7, "acme", "default", "", 1, false, RULES),
-            new Claims.ForDatabase(7, "acme", "app", ROUTE, 3, false, RULES))) {
+            new Claims.ForGroup(7, "acme", "default", "", 1, false, null, false),
+            new Claims.ForGroup(7, "acme", "default", "", 1, false, null, true),
+            new Claims.ForDatabase(7, "acme", "app", ROUTE, 3, true, null, true),
+            new Claims.ForGroup(7, "acme", "default", "", 1, false, RULES, false),
+            new Claims.ForDatabase(7, "acme", "app", ROUTE, 3, false, RULES, false))) {
       assertThat(signedWith("secret").verify(tokens.mint(claims, Optional.empty())))
           .isEqualTo(claims);
     }
@@ -49,7 +51,7 @@ class TokensTest {
 
   @Test
   void aCreatesTokenMeansTheSameToItsOwnEdgeAndToAnother() {
-    Claims full = new Claims.ForDatabase(7, "acme", "app", ROUTE, 0, false, null);
+    Claims full = new Claims.ForDatabase(7, "acme", "app", ROUTE, 0, false, null, false);
     String minted = tokens.mint(full, Optional.empty());
 
     assertThat(tokens.verify(minted)).isEqualTo(full);
@@ -118,7 +120,8 @@ class TokensTest {
   @Test
   void termsAreReadAsTursoSpellsThem() {
     assertThat(TokenTerms.parse("read-only", "2w1d30m"))
-        .isEqualTo(new TokenTerms(true, Optional.of(Duration.ofDays(15).plusMinutes(30)), null));
+        .isEqualTo(
+            new TokenTerms(true, Optional.of(Duration.ofDays(15).plusMinutes(30)), null, false));
     assertThat(TokenTerms.parse("full-access", "never")).isEqualTo(TokenTerms.FULL);
     for (String expiration : List.of("", "0s", "5", "-1d", "1y", "99999999999999999999w")) {
       assertThatThrownBy(() -> TokenTerms.parse("full-access", expiration))

@@ -79,7 +79,7 @@ class CommitNoticesTest extends OneDatabase {
           CREATE VIRTUAL TABLE more USING fts5(body); DROP TABLE more | more+0~0-0 / more+0~0-0
           ALTER TABLE t ADD COLUMN w DEFAULT 1 | t+0~0-0
           ALTER TABLE t RENAME TO u | t+0~0-0 u+0~0-0
-          DROP TABLE parent | Parent+0~0-0 child+0~0-0
+          BEGIN; DROP TABLE parent; DROP TABLE child; COMMIT | Parent+0~0-0 child+0~0-0
           BEGIN; DROP TABLE t; CREATE TABLE t(v); COMMIT | t+0~0-0
           PRAGMA foreign_keys = OFF; DELETE FROM parent WHERE id = (SELECT max(id) FROM parent); PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = (SELECT max(id) FROM parent) | Parent+0~0-1 / Parent+0~0-1 child+0~0-2
           BEGIN; ALTER TABLE t RENAME TO old; DROP TABLE old; CREATE TABLE t(v); COMMIT | old+0~0-0 t+0~0-0

@@ -109,6 +109,9 @@ class DifferentialTest extends SessionFixture {
       twin = null;
       waiting = client.start(Requests.execute(sql));
       compare();
+      for (String sequel : RandomSql.sequelsOf(next, client.session.inTransaction())) {
+        send(sequel);
+      }
     }
 
     /** Where a session waits, SQLite with no busy handler says that it is busy. */

@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.common.math.LongMath;
 import dev.flotilla.sql.connection.Backing;
-import dev.flotilla.sql.connection.LostPragma;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.SqlFailure;
@@ -47,7 +46,6 @@ public final class MemoryDatabase {
   private List<byte[]> head = List.of();
   private long headId = IDS.incrementAndGet();
   private SchemaMemo headSchema = new SchemaMemo();
-  private final LostPragma lostPragma = new LostPragma();
   boolean rationed;
   boolean awaited;
   public long account;
@@ -116,11 +114,6 @@ public final class MemoryDatabase {
     @Override
     public boolean takeRation(long answerBytes) {
       return !database.rationed;
-    }
-
-    @Override
-    public LostPragma lostPragma() {
-      return database.lostPragma;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.shard.Grant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,12 +25,12 @@ final class MisledClientsTest extends SessionFixture {
     client.run("BEGIN", "PRAGMA foreign_keys=OFF", "UPDATE parent SET id = id");
 
     client.run("DROP TABLE IF EXISTS `parent`");
-    assertThat(client.error("COMMIT")).contains("before the BEGIN");
+    assertThat(client.error("COMMIT")).contains("before any BEGIN");
     assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
     client.run("ROLLBACK");
     assertThat(client.query("SELECT * FROM child")).isEqualTo("1");
 
-    client.run("BEGIN", "DROP TABLE parent", "COMMIT");
+    client.run("BEGIN", "DELETE FROM parent", "DROP TABLE parent", "COMMIT");
     assertThat(client.query("SELECT * FROM child")).isEmpty();
   }
 
@@ -40,7 +41,7 @@ final class MisledClientsTest extends SessionFixture {
 
     client.run("DROP TABLE parent");
     assertThat(client.error("CREATE TABLE copy AS SELECT * FROM child"))
-        .contains("before the BEGIN");
+        .contains("before any BEGIN");
   }
 
   @Test
@@ -87,6 +88,17 @@ final class MisledClientsTest extends SessionFixture {
                 + "DELETE FROM child; BEGIN; PRAGMA foreign_keys=OFF; DROP TABLE parent; COMMIT");
 
     assertThat(client.query("SELECT name FROM sqlite_schema")).isEqualTo("child");
+  }
+
+  @Test
+  void aWriteThatWouldReturnAnInfinityToAClientThatCannotReadOneDoesNotCommit() {
+    Client client = connect("CREATE TABLE t (v)");
+    client.grant = Grant.newBuilder().setRefusesInfinity(true).build();
+
+    assertThat(client.error("INSERT INTO t VALUES (1), (-1e999) RETURNING v")).contains("infinity");
+    assertThat(database.commits).isEmpty();
+    assertThat(client.query("INSERT INTO t VALUES (1e999) RETURNING v || ''")).isEqualTo("Inf");
+    assertThat(connect().query("SELECT v FROM t")).isEqualTo("Infinity");
   }
 
   @Test

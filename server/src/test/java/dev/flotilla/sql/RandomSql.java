@@ -1,5 +1,6 @@
 package dev.flotilla.sql;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Random statements over a few tables, many of which fail. Their results are deterministic. */
@@ -67,6 +68,16 @@ public final class RandomSql {
         "UPDATE %s %s SET b = %s WHERE id = %d".formatted(conflict, table(), value(), key()),
         "UPDATE %s SET a = %d WHERE id %% 3 = %d".formatted(table(), key(), random.nextInt(3)),
         "DELETE FROM %s WHERE id %s %d".formatted(table(), pick("=", "=", ">"), key()));
+  }
+
+  /**
+   * What to send straight after a statement. Both sides ignore a transaction's wish to have foreign
+   * keys off, but Flotilla then refuses cascades until the wish is taken back.
+   */
+  public static List<String> sequelsOf(String sql, boolean inTransaction) {
+    return inTransaction && sql.equals("PRAGMA foreign_keys = 0")
+        ? List.of("PRAGMA foreign_keys", "PRAGMA foreign_keys = 1")
+        : List.of();
   }
 
   private String definition() {

@@ -26,6 +26,11 @@ public final class Footprint {
 
   private final Set<String> losingRows = new HashSet<>();
   private boolean readsTemporary;
+  private boolean hasForeignKeyAction;
+  private int programs;
+
+  /** The programs after the statement's own are named for their triggers, but for these. */
+  private boolean isInForeignKeyAction;
 
   /**
    * A program's last instructions run first, and take its locks. The only table that they open is
@@ -55,12 +60,16 @@ public final class Footprint {
       return;
     }
     switch (instruction.opcode()) {
+      case "Init" -> isInForeignKeyAction = programs++ > 0 && instruction.p4().isEmpty();
       case "Transaction" -> isInPrologue = true;
       case "OpenRead", "ReopenIdx" -> {
         readsTemporary |= instruction.p3() != MAIN;
         addRootPage(instruction, read);
       }
-      case "OpenWrite" -> addRootPage(instruction, written);
+      case "OpenWrite" -> {
+        hasForeignKeyAction |= isInForeignKeyAction;
+        addRootPage(instruction, written);
+      }
       case "VOpen" -> virtualTables.add(instruction.p4());
       case "Delete" -> losingRows.add(instruction.p4());
       default -> {}
@@ -97,6 +106,11 @@ public final class Footprint {
   /** The names of the tables in which it deletes, updates or replaces single rows. */
   public Set<String> tablesLosingRows() {
     return Collections.unmodifiableSet(losingRows);
+  }
+
+  /** Whether it may run a {@code CASCADE}, {@code SET NULL} or {@code SET DEFAULT}. */
+  public boolean hasForeignKeyAction() {
+    return hasForeignKeyAction;
   }
 
   public boolean readsTemporary() {

@@ -1,7 +1,9 @@
 package dev.flotilla.sqlite;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RowCounts} of each table of the main database. It is off until it is started. */
@@ -29,6 +31,11 @@ public final class RowsByTable {
   public RowCounts of(String table) {
     RowCounts counts = tables == null ? null : tables.get(table);
     return counts == null ? new RowCounts() : counts;
+  }
+
+  /** The tables whose rows have changed. */
+  public Set<String> names() {
+    return tables == null ? Set.of() : Collections.unmodifiableSet(tables.keySet());
   }
 
   void add(Action action, long nameAddress) {

@@ -51,7 +51,7 @@ public final class Api {
     new CacheApi(edge, known::clear).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new UsageApi(edge.management()).addTo(routes);
-    new MintApi(edge.management()).addTo(routes);
+    new MintApi(context, edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new JobApi(context, edge.management(), edge.shards(), edge.budget()).addTo(routes);
     new DatabaseApi(

@@ -306,7 +306,8 @@ public final class Databases {
             database.getRoute(),
             database.getTokenGeneration(),
             terms.readOnly(),
-            terms.tableRules()),
+            terms.tableRules(),
+            terms.foreignKeysOff()),
         terms.lifetime());
   }
 

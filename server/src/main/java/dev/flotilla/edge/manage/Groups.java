@@ -91,7 +91,8 @@ public final class Groups {
                     group.getId(),
                     group.getTokenGeneration(),
                     terms.readOnly(),
-                    terms.tableRules()),
+                    terms.tableRules(),
+                    terms.foreignKeysOff()),
                 terms.lifetime()));
   }
 

@@ -61,6 +61,14 @@ public final class Access {
     return new Access(name, grant, database, groupGeneration, token);
   }
 
+  /** The same leave, for a client that cannot read an infinity. */
+  public Access refusingInfinity() {
+    Grant refusing = grant.toBuilder().setRefusesInfinity(true).build();
+    Access copy = new Access(name, refusing, route, groupGeneration, token);
+    copy.lastRoute = lastRoute;
+    return copy;
+  }
+
   /** Whether its rules for tables surely hide nothing that the other's show. */
   public boolean readsAsMuchAs(Access other) {
     return !grant.hasTableRules()

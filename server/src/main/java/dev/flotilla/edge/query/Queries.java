@@ -121,6 +121,7 @@ public final class Queries {
             new Access(
                 new DatabaseName(claims.account(), database.name()),
                 limit(grant, database.readOnly(), database.tableRules())
+                    .setForeignKeysOff(database.foreignKeysOff())
                     .setTokenGeneration(database.generation())
                     .build(),
                 database.route(),
@@ -136,6 +137,7 @@ public final class Queries {
                   .formatted(claims.slug()));
         }
         limit(grant, group.readOnly(), group.tableRules())
+            .setForeignKeysOff(group.foreignKeysOff())
             .setGroup(group.group())
             .setGroupId(group.groupId());
         yield new Access(

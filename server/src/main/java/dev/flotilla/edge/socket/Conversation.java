@@ -19,6 +19,7 @@ import dev.flotilla.hrana.SocketOperation;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.pipeline.KeysLeftOff;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
@@ -77,6 +78,13 @@ final class Conversation implements SocketStream.Gate {
   /** What its socket has written, and the client may not have read. */
   final Unread unread;
 
+  final MessagesInFlight inFlight;
+
+  /**
+   * Whether a stream has closed just after it turned foreign keys off, and nobody has been told.
+   */
+  private boolean hasLostKeysOff;
+
   private @Nullable Access access;
   private boolean frozen;
 
@@ -95,6 +103,7 @@ final class Conversation implements SocketStream.Gate {
     this.maxPipelineBytes = limits.requestBytes();
     this.charge = new Charge(budget);
     this.unread = new Unread(clientLoop.context().loop());
+    this.inFlight = new MessagesInFlight(clientLoop.context().loop());
     this.storedSql = new SocketSql(charge, limits.requestBytes());
   }
 
@@ -205,6 +214,16 @@ final class Conversation implements SocketStream.Gate {
   @Override
   public boolean isClientBehind() {
     return backedUp || unread.mayBeMuch();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitMessagesInFlight() {
+    return inFlight.awaitAll();
+  }
+
+  @Override
+  public void onKeysOffLost() {
+    hasLostKeysOff = true;
   }
 
   @Override
@@ -352,6 +371,13 @@ final class Conversation implements SocketStream.Gate {
   private CompletableFuture<EncodedResult> submit(int id, StreamRequest request) {
     SocketStream stream = find(streams, "stream", id);
     touched.add(stream);
+    if (hasLostKeysOff) {
+      hasLostKeysOff = false;
+      return stream.refuse(
+          Code.BAD_REQUEST.because(
+              "this was not run: an earlier PRAGMA foreign_keys = OFF has ended with its stream, "
+                  + KeysLeftOff.CONSEQUENCE));
+    }
     long footprint = HeapEstimate.of(request);
     StreamRequest expanded;
     try {

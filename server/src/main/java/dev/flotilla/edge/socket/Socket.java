@@ -116,6 +116,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   void start() {
+    conversation.inFlight.pingThrough(ping -> {
+      if (mayPing()) {
+        write(ping);
+      }
+    });
     channel
         .pipeline()
         .addFirst(inflow)
@@ -136,11 +141,19 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
               .addListener(ChannelFutureListener.CLOSE);
       case PingWebSocketFrame _ when channel.isWritable() ->
           write(new PongWebSocketFrame(frame.content().retain()));
-      case PongWebSocketFrame _ -> conversation.unread.onPong(frame.content());
+      case PongWebSocketFrame _ when frame.content().readableBytes() == Long.BYTES ->
+          onPong(frame.content().readLong());
       case TextWebSocketFrame _ -> onMessage(frame, true);
       case BinaryWebSocketFrame _ -> onMessage(frame, false);
       default -> {}
     }
+  }
+
+  private void onPong(long number) {
+    conversation.unread.onPong(number);
+    // The messages before it may still be being decoded.
+    inbound =
+        inbound.thenRun(() -> conversation.inFlight.onPong(number)).exceptionally(this::onFailure);
   }
 
   /** What arrived together goes to the host together: often a statement and its stream's close. */
@@ -314,8 +327,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   /** Not in a stop, where a pong that met the closed socket would reset the last answers away. */
+  private boolean mayPing() {
+    return !closing && !farewell.isDue();
+  }
+
   private void pingIfDue() {
-    if (conversation.unread.isPingDue() && !closing && !farewell.isDue()) {
+    if (conversation.unread.isPingDue() && mayPing()) {
       write(conversation.unread.nextPing());
       conversation.keepIdleStreams();
     }

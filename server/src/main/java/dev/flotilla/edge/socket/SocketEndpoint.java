@@ -25,8 +25,11 @@ public final class SocketEndpoint {
   private static final String VERSION = "13";
   private static final Splitter LIST = Splitter.on(',').trimResults();
 
-  /** Best first. Each version is a superset of those before it, so one server speaks them all. */
-  private static final List<String> SUBPROTOCOLS = List.of(PROTOBUF, "hrana3", "hrana2", "hrana1");
+  /**
+   * Best first. Each version is a superset of those before it, so one server speaks them all. JSON
+   * comes before protobuf, in which {@code @libsql/hrana-client} misreads a cursor's last rowid.
+   */
+  private static final List<String> SUBPROTOCOLS = List.of("hrana3", PROTOBUF, "hrana2", "hrana1");
 
   private final NodeContext context;
   private final ClientLoop clientLoop;

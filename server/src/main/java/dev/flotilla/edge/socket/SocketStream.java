@@ -16,6 +16,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireWriter;
+import dev.flotilla.sql.pipeline.KeysLeftOff;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
@@ -23,8 +24,9 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Once a pipeline of requests fails, for any reason, every later request fails too. The client
  * sent them without waiting, so on a new stream they would run outside the transaction that it had
  * begun.
+ *
+ * <p>A host refuses a pipeline that turns foreign keys off and closes its stream. Here the close is
+ * a message of its own, so such requests wait for it. If it comes later still, the socket is told.
  */
 final class SocketStream {
   /** A pipeline's requests share one limit on time and one on the answer, so it stays short. */
@@ -42,6 +47,9 @@ final class SocketStream {
 
   private static final StreamRequest CLOSE =
       StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
+
+  /** Reading the statements of a larger pipeline would keep the loop too long. */
+  private static final int MAX_READ_BYTES = 8 << 10;
 
   /** Between a keep-alive that failed and the next. */
   private static final Duration RETRY = Duration.ofSeconds(1);
@@ -56,6 +64,12 @@ final class SocketStream {
 
     /** Whether the socket is about to be cut, and begins nothing more. */
     boolean isFrozen();
+
+    /** Completes once all that the client has sent by now has been submitted. */
+    CompletableFuture<Void> awaitMessagesInFlight();
+
+    /** The stream has turned foreign keys off, and the next thing that it does is to close. */
+    void onKeysOffLost();
   }
 
   /** A request runs with the token that its socket had when it arrived. */
@@ -67,7 +81,7 @@ final class SocketStream {
   private final Gate gate;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
-  private final Queue<Pending> waiting = new ArrayDeque<>();
+  private final Deque<Pending> waiting = new ArrayDeque<>();
 
   private String baton = "";
   private boolean busy;
@@ -78,6 +92,12 @@ final class SocketStream {
   private boolean hasReminder;
   private @Nullable Failure lost;
   private CompletableFuture<?> closed = completedFuture(null);
+
+  /** Set from when the next pipeline begins to wait for a close, until it is sent. */
+  private @Nullable CompletableFuture<Void> hold;
+
+  /** Whether its latest pipeline has turned foreign keys off, for the sake of later ones. */
+  private boolean hasLeftKeysOff;
 
   /** Set once it takes no more requests, though those that wait still run. */
   private @Nullable Failure cutOff;
@@ -146,6 +166,7 @@ final class SocketStream {
   CompletableFuture<?> close() {
     if (cutOff == null) {
       closed = submit(CLOSE).handle((_, _) -> true);
+      reportIfKeysOffLost();
     }
     return closed;
   }
@@ -176,7 +197,7 @@ final class SocketStream {
       // No host has heard of this stream.
       waiting.remove().result().complete(new EncodedResult(new byte[0], 0, 0));
     } else if (gate.maySend(this)) {
-      send(nextPipeline());
+      sendUnlessHeld();
     } else if (!baton.isEmpty() && !holdsLock()) {
       keepAlive();
     }
@@ -191,7 +212,7 @@ final class SocketStream {
     NodeContext context = clientLoop.context();
     Duration left = Duration.ofNanos(keepAliveNanos - context.loop().nanoTime());
     if (!left.isPositive()) {
-      send(List.of());
+      send(List.of(), new Buffer(), /* leavesKeysOff= */ false);
     } else if (!hasReminder) {
       hasReminder = true;
       context
@@ -230,12 +251,47 @@ final class SocketStream {
     return pipeline;
   }
 
-  private void send(List<Pending> pipeline) {
-    busy = true;
+  private void sendUnlessHeld() {
+    boolean isClosing = waiting.getLast().request().hasClose();
+    if (hold != null && !hold.isDone() && !isClosing) {
+      return;
+    }
+    List<Pending> pipeline = nextPipeline();
     Buffer requests = new Buffer();
     for (Pending pending : pipeline) {
       WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
     }
+    boolean mayLeaveKeysOff = mayLeaveKeysOff(requests);
+    if (mayLeaveKeysOff && hold == null && !isClosing) {
+      pipeline.reversed().forEach(waiting::addFirst);
+      hold = gate.awaitMessagesInFlight();
+      hold.thenRun(this::dispatch);
+      return;
+    }
+    hold = null;
+    send(pipeline, requests, mayLeaveKeysOff && requests.size() <= MAX_READ_BYTES);
+  }
+
+  private boolean mayLeaveKeysOff(Buffer requests) {
+    return KeysLeftOff.mayBeIn(requests)
+        && !access.get().grant().getForeignKeysOff()
+        && !access.get().grant().getReadOnly()
+        && !BatonMarks.carriesKeysOff(baton)
+        && (requests.size() > MAX_READ_BYTES
+            || KeysLeftOff.by(requests, Map.of(), /* inTransaction= */ false));
+  }
+
+  private void reportIfKeysOffLost() {
+    if (hasLeftKeysOff && !waiting.isEmpty() && waiting.element().request().hasClose()) {
+      hasLeftKeysOff = false;
+      gate.onKeysOffLost();
+    }
+  }
+
+  /** {@code leavesKeysOff} is what its statements say. Only the baton shows that they have. */
+  private void send(List<Pending> pipeline, Buffer requests, boolean leavesKeysOff) {
+    busy = true;
+    hasLeftKeysOff &= pipeline.isEmpty();
     Access leave = pipeline.isEmpty() ? access.get() : pipeline.getFirst().access();
     completedFuture(requests)
         .thenCompose(_ -> clientLoop.run(leave.checkCurrent(), baton, requests, caller))
@@ -243,6 +299,8 @@ final class SocketStream {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
+          hasLeftKeysOff |= leavesKeysOff && BatonMarks.carriesKeysOff(baton);
+          reportIfKeysOffLost();
           answeredBy = result.database();
           answeredBytes += result.answer().size();
           answeredNanos = clientLoop.context().loop().nanoTime();

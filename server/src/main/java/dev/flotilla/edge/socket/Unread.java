@@ -2,7 +2,6 @@ package dev.flotilla.edge.socket;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.runtime.Loop;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.time.Duration;
@@ -45,9 +44,8 @@ final class Unread {
     return new PingWebSocketFrame(Unpooled.wrappedBuffer(Longs.toByteArray(++lastPing)));
   }
 
-  void onPong(ByteBuf payload) {
-    if (payload.readableBytes() == Long.BYTES
-        && payload.getLong(payload.readerIndex()) == lastPing) {
+  void onPong(long number) {
+    if (number == lastPing) {
       awaitsPong = false;
     }
   }

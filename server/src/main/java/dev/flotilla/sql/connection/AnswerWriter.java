@@ -1,6 +1,7 @@
 package dev.flotilla.sql.connection;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.RESPONSE_TOO_LARGE;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -148,7 +149,8 @@ public final class AnswerWriter {
         }
         case FLOAT -> {
           WireWriter.header(out, Row.VALUES_FIELD_NUMBER, 1 + Double.BYTES);
-          WireWriter.real(out, Value.FLOAT_FIELD_NUMBER, statement.getDouble(column));
+          WireWriter.real(
+              out, Value.FLOAT_FIELD_NUMBER, checkReadable(statement.getDouble(column)));
         }
         case NULL -> {
           WireWriter.header(out, Row.VALUES_FIELD_NUMBER, 2);
@@ -157,6 +159,16 @@ public final class AnswerWriter {
       }
     }
     WireWriter.end(out, row);
+  }
+
+  /** libSQL would throw as it read the answer, after the statement had committed. */
+  private double checkReadable(double real) {
+    if (Double.isInfinite(real) && terms.refusesInfinity() && !terms.isUpkeep()) {
+      throw SQLITE_ERROR.because(
+          "the statement would return an infinity, which this client cannot read; cast the value to"
+              + " text");
+    }
+    return real;
   }
 
   /** SQLite can hold text that is not UTF-8, and no encoding of Hrana can. */

@@ -82,11 +82,6 @@ public interface Backing extends DiskUser {
    */
   void commit(StagedPages pages, int pageCount, long rowsWritten, boolean schemaChanged);
 
-  /** Only where statements can write do the sessions need to share it. */
-  default LostPragma lostPragma() {
-    return new LostPragma();
-  }
-
   /** Whether somebody is to be told which rows each commit changes. */
   default boolean hasListeners() {
     return false;

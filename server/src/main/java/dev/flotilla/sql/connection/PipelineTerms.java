@@ -131,6 +131,15 @@ public final class PipelineTerms {
     return grant.getReadOnly();
   }
 
+  /** Whether the token's streams begin with foreign keys off. */
+  public boolean beginsWithKeysOff() {
+    return grant.getForeignKeysOff();
+  }
+
+  boolean refusesInfinity() {
+    return grant.getRefusesInfinity();
+  }
+
   /** Null unless the statements are those of a token for tables. */
   public @Nullable TableRules tableRules() {
     return grant.hasTableRules() && !upkeep ? grant.getTableRules() : null;
@@ -315,10 +324,6 @@ public final class PipelineTerms {
 
   void addRowsRead(long rows) {
     rowsRead += upkeep ? 0 : rows;
-  }
-
-  public LostPragma lostPragma() {
-    return backing.lostPragma();
   }
 
   public long rowsRead() {

@@ -10,9 +10,11 @@ import dev.flotilla.sql.connection.ConnectionPool.Bucket;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.sandbox.Needs;
+import dev.flotilla.sql.sandbox.TableNames;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.sandbox.TransactionTally;
 import dev.flotilla.sql.schema.Definition;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
@@ -27,8 +29,10 @@ import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.TableRules;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -334,9 +338,20 @@ public final class Runner {
     execution.checkCommitWith(check);
   }
 
+  /** Tests what the started statement opens, which costs several compilations. No PRAGMA passes. */
+  public boolean testPlanOfStarted(Predicate<Footprint> test) {
+    Prepared prepared = started();
+    boolean isPragma = SqlTokens.ofStatement(prepared.statement().sql()).isAt("PRAGMA");
+    return !isPragma
+        && !prepared.isExplain()
+        && whileCompiling(() -> test.test(Footprint.of(prepared.statement())));
+  }
+
   /** Whether the latest statement, which was a DROP, has changed rows of this table. */
   public boolean hasDropChanged(String table) {
-    return !connection.rowsByTable().of(table).isEmpty();
+    Set<String> changed = connection.rowsByTable().names();
+    return changed.contains(table)
+        || changed.stream().anyMatch(name -> TableNames.isShadow(name, table::equals));
   }
 
   public boolean mayHaveIndexLists() {
@@ -423,7 +438,7 @@ public final class Runner {
     admit(prepared, request);
   }
 
-  private boolean hasForeignKeys() {
+  public boolean hasForeignKeys() {
     return sandbox.guard().knowsForeignKeysAreOn() || connection.history().foreignKeys();
   }
 

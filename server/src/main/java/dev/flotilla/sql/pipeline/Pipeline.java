@@ -1,7 +1,9 @@
 package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.protocol.AutocommitQuestion;
 import dev.flotilla.runtime.Buffer;
@@ -53,12 +55,16 @@ final class Pipeline {
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
   private final BatchSteps batch = new BatchSteps();
-  private final DroppedParents droppedParents;
+  private final DroppedParents droppedParents = new DroppedParents();
+  private final IgnoredKeysPragma ignoredPragma = new IgnoredKeysPragma();
   private @Nullable Buffer allRequests;
   private int requestBytes;
   private boolean closedStream;
   private boolean hasPushed;
   private boolean hasSeenToBacklog;
+  private boolean hasCheckedKeys;
+  private boolean losesKeys;
+  private boolean cameWithStoredSql;
 
   // The current request: its type, where its result and the fields within that start, and its work.
   private int type;
@@ -80,7 +86,6 @@ final class Pipeline {
     this.storedSql = storedSql;
     this.terms = terms;
     this.answer = terms.answer();
-    this.droppedParents = new DroppedParents(terms);
     this.statement = new StatementRequest(storedSql);
     terms.setMayHaveLostStream(this::isServerless);
   }
@@ -92,6 +97,8 @@ final class Pipeline {
     closedStream = false;
     hasPushed = false;
     hasSeenToBacklog = false;
+    hasCheckedKeys = false;
+    cameWithStoredSql = storedSql.bytes() > 0;
   }
 
   boolean advance() {
@@ -186,6 +193,7 @@ final class Pipeline {
   }
 
   private boolean isReady() {
+    checkKeysAreNotLost();
     if (!waiting && !session.upgradeIndexes()) {
       return false;
     }
@@ -194,6 +202,30 @@ final class Pipeline {
     }
     hasSeenToBacklog = true;
     return true;
+  }
+
+  /** Refuses all the SQL of a pipeline that turns foreign keys off and then closes its stream. */
+  private void checkKeysAreNotLost() {
+    if (!hasCheckedKeys) {
+      losesKeys = turnsKeysOffAndCloses(requireNonNull(allRequests));
+      hasCheckedKeys = true;
+    }
+    if (losesKeys) {
+      throw SQLITE_CONSTRAINT.because(
+          "nothing was run: PRAGMA foreign_keys = OFF would end with this request's stream, "
+              + KeysLeftOff.CONSEQUENCE);
+    }
+  }
+
+  private boolean turnsKeysOffAndCloses(Buffer all) {
+    // A token for tables is refused the PRAGMA itself.
+    return (cameWithStoredSql || KeysLeftOff.mayBeIn(all))
+        && !terms.isReadOnly()
+        && terms.tableRules() == null
+        && !terms.beginsWithKeysOff()
+        && session.hasForeignKeys()
+        && hasClose(all)
+        && KeysLeftOff.by(all, storedSql.texts(), session.inTransaction());
   }
 
   /** Runs the statement in one field of {@code parent}, and writes its result as another. */
@@ -215,7 +247,8 @@ final class Pipeline {
 
   private void onStarted() {
     try {
-      droppedParents.onStarted(session.runner(), startAgain);
+      droppedParents.onStarted(session.runner());
+      ignoredPragma.onStarted(session.runner());
       compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
     } catch (SqlFailure failure) {
       session.runner().dropStatement();

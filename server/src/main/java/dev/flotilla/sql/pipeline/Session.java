@@ -66,7 +66,8 @@ public interface Session extends AutoCloseable {
    *
    * @param requests an encoded {@code PipelineRequest}, unchanged until it is finished or reset
    * @param answer gets each request's result, as field 2 of a shard's {@code Answer}
-   * @param grant if it is read-only or has rules for tables, statements that need more fail
+   * @param grant if it is read-only or has rules for tables, statements that need more fail. It
+   *     also says whether a new stream begins with foreign keys off.
    * @param deadlineNanos when, on the monotonic clock, the pipeline is out of time
    */
   void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos);

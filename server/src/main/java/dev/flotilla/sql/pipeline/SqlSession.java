@@ -28,6 +28,9 @@ final class SqlSession implements Session {
   private static final long OWN_HEAP_BYTES = 1024;
   private static final long WRITE_KEY_BYTES = 160;
 
+  private static final StreamState KEYS_OFF =
+      StreamState.newBuilder().setForeignKeysOff(true).build();
+
   private enum State {
     IDLE,
     UNFINISHED,
@@ -66,6 +69,9 @@ final class SqlSession implements Session {
   public void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos) {
     checkState(state == State.IDLE, "the last pipeline has not finished");
     state = State.UNFINISHED;
+    if (grant.getForeignKeysOff() && runner == null && carried == null) {
+      carried = KEYS_OFF;
+    }
     terms.start(answer, grant, deadlineNanos);
     pipeline.start(requests);
   }
@@ -117,6 +123,21 @@ final class SqlSession implements Session {
       return true;
     }
     return new IndexUpgrade(runner(), terms).run();
+  }
+
+  boolean hasForeignKeys() {
+    return runner != null
+        ? runner.hasForeignKeys()
+        : carried == null || !carried.getForeignKeysOff();
+  }
+
+  /**
+   * Whether the stream has foreign keys on, although its token's streams begin with them off. That
+   * ties it, since edges take a packed stream with the keys on for one that a new stream can
+   * replace.
+   */
+  private boolean hasTurnedKeysOn() {
+    return terms.beginsWithKeysOff() && hasForeignKeys();
   }
 
   void endStream() {
@@ -173,7 +194,7 @@ final class SqlSession implements Session {
   @Override
   public @Nullable StreamState pack() {
     StreamState.Builder packed = StreamState.newBuilder();
-    if (runner != null && !runner.pack(packed)) {
+    if (runner != null && (hasTurnedKeysOn() || !runner.pack(packed))) {
       return null;
     }
     if (carried != null) {
@@ -194,7 +215,7 @@ final class SqlSession implements Session {
 
   @Override
   public boolean isTied() {
-    return runner != null && runner.isTied();
+    return runner != null && (runner.isTied() || hasTurnedKeysOn());
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
+import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Action;
 import java.util.ArrayList;
@@ -25,8 +26,6 @@ public final class Guard {
       return action == Action.INSERT || action == Action.UPDATE || action == Action.DELETE;
     }
   }
-
-  static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
 
   /** The virtual tables that need no definition, but for those of JSON, whose work is linear. */
   private static final ImmutableSet<String> BUILT_IN =
@@ -180,7 +179,9 @@ public final class Guard {
         String name = Ascii.toLowerCase(subject);
         // Many apps say this on every stream, and SQLite would compile all statements again.
         boolean needless =
-            foreignKeysOn && name.equals("foreign_keys") && ON.contains(Ascii.toLowerCase(detail));
+            foreignKeysOn
+                && name.equals("foreign_keys")
+                && ForeignKeysPragma.ON.contains(Ascii.toLowerCase(detail));
         if (needless || !authorizePragma(name, !detail.isEmpty())) {
           return false;
         }

@@ -3,6 +3,7 @@ package dev.flotilla.sql.sandbox;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.sql.text.ForeignKeysPragma;
 import org.jspecify.annotations.Nullable;
 
 /** What a tenant may do with each PRAGMA. */
@@ -86,7 +87,7 @@ final class Pragmas {
   /** Whether it changes nothing, and tells nothing of any table's rows. */
   static boolean suitsTokenForTables(String name, String argument) {
     if (name.equals("foreign_keys")) {
-      return argument.isEmpty() || Guard.ON.contains(argument);
+      return argument.isEmpty() || ForeignKeysPragma.ON.contains(argument);
     }
     return describesSchema(name)
         || (isInHeader(name) && argument.isEmpty())

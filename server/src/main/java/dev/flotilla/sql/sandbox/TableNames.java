@@ -91,7 +91,8 @@ public final class TableNames {
     return roleOf(Ascii.toLowerCase(definition.name())) == Role.INTERNAL;
   }
 
-  static boolean isShadow(String name, Predicate<String> isVirtual) {
+  /** Whether it is one of the tables behind a virtual table. */
+  public static boolean isShadow(String name, Predicate<String> isVirtual) {
     int end = name.lastIndexOf('_');
     return end >= 0
         && SHADOWS.contains(name.substring(end + 1))

@@ -5,19 +5,39 @@ import java.util.Optional;
 
 /** Reads a statement that sets {@code PRAGMA foreign_keys}. */
 public final class ForeignKeysPragma {
-  private static final ImmutableSet<String> OFF = ImmutableSet.of("off", "0", "false", "no");
+  public static final String NAME = "foreign_keys";
+
+  /** SQLite takes any other word for off. */
+  public static final ImmutableSet<String> ON = ImmutableSet.of("on", "1", "true", "yes");
+
+  /** How to have foreign keys off, as the end of an error's message. */
+  public static final String REMEDY =
+      "use a token that was minted with foreign_keys=off (flotilla token create NAME"
+          + " --foreign-keys-off), or send one script that begins with PRAGMA foreign_keys = OFF,"
+          + " before any BEGIN, and ends with PRAGMA foreign_keys = ON";
 
   private ForeignKeysPragma() {}
 
   /** Empty for any other statement. */
   public static Optional<Boolean> turnsOn(String sql) {
-    SqlTokens tokens = SqlTokens.ofStatement(sql);
+    return turnsOn(SqlTokens.ofStatement(sql));
+  }
+
+  /** The same, at the start of a statement. It moves past a part of it, if that is a PRAGMA. */
+  public static Optional<Boolean> turnsOn(SqlTokens tokens) {
     if (!tokens.skip("PRAGMA")) {
       return Optional.empty();
     }
-    var _ = tokens.skip("main", ".");
-    return tokens.nextName().equals("foreign_keys") && (tokens.skip("=") || tokens.skip("("))
-        ? Optional.of(!OFF.contains(tokens.nextName()))
-        : Optional.empty();
+    String name = tokens.nextName();
+    if (tokens.skip(".")) {
+      name = tokens.nextName();
+    }
+    if (!name.equals(NAME) || !tokens.isAtAny("=", "(")) {
+      return Optional.empty();
+    }
+    while (tokens.isAtAny("=", "(", "+")) {
+      tokens.next();
+    }
+    return Optional.of(ON.contains(tokens.nextName()));
   }
 }

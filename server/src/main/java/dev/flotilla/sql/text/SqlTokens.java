@@ -66,14 +66,43 @@ public final class SqlTokens {
    */
   public static Optional<String> firstStatement(String sql, boolean isWhole) {
     SqlTokens tokens = ofStatement(sql);
-    // A quote is a token by itself only if nothing closes it.
-    while (!tokens.isAtAny("", ";", "'", "\"", "`", "[")) {
-      tokens.next();
-    }
-    if (tokens.skip(";")) {
+    if (tokens.skipPastSemicolon()) {
       return Optional.of(sql.substring(0, tokens.previousEnd()));
     }
     return isWhole ? Optional.of(sql) : Optional.empty();
+  }
+
+  /**
+   * Moves to the start of a script's next statement, and says if there is one. It must stand at a
+   * statement's start, or in one that is no trigger.
+   */
+  public boolean skipStatement() {
+    var _ = skip("EXPLAIN", "QUERY", "PLAN");
+    boolean isTrigger = false;
+    if (skip("CREATE")) {
+      var _ = skip("TEMP") || skip("TEMPORARY");
+      isTrigger = isAt("TRIGGER");
+    }
+    while (isTrigger && skipPastSemicolon()) {
+      isTrigger = !isAt("END");
+    }
+    if (!skipPastSemicolon()) {
+      return false;
+    }
+    while (isAt(";")) {
+      next();
+    }
+    return !isAt("");
+  }
+
+  /**
+   * False if the text ends first, or has a quote that nothing closes, which is a token by itself.
+   */
+  private boolean skipPastSemicolon() {
+    while (token.length() > 1 || !(token.isEmpty() || ";'\"`[".contains(token))) {
+      next();
+    }
+    return skip(";");
   }
 
   /** Moves on, and gives the token that it leaves. Past the last, tokens are empty. */

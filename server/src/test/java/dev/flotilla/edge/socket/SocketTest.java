@@ -114,6 +114,48 @@ class SocketTest {
   }
 
   @Test
+  void aPragmaThatTurnsKeysOffWaitsForACloseThatIsOnItsWay() {
+    greet();
+    send(OPEN, execute("PRAGMA foreign_keys = OFF"));
+    wire.runFor(Duration.ofMillis(500));
+    assertThat(queries).isEmpty();
+
+    send(CLOSE_STREAM);
+    receive(3);
+    assertThat(queries).extracting(Query::getRequestsCount).containsExactly(2);
+  }
+
+  @Test
+  void itWaitsOnlyUntilThePong() {
+    greet();
+    send(OPEN, execute("PRAGMA foreign_keys = OFF"));
+    receive();
+    byte[] ping = wire.take(2);
+    wire.send(Wire.frame(PONG, wire.take(ping[1])));
+    wire.runFor(Duration.ofMillis(500));
+
+    assertThat(statements()).containsExactly("PRAGMA foreign_keys = OFF");
+  }
+
+  @Test
+  void orForASecondIfNoPongComes() {
+    greet();
+    send(OPEN, execute("PRAGMA foreign_keys = OFF"));
+    wire.runFor(Duration.ofMillis(1500));
+
+    assertThat(statements()).containsExactly("PRAGMA foreign_keys = OFF");
+  }
+
+  @Test
+  void oneThatTurnsThemOnDoesNotWait() {
+    greet();
+    send(OPEN, execute("PRAGMA foreign_keys = ON"));
+    wire.runFor(Duration.ofMillis(500));
+
+    assertThat(statements()).containsExactly("PRAGMA foreign_keys = ON");
+  }
+
+  @Test
   void aLargeRequestKeepsItsPlaceInTheStream() {
     greet();
     String large = "x".repeat(200_000);
@@ -838,7 +880,7 @@ class SocketTest {
   }
 
   private String tokenForNoTable() {
-    TokenTerms terms = new TokenTerms(false, Optional.empty(), TableRules.getDefaultInstance());
+    TokenTerms terms = TokenTerms.FULL.limitedTo(TableRules.getDefaultInstance());
     return rig.edge.management().databases().token(EdgeRig.ORG, app, terms);
   }
 

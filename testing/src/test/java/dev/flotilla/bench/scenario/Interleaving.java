@@ -75,7 +75,8 @@ final class Interleaving {
       streams.set(position, new Twins(edges.get(position), file));
       return;
     }
-    String next = sql.next(stream.inTransaction());
+    boolean inTransaction = stream.inTransaction();
+    String next = sql.next(inTransaction);
     if (next.equals("COMMIT") && stream == writer) {
       // A commit that changes nothing makes other snapshots stale in SQLite, but not in Flotilla.
       stream.run("UPDATE tick SET n = n + 1", false);
@@ -84,6 +85,9 @@ final class Interleaving {
     if (!stream.run(next, queued == null) && queued == null) {
       queued = stream;
       queuedSoFar++;
+    }
+    for (String sequel : RandomSql.sequelsOf(next, inTransaction)) {
+      stream.run(sequel, false);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.http.Shortcut;
+import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Address;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.edge.socket.SocketEndpoint;
@@ -102,7 +103,7 @@ public final class HranaEndpoints {
       return null;
     }
     try {
-      QueryEndpoint endpoint = authorize(request, target);
+      QueryEndpoint endpoint = new QueryEndpoint(authorize(request, target), target.format);
       known.put(key, endpoint);
       return shortcut.to(endpoint);
     } catch (Failure refusal) {
@@ -161,22 +162,23 @@ public final class HranaEndpoints {
     return Optional.empty();
   }
 
-  private QueryEndpoint authorize(RequestHead request, Target target) {
-    return new QueryEndpoint(
-        clientLoop.authorize(request.bearerToken(), target.address), target.format);
+  private Access authorize(RequestHead request, Target target) {
+    return clientLoop.authorize(request.bearerToken(), target.address);
   }
 
   private Service.Handler query(RequestHead request, Target target) {
     if (!request.method().equals("POST")) {
       return Routes.wrongMethod(request, "POST");
     }
-    QueryEndpoint endpoint = authorize(request, target);
+    Access access = authorize(request, target);
     Queries.Caller caller =
         new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
     LibsqlClient libsql =
         QueryShortcut.takes(target.format)
-            ? LibsqlClient.of(request, urls, clientLoop.context())
+            ? LibsqlClient.of(request, access.grant(), urls, clientLoop.context())
             : null;
+    QueryEndpoint endpoint =
+        new QueryEndpoint(libsql == null ? access : access.refusingInfinity(), target.format);
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,

@@ -17,6 +17,7 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.move.Baton;
+import dev.flotilla.wire.shard.Grant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -67,9 +68,14 @@ final class LibsqlClient {
   }
 
   /** Null if it is another client's. The request is for a pipeline or a cursor. */
-  static @Nullable LibsqlClient of(RequestHead request, Urls urls, NodeContext context) {
+  static @Nullable LibsqlClient of(
+      RequestHead request, Grant grant, Urls urls, NodeContext context) {
     if (!VERSION.matcher(request.header(HEADER)).matches()) {
       return null;
+    }
+    if (grant.getForeignKeysOff()) {
+      // Its token carries the setting, and no URL could take that away.
+      return new LibsqlClient(context, Optional.empty(), /* hasKeysOff= */ true);
     }
     List<String> base = request.path().subList(0, request.path().size() - 2);
     return new LibsqlClient(
@@ -102,10 +108,10 @@ final class LibsqlClient {
       boolean keepsUrl = baton.isEmpty() || (tellsSetting(baton) && urlFor(baton).isEmpty());
       return turnsOn == null && keepsUrl ? requests : batch.withoutClose();
     }
-    // A script with other work, such as a dump, has its setting for itself.
+    // Its host judges a script with other work, such as a dump.
     if (turnsOn == null
         ? keepsSettingIn(baton) && !isInTransaction(baton)
-        : !turnsOn && batch.hasOnlyPragmas()) {
+        : !turnsOn && !hasKeysOff && batch.hasOnlyPragmas()) {
       throw cannotKeepSetting();
     }
     return requests;
@@ -203,13 +209,10 @@ final class LibsqlClient {
     return Buffer.of(PipelineRequest.newBuilder().addRequests(request).build());
   }
 
-  private Failure cannotKeepSetting() {
+  private static Failure cannotKeepSetting() {
     return Code.BAD_REQUEST.because(
-        "this client cannot keep foreign_keys off %s; use migrate(), or a client with no local file"
-            .formatted(
-                url.isPresent()
-                    ? "until the fleet's upgrade is finalized"
-                    : "unless it uses the edge's own address, or a public_url that has https or a"
-                        + " port"));
+        "this client cannot keep foreign_keys off unless it uses the edge's own address, or a"
+            + " public_url that has https or a port; use migrate(), or a token that was minted with"
+            + " foreign_keys=off");
   }
 }

@@ -14,6 +14,8 @@ import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure.Code;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +26,14 @@ public final class MintApi {
       Fields.@Nullable Unused permissions,
       @Nullable List<@Nullable Permission> fineGrainedPermissions) {}
 
+  /** An earlier node would refuse such a token, or run its statements with the keys on. */
+  private static final int KEYS_OFF_LEVEL = 6;
+
+  private final NodeContext context;
   private final Management management;
 
-  public MintApi(Management management) {
+  public MintApi(NodeContext context, Management management) {
+    this.context = context;
     this.management = management;
   }
 
@@ -50,7 +57,7 @@ public final class MintApi {
 
   private static Endpoint mint(String owner) {
     return Endpoint.post(owner + "/auth/tokens")
-        .taking("authorization", "expiration")
+        .taking("authorization", "expiration", "foreign_keys")
         .with(Trait.HARMLESS);
   }
 
@@ -69,13 +76,26 @@ public final class MintApi {
         .thenApply(jwt -> ApiJson.object("jwt", jwt));
   }
 
-  private static TokenTerms terms(ApiCall call, Mint body) {
+  private TokenTerms terms(ApiCall call, Mint body) {
     List<@Nullable Permission> permissions = body.fineGrainedPermissions();
     return permissions == null ? terms(call) : terms(call).limitedTo(Permission.sum(permissions));
   }
 
-  private static TokenTerms terms(ApiCall call) {
-    return TokenTerms.parse(
-        call.parameter("authorization", "full-access"), call.parameter("expiration", "never"));
+  private TokenTerms terms(ApiCall call) {
+    TokenTerms terms =
+        TokenTerms.parse(
+            call.parameter("authorization", "full-access"), call.parameter("expiration", "never"));
+    return switch (call.parameter("foreign_keys", "on")) {
+      case "on" -> terms;
+      case "off" -> {
+        if (context.level().get() < KEYS_OFF_LEVEL) {
+          throw Code.BAD_REQUEST.because(
+              "a token cannot have foreign_keys=off until the operator has finalized the fleet's"
+                  + " upgrade");
+        }
+        yield terms.withForeignKeysOff();
+      }
+      default -> throw Code.BAD_REQUEST.because("foreign_keys must be on or off");
+    };
   }
 }

@@ -1,0 +1,325 @@
+import { createClient, type Client } from "@libsql/client";
+import { openWs } from "@libsql/hrana-client";
+import KnexLibsql from "@libsql/knex-libsql";
+import { LibsqlDialect } from "@libsql/kysely-libsql";
+import { PrismaLibSql } from "@prisma/adapter-libsql";
+import { connect } from "@tursodatabase/serverless";
+import { drizzle } from "drizzle-orm/libsql";
+import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
+import { reset } from "drizzle-seed";
+import knex, { type Knex } from "knex";
+import { Kysely, Migrator, sql } from "kysely";
+import Libsql from "libsql";
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import { cluster } from "../api/cluster.js";
+import { PrismaClient } from "../generated/client.js";
+import type { Database } from "../support/account.js";
+import { run } from "../support/command.js";
+import type { Pipeline } from "../support/hrana.js";
+import { call, ok } from "../support/http.js";
+import { minted, moveElsewhere } from "../support/reshape.js";
+
+const FAMILY = `
+  CREATE TABLE users (id integer PRIMARY KEY NOT NULL, name text, age integer);
+  CREATE TABLE posts (id integer PRIMARY KEY NOT NULL, author integer,
+    FOREIGN KEY (author) REFERENCES users(id) ON DELETE cascade);
+  INSERT INTO users VALUES (1, 'ann', 3); INSERT INTO posts VALUES (1, 1)`;
+const OFF = "PRAGMA foreign_keys = OFF";
+const ON = "PRAGMA foreign_keys = ON";
+const DELETE = "DELETE FROM users";
+const PUT_BACK = "INSERT INTO users VALUES (1, 'bob', 0)";
+const COPY = "CREATE TABLE copy AS SELECT * FROM users";
+const REBUILD = [
+  "CREATE TABLE next (id integer PRIMARY KEY, name text NOT NULL)",
+  "INSERT INTO next SELECT id, name FROM users",
+  "DROP TABLE users",
+  "ALTER TABLE next RENAME TO users",
+];
+const AS_PRISMA_WRITES_IT = [
+  "PRAGMA defer_foreign_keys=ON",
+  "PRAGMA foreign_keys=OFF",
+  ...REBUILD,
+  "PRAGMA foreign_keys=ON",
+  "PRAGMA defer_foreign_keys=OFF",
+];
+
+const users = sqliteTable("users", { id: integer().primaryKey(), name: text() });
+const posts = sqliteTable("posts", {
+  id: integer().primaryKey(),
+  author: integer().references(() => users.id, { onDelete: "cascade" }),
+});
+
+interface Target {
+  url: string;
+  authToken: string;
+}
+
+type Flow = (to: Target) => Promise<unknown>;
+
+function withClient(use: (client: Client) => Promise<unknown>): Flow {
+  return async (to) => {
+    const client = createClient(to);
+    try {
+      await use(client);
+    } finally {
+      client.close();
+    }
+  };
+}
+
+function kysely(statements: string[]): Flow {
+  return async (to) => {
+    const db = new Kysely({ dialect: new LibsqlDialect(to) });
+    const up = async () => {
+      for (const each of statements) await sql.raw(each).execute(db);
+    };
+    const provider = { getMigrations: () => Promise.resolve({ first: { up } }) };
+    const { error } = await new Migrator({ db, provider }).migrateToLatest();
+    await db.destroy();
+    if (error instanceof Error) throw error;
+    assert.ifError(error);
+  };
+}
+
+function prisma(use: (client: PrismaClient) => Promise<unknown>): Flow {
+  return async (to) => {
+    const client = new PrismaClient({ adapter: new PrismaLibSql(to) });
+    await use(client).finally(() => client.$disconnect());
+  };
+}
+
+/** Its driver always uses a WebSocket. */
+function knexMigration(
+  up: (schema: Knex.SchemaBuilder) => PromiseLike<unknown>,
+  disableTransactions = false,
+): Flow {
+  return async (to) => {
+    const db = knex({
+      client: KnexLibsql,
+      useNullAsDefault: true,
+      connection: { filename: `${to.url.replace(/^http/, "ws")}?authToken=${to.authToken}` },
+      log: { warn: () => undefined },
+    });
+    const migrationSource: Knex.MigrationSource<string> = {
+      getMigrations: () => Promise.resolve(["first"]),
+      getMigrationName: (name) => name,
+      getMigration: () =>
+        Promise.resolve({ up: (open: Knex) => up(open.schema), down: () => Promise.resolve() }),
+    };
+    await db.migrate.latest({ migrationSource, disableTransactions }).finally(() => db.destroy());
+  };
+}
+
+const dropColumn = (schema: Knex.SchemaBuilder) =>
+  schema.alterTable("users", (table) => table.dropColumn("age"));
+const alterColumn = (name: string, column: string) => (schema: Knex.SchemaBuilder) =>
+  schema.alterTable(name, (table) => table.text(column).notNullable().alter());
+
+function nativeScriptThenDelete(host: string): Flow {
+  return (to) => {
+    const url = to.url.replace(/^ws/, "http").replace("127.0.0.1", host);
+    const db = new Libsql(url, { authToken: to.authToken } as Libsql.Options);
+    db.exec(`${OFF}; ${COPY}`);
+    db.exec(DELETE);
+    return Promise.resolve();
+  };
+}
+
+/** With each flow, the posts that its author expects afterward. */
+type Flows = Record<string, [left: number | "dropped", Flow]>;
+
+const WORKING: Flows = {
+  "Kysely's teardown, children first": [
+    "dropped",
+    kysely(["DROP TABLE posts", "DROP TABLE users"]),
+  ],
+  "migrate() of @libsql/client": [1, withClient((client) => client.migrate([OFF, ...REBUILD, ON]))],
+  "Prisma's migration as a script": [
+    1,
+    async (to) => {
+      const adapter = await new PrismaLibSql(to).connect();
+      await adapter.executeScript(AS_PRISMA_WRITES_IT.join(";\n"));
+      await adapter.dispose();
+    },
+  ],
+  "Knex's dropColumn with no transaction": [1, knexMigration(dropColumn, true)],
+  "Knex's alter with no transaction": [1, knexMigration(alterColumn("users", "name"), true)],
+  "Knex's alter of the child": [1, knexMigration(alterColumn("posts", "author"))],
+  "Knex's teardown": ["dropped", knexMigration((it) => it.dropTable("users").dropTable("posts"))],
+  "a dump as a script": [
+    1,
+    withClient((client) => client.executeMultiple(`${OFF}; BEGIN; ${COPY}; COMMIT;`)),
+  ],
+  "a rebuild through @tursodatabase/serverless": [
+    1,
+    async (to) => {
+      const db = connect({ ...to, url: to.url.replace(/^ws/, "http").slice(0, -1) });
+      for (const each of [OFF, ...REBUILD, ON]) await db.exec(each);
+    },
+  ],
+  "a script and a delete through libsql": [1, nativeScriptThenDelete("127.0.0.1")],
+};
+
+const REFUSED: Flows = {
+  "Kysely's rebuild": [1, kysely([OFF, ...REBUILD, ON])],
+  "Kysely's rebuild with no PRAGMA": [1, kysely(REBUILD)],
+  "Kysely's delete of a row that it puts back": [1, kysely([OFF, DELETE, PUT_BACK, ON])],
+  "Kysely's REPLACE": [1, kysely([OFF, PUT_BACK.replace("INSERT", "REPLACE"), ON])],
+  "Kysely's new column after the PRAGMA": [1, kysely([OFF, "ALTER TABLE users ADD x", ON])],
+  "Kysely's teardown, parent first": ["dropped", kysely(["DROP TABLE users", "DROP TABLE posts"])],
+  "reset() of drizzle-seed": [0, withClient((client) => reset(drizzle(client), { users, posts }))],
+  "the same in a transaction": [
+    0,
+    withClient((client) => drizzle(client).transaction((open) => reset(open, { users, posts }))),
+  ],
+  "Prisma's migration, one statement at a time": [
+    1,
+    prisma(async (client) => {
+      for (const each of AS_PRISMA_WRITES_IT) await client.$executeRawUnsafe(each);
+    }),
+  ],
+  "Prisma's delete after the PRAGMA": [
+    1,
+    prisma(async (client) => {
+      for (const each of [OFF, DELETE]) await client.$executeRawUnsafe(each);
+    }),
+  ],
+  "Knex's dropColumn": [1, knexMigration(dropColumn)],
+  "Knex's alter": [1, knexMigration(alterColumn("users", "name"))],
+  "a batch with the PRAGMA and a delete": [
+    1,
+    withClient((client) => client.batch([OFF, DELETE, PUT_BACK], "write")),
+  ],
+  "a script that leaves the keys off, and then a delete": [
+    1,
+    withClient(async (client) => {
+      await client.executeMultiple(`${OFF}; ${COPY}`);
+      await client.execute(DELETE);
+    }),
+  ],
+  // Another spelling of the edge's address stands for a proxy's name.
+  "the same through libsql, behind a proxy": [1, nativeScriptThenDelete("127.1")],
+};
+
+async function postsIn(database: Database): Promise<unknown> {
+  const [exists] = await database.column("SELECT 1 FROM sqlite_schema WHERE name = 'posts'");
+  return exists ? (await database.column("SELECT count(*) FROM posts"))[0] : "dropped";
+}
+
+async function mintOnCommandLine(database: Database, ...owner: string[]): Promise<string> {
+  const { slug, token } = database.account;
+  const { status, stdout, stderr } = await run(
+    ["token", "create", ...owner, "--foreign-keys-off"],
+    {
+      env: { FLOTILLA_URL: cluster.edge(0), FLOTILLA_ORG: slug, FLOTILLA_TOKEN: token },
+    },
+  );
+  assert.equal(status, 0, stderr);
+  return stdout.trim();
+}
+
+/** Drizzle gives the server's error as the cause of its own. */
+function namesTheRemedy(error: Error): boolean {
+  const { message } = error.cause instanceof Error ? error.cause : error;
+  assert.match(message, /--foreign-keys-off/);
+  return true;
+}
+
+for (const scheme of ["http", "ws"]) {
+  const target = (database: Database, authToken = database.token): Target => ({
+    url: database.url().replace("http", scheme),
+    authToken,
+  });
+
+  describe(`beside a child with ON DELETE CASCADE, over ${scheme}`, () => {
+    for (const [name, [left, flow]] of Object.entries(WORKING)) {
+      it(`${name} works`, async () => {
+        const database = await cluster.newDatabase(FAMILY);
+        await flow(target(database));
+        assert.equal(await postsIn(database), left);
+      });
+    }
+
+    for (const [name, [, flow]] of Object.entries(REFUSED)) {
+      it(`${name} is refused`, async () => {
+        const database = await cluster.newDatabase(FAMILY);
+        await assert.rejects(async () => flow(target(database)), namesTheRemedy);
+        assert.deepEqual(await database.column("SELECT name FROM users"), ["ann"]);
+        assert.equal(await postsIn(database), 1);
+      });
+    }
+
+    for (const [name, [left, flow]] of Object.entries({ ...WORKING, ...REFUSED })) {
+      it(`${name} works with a token that has the keys off`, async () => {
+        const database = await cluster.newDatabase(FAMILY);
+        await flow(target(await minted(database, "?foreign_keys=off")));
+        assert.equal(await postsIn(database), left);
+      });
+    }
+
+    it("a group's token can have them off, while the app's delete cascades", async () => {
+      const database = await cluster.newDatabase(`${FAMILY}; INSERT INTO users (id) VALUES (2);
+        INSERT INTO posts VALUES (2, 2)`);
+      const token = await mintOnCommandLine(database, "default", "--group");
+      await withClient(async (migration) => {
+        assert.equal((await migration.execute("PRAGMA foreign_keys")).rows[0]?.[0], 0);
+        await migration.execute(`${DELETE} WHERE id = 1`);
+        await database.client().execute(`${DELETE} WHERE id = 2`);
+      })(target(database, token));
+      assert.deepEqual(await database.column("SELECT id FROM posts"), [1]);
+    });
+
+    it("not one of many lone PRAGMAs passes", async () => {
+      await withClient(async (client) => {
+        for (let round = 0; round < 500; round++) {
+          await assert.rejects(client.execute(OFF), /nothing was run/);
+        }
+      })(target(await cluster.newDatabase()));
+    });
+  });
+}
+
+describe("a stream of a token that has foreign keys off", () => {
+  const SETTING = "PRAGMA foreign_keys";
+
+  it("has them off after its database has moved, as does a new one", async () => {
+    const database = await minted(await cluster.newDatabase(FAMILY), "?foreign_keys=off");
+    const stream = database.stream();
+    await stream.run("SELECT 1");
+    await moveElsewhere(database);
+    assert.deepEqual(await stream.run(SETTING), ["0"]);
+    assert.deepEqual(await database.column(SETTING, 1), [0]);
+  });
+
+  it("keeps them on once it has turned them on, even if it has only read", async (test) => {
+    const database = await minted(await cluster.newDatabase(FAMILY), "?foreign_keys=off");
+    const client = openWs(database.url().replace("http", "ws"), database.token);
+    test.after(() => {
+      client.close();
+    });
+    const stream = client.openStream();
+    await stream.run(ON);
+    await stream.run(DELETE);
+    assert.equal(await postsIn(database), 0);
+  });
+
+  it("keeps its own setting when it repeats another token's keyed request", async () => {
+    const app = await cluster.newDatabase(FAMILY);
+    const migration = await minted(app, "?foreign_keys=off");
+    const write = [{ type: "execute", stmt: { sql: "INSERT INTO users DEFAULT VALUES" } }];
+    for (const [key, tokens] of [
+      ["a", [app, migration]],
+      ["b", [migration, app]],
+    ] as const) {
+      for (const each of tokens) {
+        const stream = each.stream();
+        const headers = { "Idempotency-Key": key };
+        const request = { token: each.token, headers, body: { baton: null, requests: write } };
+        stream.baton = ok(await call<Pipeline>(`${each.url()}v3/pipeline`, request)).baton;
+        assert.deepEqual(await stream.run(SETTING), [each === app ? "1" : "0"]);
+      }
+    }
+    assert.deepEqual(await app.column("SELECT count(*) FROM users"), [3]);
+  });
+});
