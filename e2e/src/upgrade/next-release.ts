@@ -29,10 +29,10 @@ export function editsFor(level: number): Edit[] {
 
     // Each second, a leader logs a new kind of command. This release stops when it meets one.
     {
-      file: "host/query/Leadership",
-      find: "public void tick() {",
+      file: "host/Host",
+      find: "outcomes.tick(data.leadership().leader);",
       put: `$& if (shard.cursor() > 0 && shard.level() >= ${gate("entry")}) {
-        propose(DataCommand.newBuilder().setUnknownFields(
+        data.leadership().leader.propose(dev.flotilla.wire.host.DataCommand.newBuilder().setUnknownFields(
             com.google.protobuf.UnknownFieldSet.newBuilder().mergeVarintField(900, 1).build()));
       }`,
     },

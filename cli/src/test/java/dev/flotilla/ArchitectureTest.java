@@ -120,18 +120,13 @@ class ArchitectureTest {
     checkLayers(
         List.of(
             List.of("host.state"),
+            List.of("host.disk"),
             List.of("host.leader"),
-            List.of(
-                "host.move",
-                "host.copy",
-                "host.history",
-                "host.dedup",
-                "host.disk",
-                "host.read",
-                "host.live",
-                "host.sync"),
+            List.of("host.copy", "host.dedup", "host.read"),
+            List.of("host.history"),
             List.of("host.services", "host.region"),
             List.of("host.usage"),
+            List.of("host.move", "host.live", "host.sync"),
             List.of("host.query"),
             List.of("host.job")));
   }
@@ -178,7 +173,9 @@ class ArchitectureTest {
         .doesNotHaveDuplicates();
   }
 
-  /** A leader's helpers see it as a {@code ShardLeader}, and an object sees a {@code ShardPort}. */
+  /**
+   * A leader's features see it as a {@code ShardLeader}, and an object sees a {@code ShardPort}.
+   */
   @Test
   void classesOfHostAndObjectFormNoCycle() {
     Pattern topLevel = Pattern.compile("dev\\.flotilla\\.(object|host(?!\\.state))\\.[^$]+");

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.dedup.RecentWrites;
+import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.query.Leadership;
 import dev.flotilla.host.query.StreamHandoff;
 import dev.flotilla.host.region.LastLeases;
-import dev.flotilla.host.services.Restrictions;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.AccountTotals;
 import dev.flotilla.host.state.ObjectRecords;
@@ -28,7 +28,6 @@ import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.LateAnswer;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.OutpostRecord;
-import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HandedStreams;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.shard.ObjectPage;
@@ -94,17 +93,6 @@ final class DataShard extends Shard implements ShardState.Listener {
   /** Whether it leads, and does not serve yet. See {@link EraStart}. */
   boolean awaitsCatalog() {
     return eraStart != null;
-  }
-
-  /** For the placer. Only the leader knows it. */
-  ShardLoad load() {
-    Restrictions restrictions = leadership().restrictions;
-    return leadership().load.load().toBuilder()
-        .setHistoryBytes(state.summary().getHistoryBytes())
-        .setShortOfDisk(restrictions.isShortOfDisk())
-        .setOutOfDisk(restrictions.isOutOfDisk())
-        .addAllMembersWithoutRoom(replica.membersWithoutRoom())
-        .build();
   }
 
   /** Keeps the leader's idle streams for the moment that it takes to hand over. */
@@ -191,15 +179,12 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   protected CompletableFuture<Void> makeWayFor(Entry entry) {
-    return leadership().farReads.withdrawFor(entry);
+    return leadership().makeWayFor(entry);
   }
 
   @Override
   protected void beforeFeedEntry(Entry entry) {
-    leadership().billing.start();
-    if (entry.hasDatabaseDeleted()) {
-      leadership().billing.beforeDelete(entry.getDatabaseDeleted());
-    }
+    leadership().beforeFeedEntry(entry);
   }
 
   @Override
@@ -250,23 +235,13 @@ final class DataShard extends Shard implements ShardState.Listener {
     resumeFeed();
     leadership =
         new Leadership(services, this, state, recentWrites, lastLeases, agedNanos, markedNanos);
-    leadership.farReads.start();
-    followLevel();
-    if (cursor() > 0) {
-      leadership.billing.start();
-    }
-    leadership.adoptStreams(handed);
+    leadership.start(handed);
     handed = HandedStreams.getDefaultInstance();
-    leadership.totals.start();
   }
 
   @Override
   public CompletableFuture<Void> prepareHandOver(String successor, Supplier<Duration> timeLeft) {
-    if (isStarting()) {
-      return completedFuture(null);
-    }
-    Leadership leaving = leadership();
-    return leaving.handoff.prepare(successor, timeLeft).thenRun(leaving.billing::logReads);
+    return isStarting() ? completedFuture(null) : leadership().prepareHandOver(successor, timeLeft);
   }
 
   @Override
@@ -277,6 +252,7 @@ final class DataShard extends Shard implements ShardState.Listener {
     CommitEntry commit = new CommitEntry(command);
     if (!commit.receipt().isEmpty()) {
       leadership
+          .leader
           .awake(commit.layer())
           .ifPresent(
               object -> object.onUnlogged(Receipts.of(commit).getAttempt(), commit.version()));
@@ -309,9 +285,7 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public void onTotal(AccountTotals.Running total) {
-    if (leadership != null) {
-      leadership.totals.onChanged(total);
-    }
+    features().forEach(it -> it.onTotal(total));
   }
 
   @Override
@@ -320,70 +294,49 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (!receipt.isEmpty()) {
       recentWrites.add(receipt);
     }
-    if (leadership != null) {
-      leadership.restrictions.onWritten(account, commit.command().size());
-      leadership.moves.outgoing.onCommit(commit);
-      leadership.hot.onCommit(commit);
-      leadership.farReads.onCommit(commit);
-      leadership.feeds.onCommit(commit);
-      leadership.uploads.restores.onCommit(commit);
+    for (LeaderFeature feature : features()) {
+      feature.onCommit(account, commit);
     }
   }
 
   @Override
   public void onLateAnswer(LateAnswer late) {
-    if (leadership != null) {
-      leadership.moves.outgoing.onLateAnswer(late);
-    }
+    features().forEach(it -> it.onLateAnswer(late));
   }
 
   @Override
   public void onChanged(Database database) {
-    if (leadership != null) {
-      leadership.onChanged(database);
-    }
+    features().forEach(it -> it.onChanged(database));
   }
 
   @Override
   public void onDeleted(ObjectRecord last) {
-    if (leadership != null) {
-      leadership.onDeleted(last);
-    }
+    features().forEach(it -> it.onDeleted(last));
   }
 
   @Override
   public void onDeparting(long sequence) {
-    if (leadership != null) {
-      leadership.feeds.onRecordChanged(sequence);
-    }
+    features().forEach(it -> it.onDeparting(sequence));
   }
 
   @Override
   public void onLateReads(long sequence, Served served) {
-    if (leadership != null) {
-      leadership.billing.onLateReads(sequence, served);
-    }
+    features().forEach(it -> it.onLateReads(sequence, served));
   }
 
   @Override
   public void onArrivalStarted(ObjectRecord expected) {
-    if (leadership != null) {
-      leadership.moves.incoming.onStarted(expected);
-    }
+    features().forEach(it -> it.onArrivalStarted(expected));
   }
 
   @Override
   public void onArrivalEnded(long sequence) {
-    if (leadership != null) {
-      leadership.moves.incoming.onEnded(sequence);
-    }
+    features().forEach(it -> it.onArrivalEnded(sequence));
   }
 
   @Override
   public void onRejected(CommitEntry commit) {
-    if (leadership != null) {
-      leadership.onRejected(commit);
-    }
+    features().forEach(it -> it.onRejected(commit));
   }
 
   @Override
@@ -398,8 +351,11 @@ final class DataShard extends Shard implements ShardState.Listener {
 
   @Override
   public void onGarbage() {
-    if (leadership != null) {
-      leadership.reclaimer.onGarbage();
-    }
+    features().forEach(it -> it.onGarbage());
+  }
+
+  /** None unless this replica serves. */
+  private List<LeaderFeature> features() {
+    return leadership == null ? List.of() : leadership.features;
   }
 }

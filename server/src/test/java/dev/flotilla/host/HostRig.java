@@ -10,7 +10,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.protocol.CopyCalls;
@@ -216,12 +216,13 @@ public final class HostRig {
   void restoreSource(Database moving) {
     int shard = moving.getRoute().getShard();
     feed(shard, Entry.newBuilder().setDatabaseChanged(moving));
-    Leadership leader = requireNonNull(hosts.get("a")).leader(shard);
+    ShardLeader leader = requireNonNull(hosts.get("a")).leader(shard);
     DataCommand.Builder first = DataCommand.newBuilder().setLostThrough(sequence);
     world.context("a").loop().execute(() -> leader.propose(first));
     world.runUntil(() -> leader.state().summary().getLostThrough() > 0);
     // A restored shard begins with no database awake.
-    world.runUntil(() -> leader.putToSleep(moving.getRoute().getSequence()));
+    world.runUntil(() -> leader.objects().tryToStandIn(moving.getRoute().getSequence()));
+    leader.objects().endStandIn(moving.getRoute().getSequence());
   }
 
   public Snapshot snapshot(Database database) {
@@ -306,8 +307,12 @@ public final class HostRig {
   }
 
   /** The host must lead the first shard. */
+  public ShardLeader leader(String host) {
+    return requireNonNull(hosts.get(host)).leader(SHARD);
+  }
+
   SummaryOrBuilder summary(String host) {
-    return requireNonNull(hosts.get(host)).leader(SHARD).state().summary();
+    return leader(host).state().summary();
   }
 
   /** Whether a host takes itself for the leader of {@link #SHARD}. */

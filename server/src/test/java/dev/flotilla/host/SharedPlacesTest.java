@@ -3,7 +3,8 @@ package dev.flotilla.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.DatabaseGate;
+import dev.flotilla.host.leader.DatabaseGate.Reason;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -27,12 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharedPlacesTest extends OneDatabase {
   @Test
   void atTheGateOfACutOver() {
-    CutOverGate gate = new CutOverGate(world.context("a").loop());
-    gate.close(1);
-    gate.close(2);
-    takeAll(gate::await, 1);
+    DatabaseGate gate = rig.leader("a").gate();
+    gate.hold(1, Reason.MOVE);
+    gate.hold(2, Reason.MOVE);
+    takeAll(gate::awaitCutOver, 1);
 
-    assertThat(gate.await(2)).isNotDone();
+    assertThat(gate.awaitCutOver(2)).isNotDone();
   }
 
   @ParameterizedTest

@@ -5,12 +5,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.DatabaseGate.Hold;
+import dev.flotilla.host.leader.DatabaseGate.Reason;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.ObjectDirectory;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.host.state.ShardState;
-import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.Divergence;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one database the content of a snapshot, in one ordinary commit of the pages that differ.
@@ -66,8 +68,7 @@ final class Restore {
   private final ShardClient shards;
   private final ShardLeader leader;
   private final Snapshots snapshots;
-  private final CutOverGate moveGate;
-  private final CutOverGate gate;
+
   private final Window.Budget windows;
   private final RestoreDatabase request;
   private final long sequence;
@@ -83,25 +84,23 @@ final class Restore {
 
   private final CommitWriter writer = new CommitWriter();
   private CompletableFuture<?> lastProposed = completedFuture(null);
-  private boolean holding;
-  private boolean queriesWait;
-  private long closedNanos;
+  private @Nullable Hold hold;
+
+  /** Whether it stands in for the object, as the database's one writer. */
+  private boolean standsIn;
 
   Restore(
       NodeContext context,
       ShardClient shards,
       ShardLeader leader,
       Snapshots snapshots,
-      CutOverGate moveGate,
-      CutOverGate gate,
       Window.Budget windows,
       RestoreDatabase request) {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
     this.snapshots = snapshots;
-    this.moveGate = moveGate;
-    this.gate = gate;
+
     this.windows = windows;
     this.request = request;
     this.sequence = request.getRoute().getSequence();
@@ -110,13 +109,8 @@ final class Restore {
     this.deadlineNanos = context.loop().nanoTime() + CopyCalls.RESTORE_TIME.toNanos();
   }
 
-  /** Whether it stands in for the object, as the database's one writer. */
-  boolean isHolding() {
-    return holding;
-  }
-
   void onCommit(CommitEntry part) {
-    if (!holding) {
+    if (!standsIn) {
       part.forEachPage(differing::set);
     }
   }
@@ -125,21 +119,13 @@ final class Restore {
     return completedFuture(null)
         .thenCompose(_ -> compare(checkedRecord().getVolume()))
         .thenCompose(_ -> confirmAwaited())
-        .thenCompose(_ -> Futures.poll(context.loop(), POLL, PATIENCE, this::tryToHold))
-        .thenCompose(held -> {
-          if (!held) {
-            throw Code.UNAVAILABLE.because("the database is busy with a move, a file or a commit");
-          }
-          return keepPushMarks(sql, checkedRecord().getVolume());
-        })
+        .thenCompose(_ -> standIn())
+        .thenCompose(_ -> keepPushMarks(sql, checkedRecord().getVolume()))
         .thenCompose(_ -> confirmAwaited())
         .thenCompose(_ -> write(checkedRecord().getVolume()))
         // History that stayed held could block the account's writes, just after a large undo.
         .thenRun(() -> snapshots.release(request.getContent()))
-        .whenComplete((_, _) -> {
-          holding = false;
-          gate.open(sequence);
-        });
+        .whenComplete((_, _) -> letGo());
   }
 
   /**
@@ -213,22 +199,38 @@ final class Restore {
             });
   }
 
-  /** True once the object has stopped, and has nothing left in the log. */
-  private boolean tryToHold() {
-    if (leader.isBeingCopiedTo(sequence) || (!queriesWait && moveGate.isClosed(sequence))) {
-      return false;
+  /** Completes once the object has stopped, and has nothing left in the log. */
+  private CompletableFuture<Void> standIn() {
+    ObjectDirectory objects = leader.objects();
+    long untilNanos = context.loop().nanoTime() + PATIENCE.toNanos();
+    return await(
+            untilNanos,
+            () -> !objects.hasStandIn(sequence) && !leader.gate().isHeld(sequence, Reason.MOVE))
+        .thenCompose(_ -> {
+          hold = leader.gate().hold(sequence, Reason.RESTORE);
+          return hold.drain(DRAIN);
+        })
+        .thenCompose(_ -> await(untilNanos, () -> objects.tryToStandIn(sequence)))
+        .thenRun(() -> standsIn = true);
+  }
+
+  private CompletableFuture<Void> await(long untilNanos, BooleanSupplier condition) {
+    Duration patience = Duration.ofNanos(untilNanos - context.loop().nanoTime());
+    return Futures.poll(context.loop(), POLL, patience, condition)
+        .thenAccept(holds -> {
+          if (!holds) {
+            throw Code.UNAVAILABLE.because("the database is busy with a move, a file or a commit");
+          }
+        });
+  }
+
+  private void letGo() {
+    if (standsIn) {
+      leader.objects().endStandIn(sequence);
     }
-    long now = context.loop().nanoTime();
-    if (!queriesWait) {
-      queriesWait = true;
-      closedNanos = now;
-      gate.close(sequence);
+    if (hold != null) {
+      hold.release();
     }
-    boolean drained =
-        now - closedNanos >= DRAIN.toNanos()
-            || leader.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
-    holding = drained && leader.putToSleep(sequence);
-    return holding;
   }
 
   private CompletableFuture<Void> keepPushMarks(RestoreSql sql, Volume volume) {
@@ -283,7 +285,7 @@ final class Restore {
 
   private CompletableFuture<Void> writeNextPages() {
     // The whole may be larger than the reserve.
-    if (leader.isOutOfDisk()) {
+    if (leader.restrictions().isOutOfDisk()) {
       throw Code.BLOCKED.because("a disk that holds the database is nearly full");
     }
     List<Integer> numbers = takeSome(differing);
@@ -343,7 +345,7 @@ final class Restore {
     Grants.checkWrite(request.getGrant(), record.getDatabase());
     JobMarks.checkRoomForRestore(record);
     boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
-    leader.checkWrite(record.getDatabase().getAccount(), grows);
+    leader.restrictions().checkWrite(record.getDatabase().getAccount(), grows);
     if (grows) {
       Grants.checkSize(pagesInUse, record.getDatabase(), context.limits());
     }

@@ -1,37 +1,34 @@
 package dev.flotilla.host.copy;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.copy.RestoreDatabase;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The restores that a leader has under way, one for a database at most. */
-public final class Restores {
+public final class Restores implements LeaderFeature {
   /** One account may have half of them. */
   private static final int PLACES = 32;
-
-  /** A query gives up when it has this long left, or by the next tick, which comes in a second. */
-  private static final Duration LEAST_TIME = Duration.ofSeconds(2);
 
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
   private final Window.Budget windows;
   private final Snapshots snapshots;
-  private final CutOverGate moveGate;
-  private final CutOverGate gate;
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Restore> running = new HashMap<>();
@@ -39,56 +36,31 @@ public final class Restores {
   private final Places places =
       new Places(PLACES, FairShare.HALF, "the account has its share of the restores in this shard");
 
-  Restores(
-      NodeContext context,
-      ShardClient shards,
-      ShardLeader leader,
-      Snapshots snapshots,
-      CutOverGate moveGate) {
+  public Restores(
+      NodeContext context, ShardClient shards, ShardLeader leader, Snapshots snapshots) {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
     this.windows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     this.snapshots = snapshots;
-    this.moveGate = moveGate;
-    this.gate = new CutOverGate(context.loop());
+  }
+
+  public static void serve(Network network, LocalLeaders<Restores> restores, RestoreSql sql) {
+    network.serve(
+        CopyCalls.RESTORE,
+        (_, request) -> restores.afterCutOver(request.getRoute(), it -> it.run(request, sql)));
   }
 
   /** A leader that has been deposed may not know the database, so it is confirmed first. */
-  public CompletableFuture<Void> run(RestoreDatabase request, RestoreSql sql) {
-    return leader.confirmLeadership().thenCompose(_ -> start(request, sql));
+  private CompletableFuture<Empty> run(RestoreDatabase request, RestoreSql sql) {
+    return leader
+        .confirmLeadership()
+        .thenCompose(_ -> start(request, sql))
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** Whether a query must wait for a restore. One in a transaction may first end that. */
-  public boolean holdsBack(QueryCall call) {
-    long sequence = call.route.getSequence();
-    return gate.isClosed(sequence)
-        && leader.awake(sequence).filter(it -> it.handOver().isInTransaction(call.baton)).isEmpty();
-  }
-
-  /** Completes once the restore has ended, and fails if the query's own time ends first. */
-  public CompletableFuture<Void> await(QueryCall call) {
-    return gate.await(
-        call.route.getSequence(),
-        Duration.ofMillis(call.patienceMillis).minus(LEAST_TIME),
-        "a restore is being written to the database, and takes longer than a query can wait");
-  }
-
-  void tick() {
-    gate.tick();
-  }
-
-  /** The leader's term has ended. */
-  public void stop() {
-    gate.openAll();
-  }
-
-  boolean holds(long sequence) {
-    Restore restore = running.isEmpty() ? null : running.get(sequence);
-    return restore != null && restore.isHolding();
-  }
-
-  public void onCommit(CommitEntry part) {
+  @Override
+  public void onCommit(long account, CommitEntry part) {
     Restore restore = running.isEmpty() ? null : running.get(part.layer());
     if (restore != null) {
       restore.onCommit(part);
@@ -102,8 +74,7 @@ public final class Restores {
     }
     long account = request.getGrant().getAccount();
     places.take(Tenant.of(account));
-    Restore restore =
-        new Restore(context, shards, leader, snapshots, moveGate, gate, windows, request);
+    Restore restore = new Restore(context, shards, leader, snapshots, windows, request);
     running.put(sequence, restore);
     return restore
         .run(sql)

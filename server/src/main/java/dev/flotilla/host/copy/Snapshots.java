@@ -4,11 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
@@ -16,6 +21,9 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Network;
+import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.LeaseSnapshot;
 import dev.flotilla.wire.copy.Pages;
@@ -33,6 +41,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Committed revisions that a leader hands out, for branches and exports. No object wakes for one.
@@ -40,7 +49,7 @@ import java.util.function.LongUnaryOperator;
  * <p>Nobody says when a branch or a copy has ended, so each use pins its revision for a while. Such
  * a pin gets no write refused unless its pages are being read, and gives way instead.
  */
-public final class Snapshots {
+public final class Snapshots implements LeaderFeature {
   private static final Duration PIN = Duration.ofMinutes(1);
 
   /** A pin that gives way has had this long for its create, or for its next read. */
@@ -77,17 +86,46 @@ public final class Snapshots {
   /** For a time, how far off the dates of commits around it are known to be. */
   private final LongUnaryOperator clockErrors;
 
+  private final ObjLongConsumer<Database> countEgress;
   private final TreeMap<Pin, Use> pins = new TreeMap<>();
   private final Leases leases;
 
-  public Snapshots(NodeContext context, ShardLeader leader, LongUnaryOperator clockErrors) {
+  public Snapshots(
+      NodeContext context,
+      ShardLeader leader,
+      LongUnaryOperator clockErrors,
+      ObjLongConsumer<Database> countEgress) {
+    this.countEgress = countEgress;
     this.clockErrors = clockErrors;
     this.context = context;
     this.leader = leader;
     this.leases = new Leases(context.loop(), leader);
   }
 
-  public CompletableFuture<Snapshot> take(TakeSnapshot request) {
+  public static void serve(
+      Network network, LocalLeaders<Snapshots> snapshots, Quotas quotas, Quarantine quarantine) {
+    network.serve(
+        CopyCalls.SNAPSHOT,
+        (_, take) -> {
+          quotas.checkNotSuspended(take.getGrant());
+          if (take.getRunsSql()) {
+            quarantine.check(take.getRoute().getId());
+            quarantine.checkAccount(take.getGrant().getAccount());
+          }
+          return snapshots.afterCutOver(take.getRoute(), it -> it.take(take));
+        });
+    network.serve(
+        CopyCalls.READ,
+        (_, read) -> snapshots.afterCutOver(read.getSnapshot().getRoute(), it -> it.read(read)));
+    network.serve(
+        CopyCalls.LEASE,
+        (_, lease) ->
+            snapshots
+                .afterCutOver(lease.getSnapshot().getRoute(), it -> it.lease(lease))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+  }
+
+  private CompletableFuture<Snapshot> take(TakeSnapshot request) {
     return leader.readLatest(() -> {
       ObjectRecord record = leader.state().records.require(request.getRoute());
       Grants.checkRead(request.getGrant(), record.getDatabase());
@@ -102,7 +140,7 @@ public final class Snapshots {
     });
   }
 
-  public CompletableFuture<Void> lease(LeaseSnapshot request) {
+  private CompletableFuture<Void> lease(LeaseSnapshot request) {
     if (request.getEnded()) {
       leases.end(request);
       return CompletableFuture.completedFuture(null);
@@ -157,7 +195,7 @@ public final class Snapshots {
             () -> volumeOf(snapshot))
         .thenApply(pages -> {
           if (snapshot.getMetered()) {
-            leader.countEgress(
+            countEgress.accept(
                 leader.state().records.require(snapshot.getRoute()).getDatabase(),
                 pages.getBytes().size());
           }
@@ -165,12 +203,12 @@ public final class Snapshots {
         });
   }
 
-  /** The oldest version of a database that may be in use, or a number above every version. */
+  /** The oldest version that a stream, a branch or an export may need, or a number above all. */
   public long oldest(long sequence) {
     SortedMap<Pin, Use> pinned = pinsOf(sequence);
     return Math.min(
         pinned.isEmpty() ? Long.MAX_VALUE : pinned.firstKey().version(),
-        leases.mayHaveUnknown(sequence) ? 0 : leases.oldestKnown(sequence));
+        leases.mayHaveUnknown(sequence) ? 0 : oldestOfReaders(sequence));
   }
 
   /** The same, of those that are being read now. */
@@ -178,13 +216,21 @@ public final class Snapshots {
     return pinsOf(sequence).entrySet().stream()
         .filter(pin -> pin.getValue().wasRead && isWithin(READING, pin.getValue().readNanos))
         .mapToLong(pin -> pin.getKey().version())
-        .reduce(leases.oldestKnown(sequence), Math::min);
+        .reduce(oldestOfReaders(sequence), Math::min);
   }
 
+  private long oldestOfReaders(long sequence) {
+    long ofStreams =
+        leader.awake(sequence).map(DatabaseObject::oldestSnapshot).orElse(Long.MAX_VALUE);
+    return Math.min(ofStreams, leases.oldestKnown(sequence));
+  }
+
+  /** Stops keeping the versions of a database that were handed out, and are not being used. */
   public void dropIdlePins(long sequence) {
     pinsOf(sequence).values().removeIf(use -> !isWithin(LEAST_PIN, use.readNanos));
   }
 
+  @Override
   public void tick() {
     pins.values().removeIf(use -> !isWithin(PIN, use.lastNanos));
     leases.tick();

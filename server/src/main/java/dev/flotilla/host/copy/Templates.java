@@ -4,6 +4,8 @@ import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
@@ -13,6 +15,7 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.copy.ReadPages;
@@ -34,7 +37,7 @@ import java.util.concurrent.CompletableFuture;
  * is dropped like a deleted database once no one asks for it, so its branches keep its pages. A new
  * leader does not know what its copies are of, and lets them lapse.
  */
-public final class Templates {
+public final class Templates implements LeaderFeature {
   /** One source may have half of them. */
   private static final int PLACES = 512;
 
@@ -69,13 +72,19 @@ public final class Templates {
     }
   }
 
-  public CompletableFuture<Seed> copyOf(long account, Snapshot snapshot) {
+  public static void serve(Network network, LocalLeaders<Templates> templates) {
+    network.serve(
+        CopyCalls.TEMPLATE,
+        (_, copy) -> templates.of(copy.getShard()).copyOf(copy.getAccount(), copy.getSnapshot()));
+  }
+
+  private CompletableFuture<Seed> copyOf(long account, Snapshot snapshot) {
     Copy copy = copies.get(snapshot);
     if (copy == null) {
-      if (leader.isShortOfDisk()) {
+      if (leader.restrictions().isShortOfDisk()) {
         throw Code.OVERLOADED.because("the shard is short of disk");
       }
-      leader.checkWrite(account, /* grows= */ true);
+      leader.restrictions().checkWrite(account, /* grows= */ true);
       Tenant source = new Tenant(account, snapshot.getRoute().getId());
       places.take(source);
       copy = start(source, snapshot);
@@ -84,6 +93,7 @@ public final class Templates {
     return copy.seed().whenComplete((_, _) -> touch(layer));
   }
 
+  @Override
   public void tick() {
     long now = context.loop().nanoTime();
     for (long layer :
@@ -142,7 +152,7 @@ public final class Templates {
   }
 
   private CompletableFuture<Void> fetchPart(Snapshot snapshot, FileWriter file) {
-    if (leader.isOutOfDisk()) {
+    if (leader.restrictions().isOutOfDisk()) {
       return failedFuture(Code.OVERLOADED.because("the shard is short of disk"));
     }
     ReadPages read =

@@ -3,9 +3,11 @@ package dev.flotilla.host.copy;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.CutOverGate;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.pages.Header;
@@ -14,9 +16,9 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Volume;
@@ -30,7 +32,7 @@ import java.util.function.Supplier;
  * The files that are being uploaded to a leader's empty databases. An upload is one commit in many
  * parts, and stands in for the object as the database's one writer until it ends.
  */
-public final class Uploads {
+public final class Uploads implements LeaderFeature {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(2);
   private static final Duration TURN_TIME = Duration.ofSeconds(3);
@@ -55,9 +57,6 @@ public final class Uploads {
     }
   }
 
-  /** They write in the object's place too. */
-  public final Restores restores;
-
   private final NodeContext context;
   private final ShardLeader leader;
   private final Supplier<WriterMark> writerMark;
@@ -65,22 +64,16 @@ public final class Uploads {
   /** By the sequence number of the database's create. */
   private final Map<Long, Upload> uploads = new HashMap<>();
 
-  public Uploads(
-      NodeContext context,
-      ShardClient shards,
-      ShardLeader leader,
-      Snapshots snapshots,
-      CutOverGate gate,
-      Supplier<WriterMark> writerMark) {
+  public Uploads(NodeContext context, ShardLeader leader, Supplier<WriterMark> writerMark) {
+
     this.writerMark = writerMark;
     this.context = context;
     this.leader = leader;
-    this.restores = new Restores(context, shards, leader, snapshots, gate);
   }
 
-  /** Whether a file, or a restore, is being written to the database. */
-  public boolean holds(long sequence) {
-    return uploads.containsKey(sequence) || restores.holds(sequence);
+  public static void serve(Network network, LocalLeaders<Uploads> uploads) {
+    network.serve(
+        CopyCalls.UPLOAD, (_, part) -> uploads.afterCutOver(part.getRoute(), it -> it.take(part)));
   }
 
   /**
@@ -88,14 +81,15 @@ public final class Uploads {
    * that has been deposed may not know the database, so it must show that it leads before it starts
    * an upload or refuses a part.
    */
-  public CompletableFuture<Void> take(UploadPart part) {
+  private CompletableFuture<Empty> take(UploadPart part) {
     CompletableFuture<?> turn =
         part.getFirst() == 1
             ? leader.confirmLeadership()
             : Futures.poll(context.loop(), POLL, TURN_TIME, () -> !isEarly(part));
     return turn.thenApply(_ -> takeInTurn(part))
         .exceptionallyCompose(leader::refuse)
-        .thenCompose(stored -> stored);
+        .thenCompose(stored -> stored)
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private boolean isEarly(UploadPart part) {
@@ -112,7 +106,7 @@ public final class Uploads {
     long sequence = sequenceOf(record);
     try {
       Grants.checkWrite(part.getGrant(), record.getDatabase());
-      leader.checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
+      leader.restrictions().checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
     } catch (Failure refusal) {
       // The edge sends no more of it, and queries must not wait for that.
       Upload refused = uploads.get(sequence);
@@ -150,17 +144,20 @@ public final class Uploads {
 
   private void end(long sequence, Upload upload) {
     upload.isOver = true;
-    if (!upload.isBusy()) {
-      uploads.remove(sequence);
+    if (!upload.isBusy() && uploads.remove(sequence, upload)) {
+      leader.objects().endStandIn(sequence);
     }
   }
 
+  @Override
   public void tick() {
-    restores.tick();
     long now = context.loop().nanoTime();
-    uploads
-        .values()
-        .removeIf(upload -> !upload.isBusy() && now - upload.lastPartNanos > PATIENCE.toNanos());
+    Map.copyOf(uploads)
+        .forEach((sequence, upload) -> {
+          if (!upload.isBusy() && now - upload.lastPartNanos > PATIENCE.toNanos()) {
+            end(sequence, upload);
+          }
+        });
   }
 
   private Upload start(ObjectRecord record, UploadPart part) {
@@ -173,15 +170,13 @@ public final class Uploads {
     checkArgument(part.getPages().size() >= Page.BYTES, "no first page");
     OlderSqliteException.refuseIfNewer(
         part.getPages().substring(0, Header.END).toByteArray(), writerMark.get());
-    Upload earlier = uploads.get(sequence);
-    if ((earlier != null && earlier.isBusy())
-        || restores.holds(sequence)
-        || !leader.putToSleep(sequence)) {
-      throw Code.UNAVAILABLE.because("the database is being written to");
-    }
     var target = leader.state().volumes.reader(sequence, volume);
     FileCommit commit = new FileCommit(target, volume.getHead(), part.getPageCount()).asImport();
     Upload upload = new Upload(part.getUpload(), new FileWriter(context, leader, commit));
+    Upload earlier = uploads.get(sequence);
+    if (earlier != null ? earlier.isBusy() : !leader.objects().tryToStandIn(sequence)) {
+      throw Code.UNAVAILABLE.because("the database is being written to");
+    }
     upload.lastPartNanos = context.loop().nanoTime();
     uploads.put(sequence, upload);
     return upload;

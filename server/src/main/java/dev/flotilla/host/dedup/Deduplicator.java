@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.host.disk.Quarantine;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.host.state.Receipts;
@@ -14,6 +17,7 @@ import dev.flotilla.object.Repeats;
 import dev.flotilla.object.Turn;
 import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -21,6 +25,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.storage.Records;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.shard.Answer;
@@ -33,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * How a leader keeps a request from being applied twice, when an edge or a client sends it again.
  */
-public final class Deduplicator {
+public final class Deduplicator implements LeaderFeature {
   /** A database's receipts of one day may take this many times the limit {@code history_bytes}. */
   private static final int TIMES_HISTORY = 4;
 
@@ -55,6 +60,20 @@ public final class Deduplicator {
     this.leader = leader;
     this.recentWrites = recentWrites;
     this.agedNanos = agedNanos;
+  }
+
+  public static void serve(
+      Network network, LocalLeaders<Deduplicator> leaders, Quarantine quarantine) {
+    network.serve(
+        ShardCalls.SETTLE,
+        (_, settle) ->
+            leaders
+                .of(settle.getRoute().getShard(), settle.getEra())
+                .settle(settle)
+                .thenApply(it ->
+                    it.toBuilder()
+                        .setQuarantined(quarantine.holds(settle.getRoute().getId()))
+                        .build()));
   }
 
   public void checkNotFenced(QueryCall call) {
@@ -160,7 +179,7 @@ public final class Deduplicator {
    * Once the fence is applied, the attempt cannot start on this leader or a later one, and all that
    * earlier leaders logged for it has been applied or lost. It can still be running here.
    */
-  public CompletableFuture<Settlement> settle(Settle settle) {
+  private CompletableFuture<Settlement> settle(Settle settle) {
     return leader
         .propose(DataCommand.newBuilder().setFence(settle.getAttempt()))
         .thenCompose(_ ->
@@ -174,6 +193,7 @@ public final class Deduplicator {
                 .orElseGet(() -> completedFuture(unanswered(settle))));
   }
 
+  @Override
   public void tick() {
     if (clock.nanoTime() - agedNanos >= Receipts.PERIOD.toNanos()) {
       agedNanos = clock.nanoTime();

@@ -45,7 +45,7 @@ final class AbandonedCommits {
     return hasParts(record)
         && !ObjectRecords.isTemplate(record)
         && !ObjectRecords.isLeaving(record)
-        && !leader.isBeingCopiedTo(sequence)
+        && !leader.objects().hasStandIn(sequence)
         && leader.awake(sequence).map(DatabaseObject::hasNothingInLog).orElse(true);
   }
 

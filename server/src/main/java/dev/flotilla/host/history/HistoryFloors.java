@@ -2,6 +2,7 @@ package dev.flotilla.host.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.wire.host.DataCommand;
@@ -23,9 +24,11 @@ final class HistoryFloors {
   private static final int PER_ENTRY = 64;
 
   private final ShardLeader leader;
+  private final Snapshots snapshots;
 
-  HistoryFloors(ShardLeader leader) {
+  HistoryFloors(ShardLeader leader, Snapshots snapshots) {
     this.leader = leader;
+    this.snapshots = snapshots;
   }
 
   /**
@@ -40,12 +43,12 @@ final class HistoryFloors {
    * False if a reader remains, for which they have to wait.
    */
   boolean makeWay(long sequence, Revision floor) {
-    leader.dropIdlePins(sequence);
+    snapshots.dropIdlePins(sequence);
     if (callOffMove(sequence)) {
       return true;
     }
     // Branches may follow each other so closely that the whole cut is never possible.
-    long kept = Math.min(floor.getVersion(), leader.oldestSnapshot(sequence));
+    long kept = Math.min(floor.getVersion(), snapshots.oldest(sequence));
     leader
         .state()
         .records
@@ -54,7 +57,7 @@ final class HistoryFloors {
         .filter(volume -> volume.getFloor().getVersion() < kept && !leader.hasEnded())
         .map(volume -> leader.state().volumes.history(sequence, volume).upTo(kept))
         .ifPresent(part -> raise(Map.of(sequence, part)));
-    return leader.oldestBeingRead(sequence) >= floor.getVersion();
+    return snapshots.oldestBeingRead(sequence) >= floor.getVersion();
   }
 
   /**
@@ -81,7 +84,7 @@ final class HistoryFloors {
     while (!rest.isEmpty() && expiry.getFloorsCount() < PER_ENTRY) {
       Map.Entry<Long, Revision> floor = rest.pollFirstEntry();
       long sequence = floor.getKey();
-      if (leader.oldestSnapshot(sequence) < floor.getValue().getVersion()
+      if (snapshots.oldest(sequence) < floor.getValue().getVersion()
           || leader.state().records.get(sequence).filter(ObjectRecords::isLeaving).isPresent()) {
         held.add(sequence);
       } else {

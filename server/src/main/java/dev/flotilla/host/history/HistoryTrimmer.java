@@ -46,7 +46,7 @@ final class HistoryTrimmer {
   }
 
   CompletableFuture<Void> run() {
-    long allowance = leader.historyAllowance();
+    long allowance = leader.restrictions().historyAllowance();
     if (!due && leader.state().summary().getHistoryBytes() <= allowance) {
       return completedFuture(null);
     }
@@ -95,7 +95,7 @@ final class HistoryTrimmer {
               blocked.add(cut.account());
             }
           }
-          leader.setHoldingHistory(blocked);
+          leader.restrictions().setHoldingHistory(blocked);
         });
   }
 }

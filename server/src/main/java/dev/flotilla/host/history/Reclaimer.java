@@ -3,6 +3,8 @@ package dev.flotilla.host.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.copy.Snapshots;
+import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredRecords;
@@ -23,7 +25,7 @@ import java.util.function.Supplier;
  * logs the removal of the records that deletes and expiry leave unreachable. The searches run in
  * the background, and followers only delete the keys that they are told.
  */
-public final class Reclaimer {
+public final class Reclaimer implements LeaderFeature {
   /** Work that starts at a tick, unless its last run has not ended. */
   private static final class Job {
     private final Supplier<CompletableFuture<?>> work;
@@ -58,12 +60,13 @@ public final class Reclaimer {
   public Reclaimer(
       NodeContext context,
       ShardLeader leader,
+      Snapshots snapshots,
       Retention retention,
       Consumer<List<ObjectRecord>> onSwept) {
     this.context = context;
     this.leader = leader;
     this.position = Position.start(leader.shard());
-    HistoryFloors floors = new HistoryFloors(leader);
+    HistoryFloors floors = new HistoryFloors(leader, snapshots);
     HistorySweeper sweeper = new HistorySweeper(context, leader, retention, floors, onSwept);
     this.trimmer = new HistoryTrimmer(context, leader, floors);
     this.folding = new Folding(context, leader);
@@ -75,14 +78,17 @@ public final class Reclaimer {
             new Job(folding::runIfDue));
   }
 
+  @Override
   public void onGarbage() {
     mayHaveGarbage = true;
   }
 
-  public void onDeleted() {
+  @Override
+  public void onDeleted(ObjectRecord last) {
     folding.onDeleted();
   }
 
+  @Override
   public void tick() {
     jobs.forEach(Job::tick);
   }

@@ -4,7 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.disk.Quarantine;
-import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.leader.LocalLeaders;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.query.QueryGates;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.job.JobCalls;
@@ -12,6 +13,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.LotRef;
@@ -57,8 +59,15 @@ public final class JobRunner {
     return queries;
   }
 
-  /** See {@link JobCalls#RUN}. */
-  public CompletableFuture<JobTargets> run(Leadership leader, RunJob job) {
+  public void serve(Network network, LocalLeaders<ShardLeader> leaders) {
+    network.serve(JobCalls.RUN, (_, job) -> run(leaders.of(job.getShard(), job.getEra()), job));
+    network.serve(
+        JobCalls.MARKS,
+        (_, query) -> TargetLookup.marks(leaders.of(query.getShard(), query.getEra()), query));
+    network.serve(JobCalls.KEPT, (_, query) -> keeper.read(leaders.of(query.getShard()), query));
+  }
+
+  private CompletableFuture<JobTargets> run(ShardLeader leader, RunJob job) {
     Lane lane = new Lane(job.getRef(), job.getShard());
     if (!busy.add(lane)) {
       throw Code.UNAVAILABLE.because("the job's last lot is still running here");

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.disk.Quarantine;
-import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.job.JobRules;
 import dev.flotilla.object.DatabaseObject;
@@ -40,7 +40,7 @@ final class Lot {
   private final Quarantine quarantine;
   private final JobQueries queries;
   private final JobPace pace;
-  private final Leadership leader;
+  private final ShardLeader leader;
   private final RunJob job;
   private final JobPipeline pipeline;
   private final List<CompletableFuture<JobTarget>> outcomes = new ArrayList<>();
@@ -55,7 +55,7 @@ final class Lot {
       Quarantine quarantine,
       JobQueries queries,
       JobPace pace,
-      Leadership leader,
+      ShardLeader leader,
       RunJob job) {
     this.loop = context.loop();
     this.quarantine = quarantine;

@@ -56,7 +56,7 @@ public final class OutcomeKeeper {
   }
 
   /** See {@link JobCalls#KEPT}. */
-  public CompletableFuture<JobTargets> read(ShardLeader leader, KeptQuery query) {
+  CompletableFuture<JobTargets> read(ShardLeader leader, KeptQuery query) {
     return leader
         .readLatest(() -> leader.state().pinnedOutcomes)
         .thenCompose(kept ->

@@ -1,6 +1,6 @@
 package dev.flotilla.host.job;
 
-import dev.flotilla.host.query.Leadership;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -15,11 +15,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What a data shard's leader can say of a job's target without running anything. */
-public final class TargetLookup {
+final class TargetLookup {
   private TargetLookup() {}
 
   /** See {@link dev.flotilla.job.JobCalls#MARKS}. */
-  public static CompletableFuture<JobTargets> marks(Leadership leader, MarksQuery query) {
+  static CompletableFuture<JobTargets> marks(ShardLeader leader, MarksQuery query) {
     Set<Long> later = Set.copyOf(query.getLaterJobsList());
     return leader.readLatest(() -> {
       JobTargets.Builder answer = JobTargets.newBuilder();
@@ -31,7 +31,7 @@ public final class TargetLookup {
   }
 
   private static JobTarget recheck(
-      Leadership leader, JobTarget target, MarksQuery query, Set<Long> later) {
+      ShardLeader leader, JobTarget target, MarksQuery query, Set<Long> later) {
     try {
       return JobMarks.hasEverHad(
               recordOf(leader, target.getRoute()), query.getRef().getId(), query.getMaking(), later)
@@ -47,10 +47,10 @@ public final class TargetLookup {
   }
 
   /** It throws if this shard cannot tell now, or no longer has the database. */
-  static ObjectRecord recordOf(Leadership leader, Route route) {
+  static ObjectRecord recordOf(ShardLeader leader, Route route) {
     leader.checkLeading();
-    if (leader.isBehind(route.getSequence())) {
-      var _ = leader.catchUp();
+    if (leader.objects().isBehind(route.getSequence())) {
+      var _ = leader.objects().catchUp();
       throw Code.NOT_FOUND.because("the database has not reached its shard, and may never");
     }
     return leader.state().records.require(route);

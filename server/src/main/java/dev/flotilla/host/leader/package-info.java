@@ -1,5 +1,5 @@
 /**
- * What the parts of a data shard's leader share: their view of that leader, the gate at which calls
- * wait out a cut-over, and the check of a token's grant.
+ * The core of a data shard's leader, which its features build on: the term and its log, the
+ * databases' objects, and the gate at which their queries wait.
  */
 package dev.flotilla.host.leader;

@@ -6,9 +6,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.change.ContentIds;
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.usage.Billing;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.ChangeCalls;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.Network;
+import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.change.NewCommits;
@@ -23,17 +32,29 @@ import org.jspecify.annotations.Nullable;
  * Tells edges of the commits of the databases that they listen to, for one term. It wakes no
  * database. While nobody listens, it costs a commit one look at an empty map.
  */
-public final class CommitFeeds {
+public final class CommitFeeds implements LeaderFeature {
 
   private final Loop loop;
   private final ShardLeader leader;
+  private final Billing billing;
 
   /** By sequence number. Other threads only look for keys. */
   private final Map<Long, CommitFeed> feeds = new ConcurrentHashMap<>();
 
-  public CommitFeeds(Loop loop, ShardLeader leader) {
+  public CommitFeeds(Loop loop, ShardLeader leader, Billing billing) {
     this.loop = loop;
     this.leader = leader;
+    this.billing = billing;
+  }
+
+  public static void serve(Network network, LocalLeaders<CommitFeeds> feeds, Quotas quotas) {
+    network.serve(
+        ChangeCalls.AWAIT,
+        (_, asked) -> {
+          quotas.checkNotSuspended(
+              asked.hasKnown() ? asked.getKnown().getAccount() : asked.getGrant().getAccount());
+          return feeds.of(asked.getRoute().getShard(), asked.getEra()).await(asked);
+        });
   }
 
   /** For any thread. */
@@ -41,13 +62,12 @@ public final class CommitFeeds {
     return find(sequence) != null;
   }
 
-  /** See {@link dev.flotilla.protocol.ChangeCalls#AWAIT}. */
-  public CompletableFuture<NewCommits> await(AwaitCommits request) {
+  private CompletableFuture<NewCommits> await(AwaitCommits request) {
     if (!request.hasKnown()) {
       return leader.readLatest(() -> {
         ObjectRecord record = leader.state().records.require(request.getRoute());
         Grants.checkRead(request.getGrant(), record.getDatabase());
-        leader.admit(record);
+        billing.admit(record);
         return answer(request);
       });
     }
@@ -57,8 +77,8 @@ public final class CommitFeeds {
         .exceptionallyCompose(leader::refuse);
   }
 
-  /** Call it with every commit that is applied, whoever made it. */
-  public void onCommit(CommitEntry commit) {
+  @Override
+  public void onCommit(long account, CommitEntry commit) {
     CommitFeed feed = find(commit.layer());
     if (feed == null || commit.hasMore()) {
       return;
@@ -72,24 +92,43 @@ public final class CommitFeeds {
     feed.add(
         tables.toNotice(
             ContentIds.of(
-                feed.route, leader.wholeSinceEra(), commit.version(), commit.timeMillis())));
+                feed.route,
+                leader.replica().wholeSinceEra(),
+                commit.version(),
+                commit.timeMillis())));
   }
 
-  /** The database's record is about to change, or to go. */
-  public void onRecordChanged(long sequence) {
+  @Override
+  public void onChanged(Database database) {
+    onRecordChanged(database.getRoute().getSequence());
+  }
+
+  @Override
+  public void onDeleted(ObjectRecord last) {
+    onRecordChanged(ObjectRecords.sequenceOf(last));
+  }
+
+  @Override
+  public void onDeparting(long sequence) {
+    onRecordChanged(sequence);
+  }
+
+  private void onRecordChanged(long sequence) {
     CommitFeed feed = find(sequence);
     if (feed != null) {
       loop.execute(feed::wake);
     }
   }
 
+  @Override
   public void tick() {
     feeds.values().removeIf(CommitFeed::isAbandoned);
     feeds.values().forEach(CommitFeed::trim);
   }
 
   /** The term has ended, so the calls that wait are sent on to the next leader. */
-  public void stop() {
+  @Override
+  public void stop(Failure cause) {
     feeds.values().forEach(CommitFeed::wake);
   }
 
@@ -119,7 +158,8 @@ public final class CommitFeeds {
             new CommitFeed(
                 loop,
                 route,
-                ContentIds.of(route, leader.wholeSinceEra(), record.getVolume().getHead())));
+                ContentIds.of(
+                    route, leader.replica().wholeSinceEra(), record.getVolume().getHead())));
   }
 
   private @Nullable CommitFeed find(long sequence) {

@@ -3,12 +3,13 @@ package dev.flotilla.host.move;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.DatabaseGate.Hold;
+import dev.flotilla.host.leader.DatabaseGate.Reason;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.region.FarReads;
 import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.host.usage.Billing;
 import dev.flotilla.pages.LayerCopy;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.host.DataCommand;
@@ -37,7 +38,6 @@ final class CutOver {
   private static final int MAX_DRAINED_BACKLOG_BYTES = 2 * MAX_BACKLOG_BYTES;
 
   private static final Duration DRAIN = Duration.ofMillis(100);
-  private static final Duration POLL = Duration.ofMillis(1);
 
   /** After a drain that failed, so that a busy database is held for a tenth of its time at most. */
   private static final Duration REST = Duration.ofSeconds(1);
@@ -48,7 +48,8 @@ final class CutOver {
   private final Loop loop;
   private final Timer held;
   private final ShardLeader leader;
-  private final CutOverGate gate;
+  private final Billing billing;
+  private final FarReads farReads;
 
   private CompletableFuture<String> attempt = completedFuture("");
   private long restsUntilNanos;
@@ -56,11 +57,12 @@ final class CutOver {
   /** By baton, so that each leader divides them into the same parts. */
   private final Map<String, IdleStream> streams = new TreeMap<>();
 
-  CutOver(NodeContext context, ShardLeader leader, CutOverGate gate) {
+  CutOver(NodeContext context, ShardLeader leader, Billing billing, FarReads farReads) {
     this.loop = context.loop();
     this.held = context.metrics().timer("flotilla.moves.held");
     this.leader = leader;
-    this.gate = gate;
+    this.billing = billing;
+    this.farReads = farReads;
     this.restsUntilNanos = loop.nanoTime();
   }
 
@@ -76,23 +78,23 @@ final class CutOver {
       return completedFuture("");
     }
     // Restores would take the target's copy, though this shard's backup may have a later one.
-    if (leader.awaitsBackup()) {
+    if (leader.replica().awaitsBackup()) {
       return completedFuture("its shard's backup is out of reach, or has a later history");
     }
-    if (leader.isBeingCopiedTo(sequence)) {
+    if (leader.objects().hasStandIn(sequence)) {
       return completedFuture("a file is being uploaded to it");
     }
     if (idleStreamsOf(sequence).isEmpty()) {
       return completedFuture(TIED);
     }
-    CompletableFuture<Void> withdrawn = leader.withdrawOutposts(sequence);
+    CompletableFuture<Void> withdrawn = farReads.withdraw(sequence);
     if (!withdrawn.isDone()) {
       return withdrawn.thenApply(_ -> "");
     }
-    gate.close(sequence);
+    Hold hold = leader.gate().hold(sequence, Reason.MOVE);
     long closedNanos = loop.nanoTime();
     attempt =
-        Futures.poll(loop, POLL, DRAIN, () -> isQuiet(sequence))
+        hold.drain(DRAIN)
             .thenCompose(quiet ->
                 quiet && backlog.isWithin(MAX_DRAINED_BACKLOG_BYTES, progress)
                     ? freeze(depart)
@@ -100,7 +102,7 @@ final class CutOver {
             .whenComplete((_, _) -> {
               held.record(Duration.ofNanos(loop.nanoTime() - closedNanos));
               restsUntilNanos = loop.nanoTime() + REST.toNanos();
-              gate.open(sequence);
+              hold.release();
             });
     return attempt;
   }
@@ -114,11 +116,6 @@ final class CutOver {
     idle.forEach(stream -> streams.put(stream.getBaton(), stream));
   }
 
-  private boolean isQuiet(long sequence) {
-    return !leader.isBeingCopiedTo(sequence)
-        && leader.awake(sequence).map(DatabaseObject::isQuiet).orElse(true);
-  }
-
   private CompletableFuture<String> freeze(Depart depart) {
     leader.checkLeading();
     long sequence = depart.getSource().getSequence();
@@ -126,7 +123,7 @@ final class CutOver {
     if (idle.isEmpty()) {
       return completedFuture(TIED);
     }
-    Depart.Builder freeze = depart.toBuilder().setServed(leader.unlogged(sequence).toUsage());
+    Depart.Builder freeze = depart.toBuilder().setServed(billing.unlogged(sequence).toUsage());
     freeze.getDepartureBuilder().setStage(Stage.FROZEN);
     return leader
         .propose(DataCommand.newBuilder().setDepart(freeze))

@@ -8,8 +8,11 @@ import com.google.common.collect.Multiset;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
-import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.DatabaseGate.Hold;
+import dev.flotilla.host.leader.DatabaseGate.Reason;
+import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.leader.StreamSender;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.runtime.Failure;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The target's side of its moves. It pulls each database in parcels, starts it from the source's
@@ -43,7 +47,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The source may have frozen at any moment, so a target never stops by itself. When it runs out
  * of patience it asks the sequencer to call the move off, and pulls on meanwhile.
  */
-public final class IncomingMoves {
+public final class IncomingMoves implements LeaderFeature {
   private static final int MAX_COPIES = 8;
   private static final Duration PULL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
@@ -55,17 +59,18 @@ public final class IncomingMoves {
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
-  private final CutOverGate gate;
+  private final StreamSender toSuccessor;
   private final Window.Budget windows;
 
   /** By the sequence number of the move's start. */
   private final Map<Long, Move> open = new TreeMap<>();
 
-  IncomingMoves(NodeContext context, ShardClient shards, ShardLeader leader, CutOverGate gate) {
+  public IncomingMoves(
+      NodeContext context, ShardClient shards, ShardLeader leader, StreamSender toSuccessor) {
     this.context = context;
     this.shards = shards;
     this.leader = leader;
-    this.gate = gate;
+    this.toSuccessor = toSuccessor;
     this.windows = new Window.Budget(context.loop(), /* leastParts= */ 1);
     for (long sequence : leader.state().moves.openArrivals()) {
       leader.state().records.get(sequence).ifPresent(this::add);
@@ -73,30 +78,32 @@ public final class IncomingMoves {
     context.loop().execute(this::resumeCopies);
   }
 
-  /** Call it as the move's start is applied. */
-  public void onStarted(ObjectRecord expected) {
+  @Override
+  public void onArrivalStarted(ObjectRecord expected) {
     add(expected);
     context.loop().execute(this::startCopies);
   }
 
-  /** Call it as any later entry about a database is applied. */
-  public void onEnded(long sequence) {
+  @Override
+  public void onArrivalEnded(long sequence) {
     Move move = open.remove(sequence);
     if (move != null && !move.arrived) {
-      context.loop().execute(() -> gate.open(sequence));
+      context.loop().execute(move::releaseGate);
     }
   }
 
-  void stop() {
+  @Override
+  public void stop(Failure cause) {
     open.clear();
   }
 
-  void tick() {
+  @Override
+  public void tick() {
     startCopies();
     List.copyOf(open.values()).forEach(Move::report);
   }
 
-  void listStreams(Map<Route, List<IdleStream>> into) {
+  public void listStreams(Map<Route, List<IdleStream>> into) {
     open.values().stream()
         .filter(move -> !move.arrived)
         .forEach(move -> into.put(move.database.getRoute(), move.streams()));
@@ -105,9 +112,6 @@ public final class IncomingMoves {
   private void add(ObjectRecord record) {
     Move move = new Move(record);
     open.put(move.sequence, move);
-    if (!move.arrived) {
-      gate.close(move.sequence);
-    }
   }
 
   /**
@@ -157,6 +161,10 @@ public final class IncomingMoves {
     private final Database database;
     private final Route source;
     private final Window window = windows.open();
+
+    /** Null if the database had arrived before this term. */
+    private final @Nullable Hold hold;
+
     private final List<List<IdleStream>> streamParts = new ArrayList<>();
 
     private Progress progress;
@@ -178,6 +186,13 @@ public final class IncomingMoves {
       this.source = record.getArrival().getSource();
       this.progress = record.getArrival().getProgress();
       this.arrived = !record.hasArrival();
+      this.hold = arrived ? null : leader.gate().hold(sequence, Reason.MOVE);
+    }
+
+    void releaseGate() {
+      if (hold != null) {
+        hold.release();
+      }
     }
 
     void start() {
@@ -212,11 +227,11 @@ public final class IncomingMoves {
         return;
       }
       // The source cannot have frozen during the first round, so no query waits for this.
-      if (!progress.hasAfter() && leader.isShortOfDisk()) {
+      if (!progress.hasAfter() && leader.restrictions().isShortOfDisk()) {
         pullLater("the shard that it would move to is short of disk");
         return;
       }
-      if (!progress.hasAfter() && leader.awaitsBackup()) {
+      if (!progress.hasAfter() && leader.replica().awaitsBackup()) {
         pullLater("the shard that it would move to has no backup within reach yet");
         return;
       }
@@ -274,7 +289,7 @@ public final class IncomingMoves {
       // A successor that finds the last parcel in its log does not pull the streams again.
       stored =
           parcel.hasHandover()
-              ? leader.addToHandOver(database.getRoute(), streams()).thenCompose(_ -> store(parcel))
+              ? toSuccessor.sendLate(database.getRoute(), streams()).thenCompose(_ -> store(parcel))
               : store(parcel);
       if (parcel.hasHandover()) {
         stored.thenRun(() -> context.loop().execute(this::onArrived));
@@ -307,9 +322,9 @@ public final class IncomingMoves {
       }
       arrived = true;
       streamParts.forEach(
-          part -> leader.objectAt(database.getRoute()).handOver().adoptStreams(part));
+          part -> leader.objects().at(database.getRoute()).handOver().adoptStreams(part));
       streamParts.clear();
-      gate.open(sequence);
+      releaseGate();
       report();
       startCopies();
     }

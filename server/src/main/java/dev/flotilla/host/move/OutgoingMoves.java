@@ -5,16 +5,21 @@ import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.CutOverGate;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.leader.StreamParts;
+import dev.flotilla.host.leader.StreamSender;
+import dev.flotilla.host.region.FarReads;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.host.usage.Billing;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.LateAnswer;
@@ -36,12 +41,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The source's side of its moves. It only answers, and each pull says how far the copy has come, so
  * a new leader carries on with nothing but the database's record.
  */
-public final class OutgoingMoves {
+public final class OutgoingMoves implements LeaderFeature {
   /** Well within the sequencer's wait for a bar. */
   private static final Duration ASK_TIMEOUT = Duration.ofMillis(700);
 
@@ -50,7 +56,7 @@ public final class OutgoingMoves {
   private final NodeContext context;
   private final ShardClient shards;
   private final ShardLeader leader;
-  private final CutOverGate gate;
+  private final Supplier<CutOver> cutOvers;
 
   /** By the database's sequence number here. */
   private final Map<Long, Leaving> leaving = new HashMap<>();
@@ -60,14 +66,24 @@ public final class OutgoingMoves {
    */
   private final Set<Long> refused = new HashSet<>();
 
-  OutgoingMoves(NodeContext context, ShardClient shards, ShardLeader leader, CutOverGate gate) {
+  public OutgoingMoves(
+      NodeContext context,
+      ShardClient shards,
+      ShardLeader leader,
+      Billing billing,
+      FarReads farReads) {
     this.shards = shards;
     this.context = context;
     this.leader = leader;
-    this.gate = gate;
+    this.cutOvers = () -> new CutOver(context, leader, billing, farReads);
   }
 
-  public CompletableFuture<Pulled> pull(Pull pull) {
+  public static void serve(Network network, LocalLeaders<OutgoingMoves> moves) {
+    network.serve(MoveCalls.PULL, (_, pull) -> moves.of(pull.getSource().getShard()).pull(pull));
+    network.serve(MoveCalls.BAR, (_, bar) -> moves.of(bar.getSource().getShard()).bar(bar));
+  }
+
+  private CompletableFuture<Pulled> pull(Pull pull) {
     Depart depart =
         Depart.newBuilder()
             .setSource(pull.getSource())
@@ -82,9 +98,9 @@ public final class OutgoingMoves {
       refused.add(move);
     }
     if (recordOf(depart).getDeparture().getDestination().getSequence() < move) {
-      return depart(depart).thenCompose(_ -> serve(pull, depart));
+      return depart(depart).thenCompose(_ -> answer(pull, depart));
     }
-    return serve(pull, depart);
+    return answer(pull, depart);
   }
 
   /**
@@ -92,7 +108,7 @@ public final class OutgoingMoves {
    * from the target. A target that has lost the database leaves this copy the only one, frozen or
    * not.
    */
-  public CompletableFuture<Departure> bar(Depart bar) {
+  private CompletableFuture<Departure> bar(Depart bar) {
     Route destination = bar.getDeparture().getDestination();
     if (isLost(bar.getSource())) {
       return unlessTakenOver(destination).thenApply(_ -> bar.getDeparture());
@@ -152,13 +168,15 @@ public final class OutgoingMoves {
         .thenApply(_ -> recordOf(depart).getDeparture());
   }
 
-  public void onCommit(CommitEntry commit) {
+  @Override
+  public void onCommit(long account, CommitEntry commit) {
     Leaving database = leaving.isEmpty() ? null : leaving.get(commit.layer());
     if (database != null) {
       database.backlog().add(commit);
     }
   }
 
+  @Override
   public void onLateAnswer(LateAnswer late) {
     Leaving database = leaving.get(late.getSequence());
     if (database != null) {
@@ -171,7 +189,8 @@ public final class OutgoingMoves {
     }
   }
 
-  void tick() {
+  @Override
+  public void tick() {
     leaving
         .keySet()
         .removeIf(sequence ->
@@ -186,7 +205,7 @@ public final class OutgoingMoves {
     return frozen.isPresent();
   }
 
-  void listStreams(Map<Route, List<IdleStream>> into) {
+  public void listStreams(Map<Route, List<IdleStream>> into) {
     leaving.forEach((sequence, database) ->
         leader
             .state()
@@ -202,11 +221,10 @@ public final class OutgoingMoves {
         sequenceOf(record),
         _ ->
             new Leaving(
-                new Backlog(context.random().nextLong() | 1, record.getVolume()),
-                new CutOver(context, leader, gate)));
+                new Backlog(context.random().nextLong() | 1, record.getVolume()), cutOvers.get()));
   }
 
-  private CompletableFuture<Pulled> serve(Pull pull, Depart depart) {
+  private CompletableFuture<Pulled> answer(Pull pull, Depart depart) {
     ObjectRecord record = leavingRecordOf(depart);
     Leaving database = leavingOf(record);
     Progress progress = pull.getProgress();
@@ -264,7 +282,7 @@ public final class OutgoingMoves {
             Handover.Builder handover = pulled.getParcelBuilder().getHandoverBuilder();
             handover.setVolume(leader.dates().marks().sendWith(handover.getVolume()));
           }
-          List<List<IdleStream>> streams = StreamParts.of(database.cutOver().streams());
+          List<List<IdleStream>> streams = StreamSender.partsOf(database.cutOver().streams());
           if (parcel.hasHandover() && streamPart < streams.size()) {
             pulled
                 .addAllStreams(streams.get(streamPart))

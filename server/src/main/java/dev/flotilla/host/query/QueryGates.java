@@ -1,12 +1,12 @@
 package dev.flotilla.host.query;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.host.copy.Restores;
 import dev.flotilla.host.dedup.Deduplicator;
 import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.LocalLeaders;
+import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.services.Services;
-import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.RequestShares;
@@ -24,7 +24,6 @@ import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Takes a query from an edge to its object. Everything that can hold or refuse it is here. */
 public final class QueryGates implements QueryCall.Handler {
@@ -38,11 +37,10 @@ public final class QueryGates implements QueryCall.Handler {
   private final RequestShares requests;
   private final Quarantine quarantine;
 
-  private final Function<QueryCall, Leadership> leaders;
+  private final LocalLeaders<Leadership> leaders;
   private long arrivals;
 
-  /** {@code leaders} gives a query's, and throws {@code NOT_LEADER} if that is not here. */
-  public QueryGates(Services services, Function<QueryCall, Leadership> leaders) {
+  public QueryGates(Services services, LocalLeaders<Leadership> leaders) {
     this.loop = services.context().loop();
     this.network = services.context().network();
     this.requests = services.awake().requests();
@@ -82,29 +80,10 @@ public final class QueryGates implements QueryCall.Handler {
 
   /** A query that has waited starts again from the top, since the shard may have changed hands. */
   private void handle(QueryCall call, boolean hasCaughtUp) {
-    long sequence = call.route.getSequence();
-    Leadership leader;
+    Leadership leadership;
     try {
-      leader = leaders.apply(call);
-      if (leader.moves.holds(call)) {
-        resume(call, leader.requests.during(call, () -> leader.gate.await(sequence)), hasCaughtUp);
-        return;
-      }
-      Restores restores = leader.uploads.restores;
-      if (restores.holdsBack(call)) {
-        // The wait can be long, so it leaves room for the account's other databases.
-        resume(
-            call,
-            leader.requests.during(call, FairShare.TWO_FIFTHS, () -> restores.await(call)),
-            hasCaughtUp);
-        return;
-      }
-      if (leader.handoff.holds(call)) {
-        resume(call, leader.requests.during(call, () -> leader.handoff.await(call)), hasCaughtUp);
-        return;
-      }
-      if (leader.isBehind(sequence) && !hasCaughtUp) {
-        resume(call, leader.requests.during(call, leader::catchUp), /* hasCaughtUp= */ true);
+      leadership = leaders.of(call.route.getShard(), call.era);
+      if (waits(call, leadership.leader, hasCaughtUp)) {
         return;
       }
     } catch (Failure refusal) {
@@ -113,31 +92,49 @@ public final class QueryGates implements QueryCall.Handler {
     }
     DatabaseObject object;
     try {
-      object = leader.objectAt(call.route);
+      object = leadership.leader.objects().at(call.route);
       checkAccess(call.grant, object.database());
-      leader.deduplicator.checkNotFenced(call);
-      leader.deduplicator.checkNotMigrated(call);
-      Optional<CompletableFuture<ByteString>> first =
-          leader.deduplicator.firstUnderWay(call, object);
-      if (first.isPresent()) {
-        follow(call, leader.requests.during(call, first::get), object);
+      if (isTakenAsRepeat(call, leadership.deduplicator, object)) {
         return;
       }
-      if (leader.deduplicator.answerIfRepeat(call, object)) {
-        return;
-      }
-      leader.deduplicator.checkBatonUnspent(call, object);
-      leader.deduplicator.checkRoomForKey(call, object.database().getAccount());
     } catch (Failure refusal) {
-      Futures.on(loop, leader.refuse(refusal), _ -> {}, call::fail);
+      Futures.on(loop, leadership.leader.refuse(refusal), _ -> {}, call::fail);
       return;
     }
-    if (!leader.farReads.onQuery(call, object.database())) {
-      leader.load.origins.onQueries(sequence, call.edgeNode, 1);
-    }
-    leader.hot.onQuery(call);
-
+    leadership.countQuery(call, object.database());
     object.query(call);
+  }
+
+  /** True if the query waits at its database's gate, or for the shard to hear of its database. */
+  private boolean waits(QueryCall call, ShardLeader leader, boolean hasCaughtUp) {
+    CompletableFuture<Void> parked = leader.gate().park(call);
+    if (parked != null) {
+      resume(call, parked, hasCaughtUp);
+      return true;
+    }
+    if (leader.objects().isBehind(call.route.getSequence()) && !hasCaughtUp) {
+      resume(call, requests.during(call, leader.objects()::catchUp), /* hasCaughtUp= */ true);
+      return true;
+    }
+    return false;
+  }
+
+  /** True if the query follows or repeats an earlier one. Throws if it might run twice. */
+  private boolean isTakenAsRepeat(
+      QueryCall call, Deduplicator deduplicator, DatabaseObject object) {
+    deduplicator.checkNotFenced(call);
+    deduplicator.checkNotMigrated(call);
+    Optional<CompletableFuture<ByteString>> first = deduplicator.firstUnderWay(call, object);
+    if (first.isPresent()) {
+      follow(call, requests.during(call, first::get), object);
+      return true;
+    }
+    if (deduplicator.answerIfRepeat(call, object)) {
+      return true;
+    }
+    deduplicator.checkBatonUnspent(call, object);
+    deduplicator.checkRoomForKey(call, object.database().getAccount());
+    return false;
   }
 
   private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasCaughtUp) {

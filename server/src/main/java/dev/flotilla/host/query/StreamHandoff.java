@@ -2,30 +2,29 @@ package dev.flotilla.host.query;
 
 import static com.google.common.collect.Comparators.max;
 import static com.google.common.collect.Comparators.min;
-import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.CutOverGate;
-import dev.flotilla.host.leader.StreamParts;
-import dev.flotilla.host.move.Moves;
+import dev.flotilla.host.leader.DatabaseGate.Hold;
+import dev.flotilla.host.leader.DatabaseGate.Reason;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.leader.StreamSender;
+import dev.flotilla.host.move.IncomingMoves;
+import dev.flotilla.host.move.OutgoingMoves;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.ObjectHandOver;
-import dev.flotilla.protocol.FleetCalls;
-import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.placer.HandedStreams;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,6 +33,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets streams outlive a hand-over that can wait. Requests that would use or leave a stream, or may
@@ -43,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A baton names one state of its stream, so a handoff can be late or in vain, but never wrong.
  */
-public final class StreamHandoff {
+public final class StreamHandoff implements LeaderFeature {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamHandoff.class);
+
   /** A transaction that stays open for longer is rolled back. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -74,24 +77,34 @@ public final class StreamHandoff {
   public static final Duration HAND_OVER = Duration.ofSeconds(1);
 
   private static final Duration POLL = Duration.ofMillis(5);
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** The gate of all the shard's databases. The others go by a database's sequence number. */
-  private static final long SHARD = 0;
+  /** A database that is held for its own long requests. */
+  private static final class SlowDatabase {
+    final Hold hold;
+
+    // When it was first and last in the way.
+    final long sinceNanos;
+    long untilNanos;
+
+    SlowDatabase(Hold hold, long nowNanos) {
+      this.hold = hold;
+      this.sinceNanos = nowNanos;
+      this.untilNanos = nowNanos;
+    }
+  }
 
   private final NodeContext context;
-  private final int shard;
-  private final Map<Long, DatabaseObject> awake;
-  private final Moves moves;
-  private final CutOverGate gate;
+  private final ShardLeader leader;
+  private final StreamSender sender;
+  private final OutgoingMoves outgoing;
+  private final IncomingMoves incoming;
 
-  /** When a database was first and last in the way, since it has been held. */
-  private record Delay(long sinceNanos, long untilNanos) {}
+  /** By sequence number. */
+  private final Map<Long, SlowDatabase> slow = new TreeMap<>();
 
-  /** The databases that are held for their own long requests. */
-  private final Map<Long, Delay> slow = new TreeMap<>();
+  private @Nullable Hold shardHold;
 
-  /** Whether the transactions behind the shard's gate have had their time, and get no more. */
+  /** Whether the transactions of the held shard have had their time, and get no more. */
   private boolean isShardOverdue;
 
   /**
@@ -103,84 +116,80 @@ public final class StreamHandoff {
   private Supplier<Duration> timeLeft = () -> Duration.ZERO;
   private Loop.@Nullable Timer reopening;
 
-  /** The successor, from when the streams are packed for it until the hand-over is given up. */
-  private @Nullable String recipient;
-
-  /** The batons of the streams that it has been sent. */
-  private final Set<String> sentBatons = new HashSet<>();
-
-  StreamHandoff(NodeContext context, int shard, Map<Long, DatabaseObject> awake, Moves moves) {
+  StreamHandoff(
+      NodeContext context,
+      ShardLeader leader,
+      StreamSender sender,
+      OutgoingMoves outgoing,
+      IncomingMoves incoming) {
     this.context = context;
-    this.shard = shard;
-    this.awake = awake;
-    this.moves = moves;
-    this.gate = new CutOverGate(context.loop());
+    this.leader = leader;
+    this.sender = sender;
+    this.outgoing = outgoing;
+    this.incoming = incoming;
   }
 
-  /**
-   * Whether a query must wait for the hand-over. One in a transaction does not, unless that has had
-   * its time and is rolled back here. Or its requests could be in the way one after another.
-   */
-  boolean holds(QueryCall call) {
-    if (!gate.isClosed(gateOf(call)) || ObjectHandOver.isSimple(call)) {
-      return false;
+  /** Takes up the idle streams of the last leader. */
+  void adopt(HandedStreams handed) {
+    for (HandedStreams.Streams each : handed.getDatabasesList()) {
+      try {
+        if (!outgoing.keepIfFrozen(each.getRoute(), each.getStreamsList())) {
+          leader.objects().at(each.getRoute()).handOver().adoptStreams(each.getStreamsList());
+        }
+      } catch (Failure gone) {
+        LOG.debug("Streams end with their database: {}", gone.getMessage());
+      }
     }
-    DatabaseObject object = awake.get(call.route.getSequence());
-    if (object != null && isOverdue(call.route.getSequence())) {
-      object.endTransaction(call.baton);
-    }
-    return object == null || !object.handOver().isInTransaction(call.baton);
-  }
-
-  private boolean isOverdue(long sequence) {
-    Delay delay = slow.get(sequence);
-    return isShardOverdue
-        || (delay != null && context.loop().nanoTime() - delay.sinceNanos() > PATIENCE.toNanos());
-  }
-
-  /** Completes once the hand-over has happened or been given up. */
-  CompletableFuture<Void> await(QueryCall call) {
-    return gate.await(gateOf(call));
-  }
-
-  private long gateOf(QueryCall call) {
-    long own = call.route.getSequence();
-    return gate.isClosed(own) ? own : SHARD;
   }
 
   /** Completes when the hand-over may go ahead. It never fails. */
-  public CompletableFuture<Void> prepare(String successor, Supplier<Duration> timeLeft) {
+  CompletableFuture<Void> prepare(String successor, Supplier<Duration> timeLeft) {
     if (reopening != null) {
       reopening.cancel();
     }
     this.timeLeft = timeLeft;
     heedsSimpleUntilNanos =
         context.loop().nanoTime() + longestRequest().multipliedBy(HEEDED_REQUESTS).toNanos();
-    stop();
+    releaseAll();
     return awaitLongSimpleRequests()
         .thenCompose(_ -> drain(/* endsTransactions= */ false))
         .thenCompose(ready -> unlessOver(ready, this::awaitLongRequests))
         .thenCompose(ready -> unlessOver(ready, () -> holdSlowDatabases(FIRST_EXTENSION)))
         .thenCompose(ready -> ready ? sendStreams(successor) : leaveInTime(successor))
         .handle((_, _) -> {
-          reopening = context.loop().schedule(HAND_OVER, this::stop);
+          reopening = context.loop().schedule(HAND_OVER, this::releaseAll);
           return null;
         });
   }
 
-  /** For streams that a move brings after the others have been sent. It never fails. */
-  CompletableFuture<Void> add(Route route, List<IdleStream> streams) {
-    return recipient == null
-        ? completedFuture(null)
-        : send(recipient, Map.of(route, streams)).exceptionally(_ -> null);
+  @Override
+  public void stop(Failure cause) {
+    releaseAll();
   }
 
-  void stop() {
-    recipient = null;
-    sentBatons.clear();
-    slow.clear();
+  private void releaseAll() {
+    sender.reset();
     isShardOverdue = false;
-    gate.openAll();
+    if (shardHold != null) {
+      shardHold.release();
+      shardHold = null;
+    }
+    slow.values().forEach(database -> database.hold.release());
+    slow.clear();
+  }
+
+  private void holdShard() {
+    if (shardHold == null) {
+      shardHold = leader.gate().holdShard();
+      shardHold.endTransactionsWhen(() -> isShardOverdue);
+    }
+  }
+
+  /** Its transactions get their time too, or their requests could be in the way one by one. */
+  private SlowDatabase holdSlow(long sequence, long nowNanos) {
+    Hold hold = leader.gate().hold(sequence, Reason.HAND_OVER);
+    hold.endTransactionsWhen(() -> context.loop().nanoTime() - nowNanos > PATIENCE.toNanos());
+    return new SlowDatabase(hold, nowNanos);
   }
 
   private boolean isLastCall() {
@@ -204,7 +213,7 @@ public final class StreamHandoff {
 
   /** Holds the whole shard, and so never waits for long. True if the leader may go. */
   private CompletableFuture<Boolean> drain(boolean endsTransactions) {
-    gate.close(SHARD);
+    holdShard();
     return waitFor(PATIENCE, this::isQuiet)
         .thenRun(() -> isShardOverdue = endsTransactions)
         .thenCompose(_ -> waitFor(LAST_WAIT, this::mayCutOff));
@@ -212,7 +221,7 @@ public final class StreamHandoff {
 
   /** Saves the streams whatever is half done, and leaves that the rest of the time. */
   private CompletableFuture<Void> leaveInTime(String successor) {
-    gate.close(SHARD);
+    holdShard();
     return poll(timeLeft.get().minus(LAST_WAIT), this::isQuiet)
         .thenRun(() -> isShardOverdue = true)
         .thenCompose(_ -> poll(SEND_BACK, () -> onAll(ObjectHandOver::sendBackLongOnes)))
@@ -254,7 +263,7 @@ public final class StreamHandoff {
 
   /** Holds nothing back, for as long as a request may run. */
   private CompletableFuture<Boolean> awaitLongRequests() {
-    stop();
+    releaseAll();
     return waitFor(
             longestRequest(), () -> objects().noneMatch(ObjectHandOver::hasLongHalfDoneRequest))
         .thenCompose(over ->
@@ -265,7 +274,7 @@ public final class StreamHandoff {
 
   /** For long requests that follow each other with no gap. Only their own databases wait. */
   private CompletableFuture<Boolean> holdSlowDatabases(Duration extension) {
-    stop();
+    releaseAll();
     return waitFor(REST, () -> false)
         .thenCompose(_ -> awaitLongSimpleRequests())
         .thenCompose(_ -> waitFor(extension, this::haveSlowOnesStopped))
@@ -290,24 +299,22 @@ public final class StreamHandoff {
    */
   private boolean haveSlowOnesStopped() {
     long now = context.loop().nanoTime();
-    awake.forEach((sequence, object) -> {
+    for (DatabaseObject object : leader.objects().awake()) {
       if (object.handOver().hasLongHalfDoneRequest()) {
-        slow.putIfAbsent(sequence, new Delay(now, now));
-        gate.close(sequence);
+        slow.computeIfAbsent(object.database().getRoute().getSequence(), it -> holdSlow(it, now));
       }
-    });
+    }
     boolean stopped = true;
     for (long sequence : List.copyOf(slow.keySet())) {
-      DatabaseObject object = awake.get(sequence);
-      Delay delay = requireNonNull(slow.get(sequence));
+      ObjectHandOver object = leader.awake(sequence).map(DatabaseObject::handOver).orElse(null);
+      SlowDatabase database = requireNonNull(slow.get(sequence));
       if (object != null
-          && (!object.handOver().sendBack(/* runningToo= */ true)
-              || object.handOver().hasHalfDoneRequest())) {
-        slow.put(sequence, new Delay(delay.sinceNanos(), now));
+          && (!object.sendBack(/* runningToo= */ true) || object.hasHalfDoneRequest())) {
+        database.untilNanos = now;
         stopped = false;
-      } else if (now - delay.untilNanos() > delay.untilNanos() - delay.sinceNanos()) {
+      } else if (now - database.untilNanos > database.untilNanos - database.sinceNanos) {
         slow.remove(sequence);
-        gate.open(sequence);
+        database.hold.release();
       }
     }
     return stopped;
@@ -332,7 +339,7 @@ public final class StreamHandoff {
   }
 
   private Stream<ObjectHandOver> objects() {
-    return awake.values().stream().map(DatabaseObject::handOver);
+    return leader.objects().awake().stream().map(DatabaseObject::handOver);
   }
 
   private boolean isQuiet() {
@@ -340,35 +347,14 @@ public final class StreamHandoff {
   }
 
   private CompletableFuture<Void> sendStreams(String successor) {
-    recipient = successor;
+
     Map<Route, List<IdleStream>> streams = new LinkedHashMap<>();
-    for (DatabaseObject object : awake.values()) {
+    for (DatabaseObject object : leader.objects().awake()) {
       streams.put(object.database().getRoute(), object.handOver().packPortableStreams());
     }
-    streams.putAll(moves.streamsUnderWay());
-    return send(successor, streams);
-  }
-
-  /** The smallest go first, in case there is no time for all. */
-  private CompletableFuture<Void> send(String successor, Map<Route, List<IdleStream>> byRoute) {
-    List<HandedStreams.Streams> streams = new ArrayList<>();
-    byRoute.forEach((route, idle) -> {
-      for (IdleStream stream : idle) {
-        if (sentBatons.add(stream.getBaton())) {
-          streams.add(
-              HandedStreams.Streams.newBuilder().setRoute(route).addStreams(stream).build());
-        }
-      }
-    });
-    streams.sort(comparingInt(HandedStreams.Streams::getSerializedSize));
-    CompletableFuture<?> sent = completedFuture(null);
-    for (List<HandedStreams.Streams> part : StreamParts.of(streams)) {
-      HandedStreams handed =
-          HandedStreams.newBuilder().setShard(shard).addAllDatabases(part).build();
-      sent =
-          sent.thenCompose(
-              _ -> context.network().call(successor, FleetCalls.HAND_OFF_STREAMS, handed, TIMEOUT));
-    }
-    return sent.thenRun(() -> {});
+    // No object has the streams of a database that is between two shards.
+    outgoing.listStreams(streams);
+    incoming.listStreams(streams);
+    return sender.send(successor, streams);
   }
 }

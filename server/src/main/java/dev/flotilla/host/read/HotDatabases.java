@@ -8,7 +8,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.DatabaseView;
@@ -22,8 +25,10 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
+import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.raft.Testimony;
@@ -49,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's leader, as its hot databases' readers need it, for one term. It notices which those
  * are, and answers their copies. While none is, it costs a query one look at an empty map.
  */
-public final class HotDatabases {
+public final class HotDatabases implements LeaderFeature {
   /**
    * A database is hot from this {@link Activity#weight} a second, and gets a host for each as much.
    */
@@ -84,6 +89,14 @@ public final class HotDatabases {
     this.hotPerSecond = hotPerSecond;
   }
 
+  public static void serve(Network network, LocalLeaders<HotDatabases> hot) {
+    network.serve(
+        ReadCalls.ASK,
+        (from, asked) -> hot.of(asked.getRoute().getShard(), asked.getEra()).answer(from, asked));
+    network.serve(
+        ReadCalls.FETCH, (from, fetch) -> hot.of(fetch.getRoute().getShard()).fetch(from, fetch));
+  }
+
   /** Call it with each query that goes to an object. */
   public void onQuery(QueryCall call) {
     HotDatabase database = notesOn(call.route, /* mayBeHot= */ call.isBacklogged);
@@ -101,7 +114,8 @@ public final class HotDatabases {
     }
   }
 
-  public void onCommit(CommitEntry commit) {
+  @Override
+  public void onCommit(long account, CommitEntry commit) {
     HotDatabase database = find(commit.layer());
     if (database != null) {
       database.onCommit(commit);
@@ -109,10 +123,11 @@ public final class HotDatabases {
   }
 
   /** A copy's last report may come after the record that names the destination has gone. */
-  public void onMovedAway(long sequence, Route destination) {
-    HotDatabase database = find(sequence);
-    if (database != null) {
-      database.movedTo = destination;
+  @Override
+  public void onDeleted(ObjectRecord last) {
+    HotDatabase database = find(ObjectRecords.sequenceOf(last));
+    if (database != null && ObjectRecords.isFrozen(last)) {
+      database.movedTo = last.getDeparture().getDestination();
     }
   }
 
@@ -143,7 +158,7 @@ public final class HotDatabases {
     checkNear(copy);
     Route route = question.getRoute();
     CompletableFuture<DatabaseObject> confirmed =
-        leader.isConfirmedBy(copy, question.getTestimony())
+        leader.replica().isConfirmedBy(copy, question.getTestimony())
             ? completedFuture(openObject.apply(route))
             : confirm(route);
     return confirmed.thenApply(object -> watch(route).newsFor(question, object.view(), lineage()));
@@ -153,6 +168,7 @@ public final class HotDatabases {
     checkNear(copy);
     Testimony needed =
         leader
+            .replica()
             .neededFrom(asked.getWitness())
             .orElseThrow(() -> Code.UNAVAILABLE.because("that witness makes no quorum"));
     Question question = asked.getQuestion();

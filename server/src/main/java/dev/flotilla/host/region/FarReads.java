@@ -4,13 +4,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.object.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
@@ -28,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's leader, as the databases with read regions need it, for one term. While none is read
  * from afar, it costs a query one look at its record, and a commit one at an empty map.
  */
-public final class FarReads {
+public final class FarReads implements LeaderFeature {
   private static final Duration TICK = Duration.ofMillis(500);
 
   /** The others are read at their leader, until one of these is idle. */
@@ -44,6 +49,16 @@ public final class FarReads {
   public FarReads(RegionTerm term) {
     this.term = term;
     this.context = term.context();
+  }
+
+  public static void serve(Network network, LocalLeaders<FarReads> leaders) {
+    network.serve(
+        ShardCalls.CLOSE_OUTPOSTS,
+        (_, route) ->
+            leaders
+                .of(route.getShard())
+                .withdraw(route.getSequence())
+                .thenApply(_ -> Empty.getDefaultInstance()));
   }
 
   /** Call it before the term logs anything about a database. */
@@ -77,6 +92,7 @@ public final class FarReads {
   }
 
   /** The regions that are named get their outposts without waiting for a read. */
+  @Override
   public void onChanged(Database record) {
     if (record.getConfiguration().hasReadRegions()) {
       for (Topology.Node edge : context.topology().with(Role.EDGE)) {
@@ -94,7 +110,8 @@ public final class FarReads {
         : database.announce(part, () -> log.apply(part.command()));
   }
 
-  public void onCommit(CommitEntry commit) {
+  @Override
+  public void onCommit(long account, CommitEntry commit) {
     FarDatabase database = find(commit.layer());
     if (database != null) {
       database.onCommit(commit);
@@ -120,7 +137,7 @@ public final class FarReads {
     };
   }
 
-  /** The term has ended. */
+  @Override
   public void stop(Failure cause) {
     List.copyOf(databases.values()).forEach(database -> database.stop(cause));
   }
@@ -146,13 +163,13 @@ public final class FarReads {
 
   private FarDatabase watch(Route route) {
     if (databases.isEmpty()) {
-      context.loop().schedule(Duration.ZERO, this::tick);
+      context.loop().schedule(Duration.ZERO, this::tickDatabases);
     }
     return databases.computeIfAbsent(route.getSequence(), _ -> new FarDatabase(term, route));
   }
 
   /** All tick together, so that their leases share one round. */
-  private void tick() {
+  private void tickDatabases() {
     if (term.leader().hasEnded()) {
       return;
     }
@@ -162,7 +179,7 @@ public final class FarReads {
       }
     }
     if (!databases.isEmpty()) {
-      context.loop().schedule(TICK, this::tick);
+      context.loop().schedule(TICK, this::tickDatabases);
     }
   }
 }

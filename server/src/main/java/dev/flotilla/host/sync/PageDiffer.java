@@ -40,7 +40,7 @@ final class PageDiffer {
 
   PageDiffer(ShardLeader leader, ObjectRecord record) {
     this.route = record.getDatabase().getRoute();
-    this.wholeSinceEra = leader.wholeSinceEra();
+    this.wholeSinceEra = leader.replica().wholeSinceEra();
     this.volume = record.getVolume();
     this.history = leader.state().volumes.history(route.getSequence(), volume);
     this.reader = leader.state().volumes.reader(route.getSequence(), volume);

@@ -6,11 +6,15 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.copy.RestoreSql;
 import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.usage.Billing;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.protocol.SyncCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.SyncPlan;
@@ -21,19 +25,32 @@ public final class SyncPlanner {
   private final ShardLeader leader;
   private final SyncsAfterCommits afterCommits;
   private final Snapshots snapshots;
+  private final Billing billing;
   private final RestoreSql sql;
   private final WalPlanner wals;
 
   public SyncPlanner(
-      NodeContext context, ShardLeader leader, Snapshots snapshots, AwakeDatabases awake) {
+      NodeContext context,
+      ShardLeader leader,
+      Snapshots snapshots,
+      Billing billing,
+      AwakeDatabases awake) {
     this.sql = new RestoreSql(context.loop(), awake.workers, awake.library);
     this.leader = leader;
     this.afterCommits = new SyncsAfterCommits(context.loop(), leader);
     this.snapshots = snapshots;
+    this.billing = billing;
     this.wals = new WalPlanner(context, leader);
   }
 
-  public CompletableFuture<SyncPlan> plan(PlanSync request) {
+  public static void serve(Network network, LocalLeaders<SyncPlanner> planners) {
+    network.serve(
+        SyncCalls.PLAN,
+        (_, asked) ->
+            planners.afterCutOver(asked.getRoute(), asked.getEra(), it -> it.plan(asked)));
+  }
+
+  private CompletableFuture<SyncPlan> plan(PlanSync request) {
     return leader
         .readLatest(() -> {
           ObjectRecord record = leader.state().records.require(request.getRoute());
@@ -53,7 +70,7 @@ public final class SyncPlanner {
 
   private void admit(PlanSync request, ObjectRecord record) {
     try {
-      leader.admit(record);
+      billing.admit(record);
     } catch (Failure refusal) {
       boolean mayFollowWrite =
           request.hasPlace()

@@ -6,6 +6,8 @@ import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HourClock;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.services.Services;
@@ -14,11 +16,14 @@ import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
 import dev.flotilla.host.state.Stays;
+import dev.flotilla.job.JobCalls;
 import dev.flotilla.limits.Served;
 import dev.flotilla.object.Activity;
 import dev.flotilla.object.UsageGate;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.ScanTurns;
+import dev.flotilla.transport.Network;
 import dev.flotilla.usage.Hours;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
@@ -42,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * A leader's part in usage by database. It gathers what the objects have read, logs each new hour,
  * answers for periods, and gives up those that are too old.
  */
-public final class Billing {
+public final class Billing implements LeaderFeature {
   private static final int MAX_SCANS = 8;
   private static final int REMEMBERED_DELETES = 1_024;
   private static final Duration REMEMBERED_FOR = Duration.ofSeconds(30);
@@ -90,6 +95,16 @@ public final class Billing {
     this.quotas = new DatabaseQuotas(leader, reads);
   }
 
+  public static void serve(Network network, LocalLeaders<Billing> billing) {
+    network.serve(
+        ShardCalls.BREAKDOWN, (_, query) -> billing.of(query.getShard()).breakdown(query));
+    network.serve(ShardCalls.HOLDINGS, (_, query) -> billing.of(query.getShard()).holdings(query));
+    network.serve(
+        ShardCalls.FORGET_ACCOUNT,
+        (_, gone) -> billing.of(gone.getShard()).forget(gone.getAccount()));
+    network.serve(JobCalls.BILL, (_, bill) -> billing.of(bill.getShard()).countReduce(bill));
+  }
+
   /**
    * Call it ahead of the term's first feed entry, or at once if the shard has had one. Until then
    * the shard must log nothing, or its founding could not be abandoned.
@@ -129,6 +144,7 @@ public final class Billing {
   }
 
   /** The reads that ran while the delete was in the log follow it. */
+  @Override
   public void onDeleted(ObjectRecord last) {
     gatherActivity();
     long sequence = ObjectRecords.sequenceOf(last);
@@ -138,6 +154,7 @@ public final class Billing {
     onLateReads(sequence, reads.take(sequence));
   }
 
+  @Override
   public void onLateReads(long sequence, Served served) {
     if (!served.isNone()) {
       justDeleted.stream()
@@ -164,6 +181,7 @@ public final class Billing {
     reads.flush();
   }
 
+  @Override
   public void tick() {
     logReads();
     keepTime();
@@ -194,20 +212,20 @@ public final class Billing {
         });
   }
 
-  public CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
+  private CompletableFuture<Breakdown> breakdown(BreakdownQuery query) {
     return query.getName().isEmpty()
         ? turns.run(query.getPeriod().getAccount(), () -> scan(query))
         : scan(query);
   }
 
-  public CompletableFuture<Holdings> holdings(HoldingsQuery query) {
+  private CompletableFuture<Holdings> holdings(HoldingsQuery query) {
     long account = query.getAccount();
     return turns.run(
         account,
         () -> runLatest(() -> new HoldingsScan(account, context.store(), leader.state())::run));
   }
 
-  public CompletableFuture<Empty> forget(long account) {
+  private CompletableFuture<Empty> forget(long account) {
     return leader
         .proposeUnhurried(DataCommand.newBuilder().setForgetAccount(account))
         .thenApply(_ -> Empty.getDefaultInstance());
@@ -278,7 +296,7 @@ public final class Billing {
     reads.add(database, served);
   }
 
-  /** See {@link ShardLeader#admit}. */
+  /** Counts a request that no object serves, or throws if a rate limit or a quota refuses it. */
   public void admit(ObjectRecord record) {
     Database database = record.getDatabase();
     Activity standing = new Activity(database, _ -> {});
@@ -291,7 +309,7 @@ public final class Billing {
     reads.add(database, new Served(/* requests= */ 1, 0, 0, 0));
   }
 
-  public CompletableFuture<Empty> countReduce(ReduceBill bill) {
+  private CompletableFuture<Empty> countReduce(ReduceBill bill) {
     Served served = new Served(0, 0, bill.getCpuMicros(), 0);
     reads.addToAccount(bill.getRef().getAccount(), bill.getRef().getLedgerShard(), served);
     return completedFuture(Empty.getDefaultInstance());

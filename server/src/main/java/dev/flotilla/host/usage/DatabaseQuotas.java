@@ -2,6 +2,7 @@ package dev.flotilla.host.usage;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.Activity;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Tells a leader's awake databases when they have used up quotas of their own. It belongs to the
  * loop.
  */
-public final class DatabaseQuotas {
+public final class DatabaseQuotas implements LeaderFeature {
   private final ShardLeader leader;
   private final ReadTally unlogged;
 
@@ -34,7 +35,13 @@ public final class DatabaseQuotas {
     this.unlogged = unlogged;
   }
 
-  /** Call it when a database wakes, or its configuration changes. */
+  /** The database's object must have heard of the change first. */
+  @Override
+  public void onChanged(Database database) {
+    leader.awake(database.getRoute().getSequence()).ifPresent(object -> judge(object.activity()));
+  }
+
+  /** Call it when a database wakes. */
   public void judge(Activity activity) {
     activity.setExcess(excessOf(activity.database()));
   }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.runtime.Futures;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * How busy a shard is, and which databases make it so. The largest are found by the sweep that
  * looks for expired history.
  */
-public final class LoadMeter {
+public final class LoadMeter implements LeaderFeature {
   private static final int LISTED = 4;
   private static final Duration WINDOW = Duration.ofSeconds(4);
 
@@ -80,6 +81,7 @@ public final class LoadMeter {
         .build();
   }
 
+  @Override
   public void tick() {
     long elapsedNanos = clock.nanoTime() - windowStartNanos;
     if (elapsedNanos < WINDOW.toNanos()) {

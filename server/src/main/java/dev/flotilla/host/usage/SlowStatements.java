@@ -1,10 +1,16 @@
 package dev.flotilla.host.usage;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.LocalLeaders;
+import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.usage.SlowList;
 import dev.flotilla.wire.usage.SlowQuery;
 import dev.flotilla.wire.usage.SlowStatement;
@@ -19,7 +25,7 @@ import java.util.SequencedMap;
  * The slowest statements of each account that a leader has run in the last day. Thread-safe: only a
  * statement that was slow comes here.
  */
-public final class SlowStatements {
+public final class SlowStatements implements LeaderFeature {
   private static final int MAX_ACCOUNTS = 256;
   private static final int PER_ACCOUNT = 20;
   private static final long KEPT_MILLIS = Duration.ofDays(1).toMillis();
@@ -31,6 +37,12 @@ public final class SlowStatements {
 
   public SlowStatements(Loop clock) {
     this.clock = clock;
+  }
+
+  public static void serve(Network network, LocalLeaders<SlowStatements> statements) {
+    network.serve(
+        ShardCalls.SLOWEST,
+        (_, query) -> completedFuture(statements.of(query.getShard()).list(query)));
   }
 
   public synchronized void add(Database database, String sql, long nanos, long rowsRead) {
@@ -59,7 +71,9 @@ public final class SlowStatements {
   }
 
   /** Once it has left the shard, nothing would tell that its name has passed to another. */
-  public synchronized void forget(Database database) {
+  @Override
+  public synchronized void onDeleted(ObjectRecord last) {
+    Database database = last.getDatabase();
     List<SlowStatement> kept = byAccount.get(database.getAccount());
     if (kept != null) {
       kept.removeIf(it -> it.getDatabase().equals(database.getName()));

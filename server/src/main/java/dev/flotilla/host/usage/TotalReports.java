@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.AccountTotals;
@@ -33,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>After an override or a restore, a ledger shard may have counted more than this shard has left.
  * It is sent nothing until this shard has taken those counts over.
  */
-public final class TotalReports {
+public final class TotalReports implements LeaderFeature {
   private static final Duration DELAY = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int ACCOUNTS_IN_COMMAND = 1_000;
@@ -89,6 +90,7 @@ public final class TotalReports {
   }
 
   /** Every ledger shard is asked, since the lost entries may have held an account's only trace. */
+  @Override
   public void tick() {
     if (summary().getEra() == 0) {
       return;
@@ -103,7 +105,8 @@ public final class TotalReports {
     }
   }
 
-  public void onChanged(AccountTotals.Running total) {
+  @Override
+  public void onTotal(AccountTotals.Running total) {
     if (!total.unreported) {
       total.unreported = true;
       changed.add(total);

@@ -105,7 +105,9 @@ enum PlantedBug {
       "summon(witness, summons), QuickQuestions::check",
       "completedFuture(summons), (answer, _) -> answer.getNews()"),
   QUESTION_IS_NOT_CONFIRMED(
-      "host/read/HotDatabases", "leader.isConfirmedBy(copy, question.getTestimony())", "true"),
+      "host/read/HotDatabases",
+      "leader.replica().isConfirmedBy(copy, question.getTestimony())",
+      "true"),
   OUTPOST_SHOWS_A_HIDDEN_PAGE("host/read/CopyView", "content.hidden.hides(number)", "false"),
   OUTPOST_KEEPS_SQLITES_CACHE(
       "host/read/Copy",
@@ -126,8 +128,8 @@ enum PlantedBug {
       "withdraw(entry.getDatabaseChanged().getRoute().getSequence())",
       "completedFuture(null)"),
   OUTPOST_OUTLIVES_A_MOVE(
-      "host/move/CutOver", "leader.withdrawOutposts(sequence)", "completedFuture(null)"),
-  OUTPOST_OUTLIVES_ITS_LEADER("host/DataShard", "leadership.farReads.start();", ""),
+      "host/move/CutOver", "farReads.withdraw(sequence)", "completedFuture(null)"),
+  OUTPOST_OUTLIVES_ITS_LEADER("host/query/Leadership", "farReads.start();", ""),
   OUTPOST_IGNORES_THE_SECOND_HOSTS_NEWS(
       "host/read/OutpostCopy", "announced.reaching(heard.getAnnounced())", "announced.reaching(0)"),
   OUTPOST_TRUSTS_ONE_CLOCK("host/read/OutpostCopy", "return hasLease() ?", "return !isWithdrawn ?"),

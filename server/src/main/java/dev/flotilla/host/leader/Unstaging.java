@@ -1,6 +1,6 @@
-package dev.flotilla.host.query;
+package dev.flotilla.host.leader;
 
-import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.runtime.Futures;
@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -19,14 +20,22 @@ import java.util.function.Function;
  * most of that is removed in steps.
  */
 final class Unstaging {
-  private final ShardLeader leader;
+  private final ShardState state;
+  private final BooleanSupplier hasEnded;
+  private final Function<DataCommand.Builder, CompletableFuture<Void>> propose;
   private final Function<CommitEntry, CompletableFuture<Void>> log;
 
   /** By the sequence number of the database's create, the turns of the parts that wait. */
   private final Map<Long, Queue<CompletableFuture<Void>>> waiting = new HashMap<>();
 
-  Unstaging(ShardLeader leader, Function<CommitEntry, CompletableFuture<Void>> log) {
-    this.leader = leader;
+  Unstaging(
+      ShardState state,
+      BooleanSupplier hasEnded,
+      Function<DataCommand.Builder, CompletableFuture<Void>> propose,
+      Function<CommitEntry, CompletableFuture<Void>> log) {
+    this.state = state;
+    this.hasEnded = hasEnded;
+    this.propose = propose;
     this.log = log;
   }
 
@@ -49,7 +58,7 @@ final class Unstaging {
         Unstage.newBuilder().setSequence(first.layer()).setVersion(first.version()).build();
     Futures.whileTrue(
             () -> wouldRemoveMany(first),
-            () -> leader.propose(DataCommand.newBuilder().setUnstage(step)))
+            () -> propose.apply(DataCommand.newBuilder().setUnstage(step)))
         .whenComplete((_, _) -> letGo(first.layer()));
   }
 
@@ -63,7 +72,7 @@ final class Unstaging {
 
   private boolean wouldRemoveMany(CommitEntry part) {
     return part.part() == 0
-        && !leader.hasEnded()
-        && leader.state().stagedParts(part.layer(), part.version()) > Volumes.PARTS_REMOVED_AT_ONCE;
+        && !hasEnded.getAsBoolean()
+        && state.stagedParts(part.layer(), part.version()) > Volumes.PARTS_REMOVED_AT_ONCE;
   }
 }

@@ -1,7 +1,9 @@
-package dev.flotilla.host.services;
+package dev.flotilla.host.leader;
 
 import dev.flotilla.host.disk.DiskWatch;
+import dev.flotilla.host.state.ShardState;
 import dev.flotilla.object.ShardPort.LargeCommit;
+import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.resource.Restriction;
@@ -15,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a shard's databases may grow, or be written at all. Any thread may ask. */
-public final class Restrictions {
+public final class Restrictions implements LeaderFeature {
   private static final Restriction DISK_CRITICAL =
       new Restriction(
           Kind.ONLY_DELETES,
@@ -51,6 +53,7 @@ public final class Restrictions {
   private final Quotas quotas;
   private final DiskWatch disks;
   private final Replica replica;
+  private final ShardState state;
 
   /** By account. Each tick halves it. */
   private final Map<Long, Long> writtenBytes = new ConcurrentHashMap<>();
@@ -58,9 +61,10 @@ public final class Restrictions {
   private volatile List<String> members;
   private volatile Set<Long> holdingHistory = Set.of();
 
-  public Restrictions(Services services, Replica replica) {
-    this.quotas = services.quotas();
-    this.disks = services.disks();
+  public Restrictions(Quotas quotas, DiskWatch disks, Replica replica, ShardState state) {
+    this.quotas = quotas;
+    this.disks = disks;
+    this.state = state;
     this.replica = replica;
     this.members = replica.members();
   }
@@ -111,16 +115,25 @@ public final class Restrictions {
     return disks.claim(sender, members, commit);
   }
 
+  /** The bytes of history that the shard's disks have room for. */
+  public long historyAllowance() {
+    return disks.historyAllowance(DiskWatch.Share.of(replica, state));
+  }
+
+  /** Refuses the writes of these accounts, whose history is far too large and cannot be cut yet. */
   public void setHoldingHistory(Set<Long> accounts) {
     holdingHistory = Set.copyOf(accounts);
   }
 
-  public void onWritten(long account, long bytes) {
+  @Override
+  public void onCommit(long account, CommitEntry commit) {
+    long bytes = commit.command().size();
     if (bytes >= NOTABLE_BYTES) {
       writtenBytes.merge(account, bytes, Long::sum);
     }
   }
 
+  @Override
   public void tick() {
     writtenBytes.replaceAll((_, bytes) -> bytes / 2);
     writtenBytes.values().removeIf(bytes -> bytes < NOTABLE_BYTES);
